@@ -1,0 +1,50 @@
+PREFIX ?= /usr/local
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+# go-mysql-server needs ICU through cgo unless this tag is set.
+TAGS := gms_pure_go
+export CGO_ENABLED := 0
+BUILD_FLAGS := -trimpath -tags $(TAGS) -ldflags "-s -w -X main.version=$(VERSION)"
+ARCHIVE := transload-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+# Tests on real processes start five nodes each, so their parallelism follows the core count.
+TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM)
+
+.PHONY: build install dist demo test test-mysql lint bench clean
+
+build:
+	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
+
+install: build
+	install -d "$(DESTDIR)$(PREFIX)/bin"
+	install -m 0755 bin/transload "$(DESTDIR)$(PREFIX)/bin/transload"
+
+dist: build
+	rm -rf dist/$(ARCHIVE)
+	mkdir -p dist/$(ARCHIVE)
+	cp -R bin/transload LICENSE README.md docs deploy dist/$(ARCHIVE)/
+	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+	rm -rf dist/$(ARCHIVE)
+
+demo: build
+	bin/transload demo
+
+test:
+	go test $(TEST_FLAGS) -tags $(TAGS) ./...
+
+# Runs the packages that have a test file with the build tag "mysql".
+test-mysql:
+	@test -x "$(MYSQL_PREFIX)/bin/mysqld" || { echo "MYSQL_PREFIX must contain bin/mysqld, got '$(MYSQL_PREFIX)'" >&2; exit 1; }
+	go test $(TEST_FLAGS) -tags $(TAGS),mysql \
+		$$(grep -rlE '^//go:build.*mysql' --include='*_test.go' . | xargs -n 1 dirname | sort -u)
+
+lint:
+	go vet -tags $(TAGS),mysql,failpoints ./...
+	$(GOLANGCI_LINT) run
+
+bench: build
+	go run -trimpath -tags $(TAGS) ./bench $(BENCH_FLAGS)
+
+clean:
+	rm -rf bin dist

@@ -1,0 +1,57 @@
+// Package sqlclient opens database/sql connection pools to Transload nodes and MySQL servers.
+package sqlclient
+
+import (
+	"crypto/tls"
+	"database/sql"
+	"errors"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+const connectTimeout = 3 * time.Second
+
+// Endpoint is a server and the account to use on it.
+type Endpoint struct {
+	Address  string
+	User     string
+	Password string
+	// TLS is nil for an unencrypted connection.
+	TLS *tls.Config
+}
+
+// Open returns a pool whose connections start in database, which may be empty. It does not connect.
+func (e Endpoint) Open(database string) *sql.DB {
+	config := mysql.NewConfig()
+	config.Net, config.Addr, config.DBName = "tcp", e.Address, database
+	config.User, config.Passwd, config.TLS = e.User, e.Password, e.TLS
+	config.Timeout = connectTimeout
+	// Every failure also reaches the caller as an error.
+	config.Logger = &mysql.NopLogger{}
+	connector, err := mysql.NewConnector(config)
+	if err != nil {
+		panic(err) // NewConnector rejects only options that are not set here.
+	}
+	return sql.OpenDB(connector)
+}
+
+// FormatURL returns the endpoint, with its password, in the form that `migrate start --source` takes.
+func (e Endpoint) FormatURL() string {
+	return (&url.URL{Scheme: "mysql", User: url.UserPassword(e.User, e.Password), Host: e.Address}).String()
+}
+
+// GetErrorNumber returns the MySQL error number in err, or 0 if err is not an answer from a server.
+func GetErrorNumber(err error) uint16 {
+	if serverError, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		return serverError.Number
+	}
+	return 0
+}
+
+// QuoteIdentifier returns name as a SQL identifier.
+func QuoteIdentifier(name string) string {
+	return "`" + strings.ReplaceAll(name, "`", "``") + "`"
+}

@@ -1,0 +1,166 @@
+// Package mysqltest runs real MySQL servers from $MYSQL_PREFIX on loopback, for tests and benchmarks.
+package mysqltest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/ports"
+	"github.com/transload/transload/internal/sqlclient"
+)
+
+// Password is the password of root on every server.
+const Password = "mysql-test-password"
+
+const startTimeout = 3 * time.Minute
+
+// Server is one mysqld with GTIDs on and otherwise default binlog and durability settings.
+type Server struct {
+	sqlclient.Endpoint
+	Port      int
+	Directory string
+
+	options     []string
+	reservation *ports.Reservation
+	process     *os.Process
+	exited      chan struct{}
+}
+
+// GetProgramPath returns the path of a MySQL program, such as mysqlbinlog.
+func GetProgramPath(name string) string {
+	return filepath.Join(os.Getenv("MYSQL_PREFIX"), "bin", name)
+}
+
+// Launch starts a server in directory, which it initializes on first use.
+// Each of options is a mysqld argument, such as "--binlog-row-image=MINIMAL", and overrides the defaults.
+func Launch(ctx context.Context, directory string, options ...string) (*Server, error) {
+	if _, err := os.Stat(GetProgramPath("mysqld")); err != nil || os.Getenv("MYSQL_PREFIX") == "" {
+		return nil, fmt.Errorf("MYSQL_PREFIX must contain bin/mysqld, got %q", os.Getenv("MYSQL_PREFIX"))
+	}
+	reservation, err := ports.ReserveOne()
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{
+		Endpoint:    sqlclient.Endpoint{Address: ports.FormatAddress(reservation.First), User: "root", Password: Password},
+		Port:        reservation.First,
+		Directory:   directory,
+		options:     options,
+		reservation: reservation,
+	}
+	if err = server.initialize(ctx); err == nil {
+		err = server.Restart(ctx)
+	}
+	if err != nil {
+		server.Close()
+		return nil, err
+	}
+	return server, nil
+}
+
+// DataDirectory returns mysqld's datadir.
+func (s *Server) DataDirectory() string { return filepath.Join(s.Directory, "data") }
+
+// Restart kills the server if it runs, starts it on the same port and waits until it accepts connections.
+func (s *Server) Restart(ctx context.Context) error {
+	s.Kill()
+	port := strconv.Itoa(s.Port)
+	command, err := s.buildCommand(context.WithoutCancel(ctx), append([]string{
+		"--bind-address=127.0.0.1", "--port=" + port, "--socket=mysqld.sock", "--mysqlx=OFF", "--skip-name-resolve",
+		"--server-id=" + port, "--gtid-mode=ON", "--enforce-gtid-consistency=ON", "--log-bin=binlog", "--relay-log=relay",
+		"--local-infile=ON", "--max-connections=3000", "--innodb-use-native-aio=OFF",
+	}, s.options...)...)
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	exited := make(chan struct{})
+	s.process, s.exited = command.Process, exited
+	go func() {
+		_ = command.Wait()
+		cancel()
+		close(exited)
+	}()
+	pool := s.Open("")
+	defer pool.Close()
+	if err := poll.WaitUntil(ctx, func() error { return pool.PingContext(ctx) }); err != nil {
+		return s.describeFailure("start mysqld", err)
+	}
+	return nil
+}
+
+// Kill ends the server as a crash does.
+func (s *Server) Kill() { s.signalAndWait(syscall.SIGKILL) }
+
+// Shutdown ends the server cleanly.
+func (s *Server) Shutdown() { s.signalAndWait(syscall.SIGTERM) }
+
+// Close kills the server and releases its port.
+func (s *Server) Close() {
+	s.Kill()
+	s.reservation.Release()
+}
+
+func (s *Server) signalAndWait(signal syscall.Signal) {
+	if s.process != nil {
+		_ = s.process.Signal(signal)
+		<-s.exited
+	}
+}
+
+func (s *Server) initialize(ctx context.Context) error {
+	if _, err := os.Stat(s.DataDirectory()); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(s.Directory, 0o700); err != nil {
+		return err
+	}
+	// Initialization writes no binlog, so gtid_executed starts empty.
+	scriptPath := filepath.Join(s.Directory, "initialize.sql")
+	script := fmt.Sprintf("CREATE USER root@'%%' IDENTIFIED BY '%s';\nGRANT ALL ON *.* TO root@'%%' WITH GRANT OPTION;\n", Password)
+	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
+		return err
+	}
+	command, err := s.buildCommand(ctx, "--initialize-insecure", "--init-file="+scriptPath, "--innodb-use-native-aio=OFF")
+	if err != nil {
+		return err
+	}
+	if err := command.Run(); err != nil {
+		return s.describeFailure("initialize mysqld", err)
+	}
+	return nil
+}
+
+func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd, error) {
+	account, err := user.Current()
+	if err != nil {
+		return nil, err
+	}
+	prefix := os.Getenv("MYSQL_PREFIX")
+	command := exec.CommandContext(ctx, GetProgramPath("mysqld"), append([]string{
+		"--no-defaults", "--user=" + account.Username, "--basedir=" + prefix, "--plugin-dir=" + filepath.Join(prefix, "lib", "plugin"),
+		"--datadir=" + s.DataDirectory(), "--log-error=" + s.getErrorLogPath(),
+	}, options...)...)
+	// A test that times out runs no cleanup.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command, nil
+}
+
+func (s *Server) getErrorLogPath() string { return filepath.Join(s.Directory, "error.log") }
+
+func (s *Server) describeFailure(operation string, err error) error {
+	errorLog, _ := os.ReadFile(s.getErrorLogPath())
+	return fmt.Errorf("%s: %w\n%s", operation, err, errorLog)
+}
