@@ -1,0 +1,164 @@
+// Package migration takes over from a MySQL server: it records the migration in replicated state
+// and, on the leader, runs its load, stream, cutover and rollback.
+package migration
+
+import "time"
+
+// Phase is the replicated state of the migration.
+type Phase string
+
+// The phases. docs/migration.md lists the transitions.
+const (
+	PhaseNone      Phase = "none"
+	PhaseLoading   Phase = "loading"
+	PhaseFollowing Phase = "following"
+	// PhaseCuttingOver: the source may be fenced, and client writes to the cluster wait.
+	PhaseCuttingOver Phase = "cutting_over"
+	// PhaseUnfencing: a cutover attempt was aborted, and the source is being made writable again.
+	PhaseUnfencing Phase = "unfencing"
+	// PhaseCompleted: the cluster accepts writes, and the source is fenced.
+	PhaseCompleted Phase = "completed"
+	// PhaseRollingBack: the cluster is fenced, and the source applies the rest of the reverse stream.
+	PhaseRollingBack Phase = "rolling_back"
+	// PhaseRestoringSource: the rollback is irreversible, and the source is being made writable.
+	PhaseRestoringSource Phase = "restoring_source"
+	PhaseRolledBack      Phase = "rolled_back"
+	// PhaseAborted: nothing runs. The copied data and its position remain, and Start resumes from them.
+	PhaseAborted Phase = "aborted"
+)
+
+// StartRequest is the request of Check and Start.
+type StartRequest struct {
+	// SourceURL is mysql://USER[:PASSWORD]@HOST:PORT, with the options that source.ParseURL accepts.
+	SourceURL string `json:"source_url"`
+	// Databases is empty to migrate every user database.
+	Databases []string `json:"databases,omitempty"`
+	// DumpPath names a dump on the leader's file system to load in place of a snapshot.
+	DumpPath string `json:"dump_path,omitempty"`
+	// MaxBytesPerSecond limits reads from the source. Zero is unlimited.
+	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+}
+
+// ResumeRequest continues a paused or stopped migration.
+type ResumeRequest struct {
+	// SourceURL, if set, replaces the source: new credentials, or a promoted replica of the source.
+	SourceURL string `json:"source_url,omitempty"`
+}
+
+// ThrottleRequest changes the limit on reads from the source. Zero is unlimited.
+type ThrottleRequest struct {
+	MaxBytesPerSecond int64 `json:"max_bytes_per_second"`
+}
+
+// DefaultTimeout applies to a cutover or rollback whose request has no timeout.
+const DefaultTimeout = 30 * time.Second
+
+// CutoverRequest moves writes from the source to the cluster. Repeating it after a lost connection
+// joins the running attempt or returns the result of the completed one.
+type CutoverRequest struct {
+	// Timeout bounds the wait for low lag and then, separately, the write freeze.
+	Timeout time.Duration `json:"timeout,omitempty"`
+	// ExternalFence says that the operator has already stopped all writes to the source.
+	ExternalFence bool `json:"external_fence,omitempty"`
+	// NoReverseStream leaves the source without a replication channel from the cluster.
+	NoReverseStream bool `json:"no_reverse_stream,omitempty"`
+}
+
+// CutoverResult describes a completed cutover.
+type CutoverResult struct {
+	FinalGTIDSet string `json:"final_gtid_set"`
+	// FreezeSeconds runs from the request to fence the source until the cluster accepts writes. It is
+	// zero if the leader that measured it has been replaced.
+	FreezeSeconds float64 `json:"freeze_seconds"`
+	// ReverseStream says whether the source follows the cluster, so that a rollback is possible.
+	ReverseStream bool `json:"reverse_stream"`
+	// Notes are sentences for the operator, such as why there is no reverse stream.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// AbortRequest aborts the running cutover attempt if there is one, and otherwise the migration.
+type AbortRequest struct {
+	// Discard also drops the copied databases and the recorded position.
+	Discard bool `json:"discard,omitempty"`
+}
+
+// RollbackRequest moves writes back to the source.
+type RollbackRequest struct {
+	Timeout time.Duration `json:"timeout,omitempty"`
+}
+
+// Status describes the migration. It never contains a password.
+type Status struct {
+	Phase          Phase    `json:"phase"`
+	AppliedGTIDSet string   `json:"applied_gtid_set"`
+	Source         string   `json:"source,omitempty"`
+	Databases      []string `json:"databases,omitempty"`
+	Paused         bool     `json:"paused"`
+	// Failure is the cause and remedy of a stop. Nothing runs until Resume.
+	Failure string `json:"failure,omitempty"`
+	// CutoverFailure says why the last cutover or rollback attempt was aborted.
+	CutoverFailure    string         `json:"cutover_failure,omitempty"`
+	MaxBytesPerSecond int64          `json:"max_bytes_per_second,omitempty"`
+	StartedAt         time.Time      `json:"started_at,omitzero"`
+	Cutover           *CutoverResult `json:"cutover,omitempty"`
+
+	// The remaining fields are measurements, which only the leader has.
+
+	// RetryError is the last error of an operation that the leader is retrying.
+	RetryError    string               `json:"retry_error,omitempty"`
+	Load          *LoadStatus          `json:"load,omitempty"`
+	Stream        *StreamStatus        `json:"stream,omitempty"`
+	ReverseStream *ReverseStreamStatus `json:"reverse_stream,omitempty"`
+}
+
+// IsCaughtUp reports whether the cluster follows the source with a lag under one second.
+// It is true only for a Status from the leader.
+func (s Status) IsCaughtUp() bool {
+	return s.Phase == PhaseFollowing && s.Failure == "" && !s.Paused &&
+		s.Stream != nil && s.Stream.Connected && s.Stream.LagSeconds < 1
+}
+
+// LoadStatus is the progress of the snapshot copy.
+type LoadStatus struct {
+	Tables         []TableStatus `json:"tables"`
+	CopiedRows     int64         `json:"copied_rows"`
+	CopiedBytes    int64         `json:"copied_bytes"`
+	EstimatedRows  int64         `json:"estimated_rows"`
+	EstimatedBytes int64         `json:"estimated_bytes"`
+	BytesPerSecond float64       `json:"bytes_per_second"`
+	// ETASeconds is nil while there is no estimate.
+	ETASeconds *float64 `json:"eta_seconds,omitempty"`
+}
+
+// TableStatus is the progress of one table's copy.
+type TableStatus struct {
+	Database       string `json:"database"`
+	Name           string `json:"name"`
+	CopiedRows     int64  `json:"copied_rows"`
+	CopiedBytes    int64  `json:"copied_bytes"`
+	EstimatedRows  int64  `json:"estimated_rows"`
+	EstimatedBytes int64  `json:"estimated_bytes"`
+	Complete       bool   `json:"complete"`
+}
+
+// StreamStatus is the progress of the change stream.
+type StreamStatus struct {
+	// Connected is false while the source is unreachable; the lag is then a lower bound.
+	Connected             bool    `json:"connected"`
+	LagSeconds            float64 `json:"lag_seconds"`
+	LagTransactions       uint64  `json:"lag_transactions"`
+	TransactionsPerSecond float64 `json:"transactions_per_second"`
+	BytesPerSecond        float64 `json:"bytes_per_second"`
+	// ETASeconds is nil while the lag is not shrinking.
+	ETASeconds *float64 `json:"eta_seconds,omitempty"`
+	// PurgeMarginSeconds is the time until the source may purge the oldest unapplied transaction.
+	// It is nil if the source never purges by age.
+	PurgeMarginSeconds *float64 `json:"purge_margin_seconds,omitempty"`
+}
+
+// ReverseStreamStatus is the state of the old source's replication from the cluster.
+type ReverseStreamStatus struct {
+	Running         bool   `json:"running"`
+	LagTransactions uint64 `json:"lag_transactions"`
+	Error           string `json:"error,omitempty"`
+}
