@@ -1,0 +1,125 @@
+// Package catalog holds the schema: databases, tables and the objects that are stored as SQL text.
+//
+// Every value reachable from a Catalog is immutable, so it may be shared between goroutines without
+// locks. Catalog.Apply returns a new Catalog. Database and table names are case-sensitive.
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Database is the definition of a database.
+type Database struct {
+	Name      string
+	Collation Collation
+}
+
+// Reference is a foreign key together with the table that declares it.
+type Reference struct {
+	Child      *Table
+	ForeignKey *ForeignKey
+}
+
+type tableName struct{ database, name string }
+
+// Catalog is one version of the whole schema. The zero value is the empty catalog.
+type Catalog struct {
+	// Version counts the changes applied.
+	Version uint64
+	// LastID is the largest ID assigned. Tables, indexes and counters share one sequence, and an ID
+	// is never reused.
+	LastID uint32
+	// ReservedIDs are the IDs of indexes under construction. No table refers to them yet.
+	ReservedIDs []uint32
+
+	databases map[string]*Database
+	tables    map[uint32]*Table
+	objects   map[ObjectKey]*Object
+
+	// The following maps are derived from those above.
+	tablesByName map[tableName]*Table
+	references   map[tableName][]Reference
+	triggers     map[tableName][]*Object
+}
+
+// New returns the empty catalog.
+func New() *Catalog { return &Catalog{} }
+
+// Database returns the named database, or nil.
+func (c *Catalog) Database(name string) *Database { return c.databases[name] }
+
+// Databases returns all databases, sorted by name.
+func (c *Catalog) Databases() []*Database {
+	return slices.SortedFunc(maps.Values(c.databases), func(a, b *Database) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Table returns the named table, or nil.
+func (c *Catalog) Table(database, name string) *Table {
+	return c.tablesByName[tableName{database, name}]
+}
+
+// TableByID returns the table with the given ID, or nil.
+func (c *Catalog) TableByID(id uint32) *Table { return c.tables[id] }
+
+// TableCount returns the number of tables in all databases.
+func (c *Catalog) TableCount() int { return len(c.tables) }
+
+// AllTables returns the tables of all databases, sorted by database and name.
+func (c *Catalog) AllTables() []*Table {
+	return slices.SortedFunc(maps.Values(c.tables), compareTables)
+}
+
+// Tables returns the tables of one database, sorted by name.
+func (c *Catalog) Tables(database string) []*Table {
+	var tables []*Table
+	for _, table := range c.tables {
+		if table.Database == database {
+			tables = append(tables, table)
+		}
+	}
+	slices.SortFunc(tables, compareTables)
+	return tables
+}
+
+// Object returns the named view, trigger, routine or event, or nil.
+func (c *Catalog) Object(kind ObjectKind, database, name string) *Object {
+	return c.objects[NewObjectKey(kind, database, name)]
+}
+
+// AllObjects returns the objects of all databases, sorted by database, kind and name.
+func (c *Catalog) AllObjects() []*Object {
+	return slices.SortedFunc(maps.Values(c.objects), compareObjects)
+}
+
+// Objects returns the objects of one kind in one database, sorted by name.
+func (c *Catalog) Objects(kind ObjectKind, database string) []*Object {
+	var objects []*Object
+	for key, object := range c.objects {
+		if key.Kind == kind && key.Database == database {
+			objects = append(objects, object)
+		}
+	}
+	slices.SortFunc(objects, compareObjects)
+	return objects
+}
+
+// Triggers returns the triggers of table in firing order. The caller must not modify the slice.
+func (c *Catalog) Triggers(table *Table) []*Object {
+	return c.triggers[tableName{table.Database, table.Name}]
+}
+
+// ReferencingForeignKeys returns the foreign keys whose parent is table, in the order in which
+// InnoDB executes them: by database and constraint name. The caller must not modify the slice.
+func (c *Catalog) ReferencingForeignKeys(table *Table) []Reference {
+	return c.references[tableName{table.Database, table.Name}]
+}
+
+func compareTables(a, b *Table) int {
+	return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
+}
+
+func compareObjects(a, b *Object) int {
+	return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
+}

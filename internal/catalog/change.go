@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// ErrVersionMismatch means that a Change was planned against another version of the catalog.
+var ErrVersionMismatch = errors.New("catalog version mismatch")
+
+// Change is the difference between two consecutive catalogs. Drops apply before puts, and a put
+// replaces the entry with the same name (databases), ID (tables) or key (objects).
+type Change struct {
+	// BaseVersion is the Version of the only catalog that the change applies to.
+	BaseVersion uint64
+	// LastID raises Catalog.LastID; it covers every ID that the change introduces.
+	LastID uint32 `json:",omitempty"`
+
+	DropDatabases []string    `json:",omitempty"`
+	DropTables    []uint32    `json:",omitempty"`
+	DropObjects   []ObjectKey `json:",omitempty"`
+	PutDatabases  []*Database `json:",omitempty"`
+	PutTables     []*Table    `json:",omitempty"`
+	PutObjects    []*Object   `json:",omitempty"`
+
+	// ReserveIDs and ReleaseIDs edit Catalog.ReservedIDs. A released ID that no table uses is retired.
+	ReserveIDs []uint32 `json:",omitempty"`
+	ReleaseIDs []uint32 `json:",omitempty"`
+}
+
+// Apply returns the catalog after change. It does not modify c.
+func (c *Catalog) Apply(change *Change) (*Catalog, error) {
+	if change.BaseVersion != c.Version {
+		return nil, fmt.Errorf("%w: change has base version %d, catalog has version %d", ErrVersionMismatch, change.BaseVersion, c.Version)
+	}
+	next := &Catalog{
+		Version:   c.Version + 1,
+		LastID:    max(c.LastID, change.LastID),
+		databases: cloneMap(c.databases),
+		tables:    cloneMap(c.tables),
+		objects:   cloneMap(c.objects),
+	}
+	for _, id := range slices.Concat(c.ReservedIDs, change.ReserveIDs) {
+		if !slices.Contains(change.ReleaseIDs, id) {
+			next.ReservedIDs = append(next.ReservedIDs, id)
+		}
+	}
+	for _, name := range change.DropDatabases {
+		delete(next.databases, name)
+	}
+	for _, id := range change.DropTables {
+		delete(next.tables, id)
+	}
+	for _, key := range change.DropObjects {
+		delete(next.objects, key)
+	}
+	for _, database := range change.PutDatabases {
+		next.databases[database.Name] = database
+	}
+	for _, table := range change.PutTables {
+		if err := validateTable(table); err != nil {
+			return nil, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
+		}
+		next.tables[table.ID] = table
+		next.LastID = max(next.LastID, table.ID, slices.Max(table.listStorageIDs()))
+	}
+	for _, object := range change.PutObjects {
+		next.objects[object.Key()] = object
+	}
+	if err := next.buildLookupMaps(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// ListRetiredIDs returns, in ascending order, the index and counter IDs that c uses and that the
+// catalog after change does not. Their entries and counters are deleted with the change.
+func (c *Catalog) ListRetiredIDs(change *Change) []uint32 {
+	retired := map[uint32]bool{}
+	for _, id := range change.ReleaseIDs {
+		retired[id] = slices.Contains(c.ReservedIDs, id)
+	}
+	replacedTableIDs := slices.Clone(change.DropTables)
+	for _, table := range change.PutTables {
+		replacedTableIDs = append(replacedTableIDs, table.ID)
+	}
+	for _, tableID := range replacedTableIDs {
+		if table := c.tables[tableID]; table != nil {
+			for _, id := range table.listStorageIDs() {
+				retired[id] = true
+			}
+		}
+	}
+	for _, table := range change.PutTables {
+		for _, id := range table.listStorageIDs() {
+			delete(retired, id)
+		}
+	}
+	maps.DeleteFunc(retired, func(id uint32, isRetired bool) bool { return id == 0 || !isRetired })
+	return slices.Sorted(maps.Keys(retired))
+}
+
+func (t *Table) listStorageIDs() []uint32 {
+	ids := []uint32{t.AutoIncrementCounterID}
+	for _, index := range t.ListStoredIndexes() {
+		ids = append(ids, index.ID)
+	}
+	return ids
+}
+
+func (c *Catalog) buildLookupMaps() error {
+	c.tablesByName = make(map[tableName]*Table, len(c.tables))
+	c.references = map[tableName][]Reference{}
+	c.triggers = map[tableName][]*Object{}
+	for _, table := range c.tables {
+		name := tableName{table.Database, table.Name}
+		if c.databases[table.Database] == nil {
+			return fmt.Errorf("table %s has no database", table.QualifiedName())
+		}
+		if c.tablesByName[name] != nil {
+			return fmt.Errorf("two tables are named %s", table.QualifiedName())
+		}
+		c.tablesByName[name] = table
+		for _, foreignKey := range table.ForeignKeys {
+			parent := tableName{foreignKey.ReferencedDatabase, foreignKey.ReferencedTable}
+			c.references[parent] = append(c.references[parent], Reference{Child: table, ForeignKey: foreignKey})
+		}
+	}
+	for _, references := range c.references {
+		slices.SortFunc(references, func(a, b Reference) int {
+			return cmp.Or(cmp.Compare(a.Child.Database, b.Child.Database),
+				cmp.Compare(a.ForeignKey.Name, b.ForeignKey.Name), cmp.Compare(a.Child.Name, b.Child.Name))
+		})
+	}
+	for _, object := range c.objects {
+		if c.databases[object.Database] == nil {
+			return fmt.Errorf("%s %q has no database %q", object.Kind, object.Name, object.Database)
+		}
+		if object.Kind == ObjectTrigger {
+			table := tableName{object.Database, object.Table}
+			c.triggers[table] = append(c.triggers[table], object)
+		}
+	}
+	for _, triggers := range c.triggers {
+		slices.SortFunc(triggers, func(a, b *Object) int { return cmp.Or(a.Order-b.Order, compareObjects(a, b)) })
+	}
+	return nil
+}
+
+// validateTable checks the invariants that the row and key codecs index slices by.
+func validateTable(table *Table) error {
+	if table.Primary == nil {
+		return errors.New("primary index is missing")
+	}
+	positions := slices.DeleteFunc(slices.Clone(table.CellColumns), func(position int) bool { return position == DroppedColumn })
+	if table.CellColumns != nil && len(positions) != len(table.Columns) {
+		return fmt.Errorf("%d cells store %d columns", len(positions), len(table.Columns))
+	}
+	for _, index := range table.ListStoredIndexes() {
+		if index == nil {
+			return errors.New("index definition is missing")
+		}
+		for _, part := range index.Parts {
+			positions = append(positions, part.Column)
+		}
+	}
+	for _, foreignKey := range table.ForeignKeys {
+		if foreignKey == nil {
+			return errors.New("foreign key definition is missing")
+		}
+		positions = append(positions, foreignKey.Columns...)
+	}
+	for _, position := range positions {
+		if position < 0 || position >= len(table.Columns) {
+			return fmt.Errorf("column position %d is outside the %d columns", position, len(table.Columns))
+		}
+	}
+	return nil
+}
+
+func cloneMap[K comparable, V any](source map[K]V) map[K]V {
+	if source == nil {
+		return map[K]V{}
+	}
+	return maps.Clone(source)
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import "strings"
+
+// ObjectKind is the kind of a schema object that is stored as SQL text.
+type ObjectKind string
+
+// The kinds of objects. Events are stored but never run.
+const (
+	ObjectView      ObjectKind = "VIEW"
+	ObjectTrigger   ObjectKind = "TRIGGER"
+	ObjectProcedure ObjectKind = "PROCEDURE"
+	ObjectFunction  ObjectKind = "FUNCTION"
+	ObjectEvent     ObjectKind = "EVENT"
+)
+
+// Object is a view, trigger, routine or event.
+type Object struct {
+	Kind     ObjectKind
+	Database string
+	Name     string
+	// SQL is a complete CREATE statement in UTF-8 with a DEFINER clause and an unqualified name.
+	SQL string
+	// Body is the SELECT of a view, or the text after FOR EACH ROW of a trigger.
+	Body string `json:",omitempty"`
+	// DefaultDatabase resolves the unqualified names in the Body of a view.
+	DefaultDatabase string `json:",omitempty"`
+	// ColumnNames is the explicit column list of a view.
+	ColumnNames []string `json:",omitempty"`
+	DefinerUser string
+	DefinerHost string
+	// SecurityInvoker is true for a view or routine with SQL SECURITY INVOKER.
+	SecurityInvoker bool `json:",omitempty"`
+	// SQLMode and Collation (collation_connection) are those of the session that created the object.
+	SQLMode   string
+	Collation Collation
+	// Table, Timing (BEFORE, AFTER) and Event (INSERT, UPDATE, DELETE) describe a trigger. Triggers
+	// that agree in all three fire in ascending Order.
+	Table  string `json:",omitempty"`
+	Timing string `json:",omitempty"`
+	Event  string `json:",omitempty"`
+	Order  int    `json:",omitempty"`
+}
+
+// ObjectKey identifies an object.
+type ObjectKey struct {
+	Kind     ObjectKind
+	Database string
+	Name     string
+}
+
+// NewObjectKey returns the key of an object. As in MySQL, only view names are case-sensitive.
+func NewObjectKey(kind ObjectKind, database, name string) ObjectKey {
+	if kind != ObjectView {
+		name = strings.ToLower(name)
+	}
+	return ObjectKey{Kind: kind, Database: database, Name: name}
+}
+
+// Key returns the key of o.
+func (o *Object) Key() ObjectKey { return NewObjectKey(o.Kind, o.Database, o.Name) }

@@ -1,0 +1,279 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+)
+
+// Table is the definition of a base table. Code outside the ddl package never modifies one.
+type Table struct {
+	// ID is unique in the cluster and survives RENAME, TRUNCATE and ALTER.
+	ID       uint32
+	Database string
+	Name     string
+	// Version increases with every change of the definition.
+	Version uint32
+	Columns []Column
+	// CellColumns maps each cell of a stored row to its position in Columns, or to DroppedColumn.
+	// Nil is the identity. ADD COLUMN appends a cell, so an older row is a prefix of a newer one.
+	CellColumns []int `json:",omitempty"`
+	// Primary holds the rows and is never nil. It is the PRIMARY KEY, else the first unique index
+	// on whole NOT NULL columns, else an IndexRowID.
+	Primary *Index
+	// Indexes are the secondary indexes that have entries. Writers maintain all of them. A table
+	// with an IndexRowID has one IndexRowHash here, which users do not see.
+	Indexes []*Index `json:",omitempty"`
+	// DeclaredIndexes have a definition but no entries: FULLTEXT, SPATIAL and functional indexes.
+	DeclaredIndexes []*Index      `json:",omitempty"`
+	ForeignKeys     []*ForeignKey `json:",omitempty"`
+	Checks          []Check       `json:",omitempty"`
+	// AutoIncrementCounterID names the AUTO_INCREMENT counter, which holds the largest value used.
+	// Counters only advance, so TRUNCATE assigns a new ID. The row ID counter is Primary.ID.
+	AutoIncrementCounterID uint32
+	Collation              Collation
+	Engine                 string
+	Comment                string `json:",omitempty"`
+	// Options are the storage options that have no effect here, such as ROW_FORMAT.
+	Options []TableOption `json:",omitempty"`
+	// Partitioning is nil for a table that is not partitioned. Rows are stored alike in both cases.
+	Partitioning *Partitioning `json:",omitempty"`
+}
+
+// DroppedColumn marks a cell in Table.CellColumns whose column no longer exists.
+const DroppedColumn = -1
+
+// TableOption is a name and the text that SHOW CREATE TABLE prints as its value.
+type TableOption struct{ Name, Value string }
+
+// Column is the definition of a column.
+type Column struct {
+	Name     string
+	Type     Type
+	Nullable bool `json:",omitempty"`
+	// Default is nil if the column has no default: an INSERT that omits it fails in strict mode,
+	// unless it is AutoIncrement or Generated.
+	Default *Default `json:",omitempty"`
+	// OnUpdateCurrentTimestamp has the precision Type.Scale.
+	OnUpdateCurrentTimestamp bool       `json:",omitempty"`
+	AutoIncrement            bool       `json:",omitempty"`
+	Generated                *Generated `json:",omitempty"`
+	Invisible                bool       `json:",omitempty"`
+	Comment                  string     `json:",omitempty"`
+	SRID                     *uint32    `json:",omitempty"`
+	// HasExplicitCollation makes SHOW CREATE TABLE print the character set and collation.
+	HasExplicitCollation bool `json:",omitempty"`
+	// Backfill is the rowcodec.Value of the column in rows stored before it was added.
+	Backfill []byte
+}
+
+// Default is a column's default: an expression, CURRENT_TIMESTAMP, or else the constant Value.
+type Default struct {
+	// Value is a rowcodec.Value; nil is NULL.
+	Value []byte
+	// CurrentTimestamp has the precision Type.Scale.
+	CurrentTimestamp bool `json:",omitempty"`
+	// Expression is SQL text with backtick quoting and backslash escapes, as are all expressions here.
+	Expression string `json:",omitempty"`
+}
+
+// Generated describes a generated column. Its values are stored in the row even if it is virtual.
+type Generated struct {
+	Expression string
+	Stored     bool `json:",omitempty"`
+}
+
+// IndexKind tells how the entries of an index are derived. The values are stored.
+type IndexKind uint8
+
+// The kinds of indexes.
+const (
+	// IndexOrdered is an ordinary index, sorted by its parts.
+	IndexOrdered IndexKind = iota
+	// IndexRowID is the hidden primary index of a table without a usable key. It has no parts.
+	IndexRowID
+	// IndexRowHash is the hidden index that finds rows of such a table by a hash of its parts.
+	IndexRowHash
+	IndexFullText
+	IndexSpatial
+	IndexFunctional
+)
+
+// PrimaryKeyName is the name of an index declared as PRIMARY KEY.
+const PrimaryKeyName = "PRIMARY"
+
+// Index is the definition of an index.
+type Index struct {
+	// ID is unique in the cluster and is the key prefix of the entries. It is 0 for a declared index.
+	ID     uint32
+	Name   string
+	Kind   IndexKind   `json:",omitempty"`
+	Unique bool        `json:",omitempty"`
+	Parts  []IndexPart `json:",omitempty"`
+	// Ordinal is the position of the index in SHOW CREATE TABLE.
+	Ordinal   int    `json:",omitempty"`
+	Invisible bool   `json:",omitempty"`
+	Comment   string `json:",omitempty"`
+	// Implicit marks an index created for a foreign key; a later index that covers it replaces it.
+	Implicit bool `json:",omitempty"`
+	// UsingBTree, KeyBlockSize and Parser only affect SHOW CREATE TABLE.
+	UsingBTree   bool   `json:",omitempty"`
+	KeyBlockSize int    `json:",omitempty"`
+	Parser       string `json:",omitempty"`
+}
+
+// IndexPart is one column of an index.
+type IndexPart struct {
+	// Column is a position in Table.Columns. It is meaningless if Expression is set.
+	Column int
+	// PrefixLength counts characters (bytes for binary strings); 0 is the whole value.
+	PrefixLength int  `json:",omitempty"`
+	Descending   bool `json:",omitempty"`
+	// Expression is set only in an IndexFunctional.
+	Expression string `json:",omitempty"`
+}
+
+// IsHidden reports whether the index is internal, so that no SQL statement shows or uses it.
+func (i *Index) IsHidden() bool { return i.Kind == IndexRowID || i.Kind == IndexRowHash }
+
+// StartsWith reports whether the leading parts of the index are exactly the given whole columns.
+func (i *Index) StartsWith(columns []int) bool {
+	return i.Kind == IndexOrdered && len(i.Parts) >= len(columns) &&
+		slices.EqualFunc(i.Parts[:len(columns)], columns, func(part IndexPart, column int) bool {
+			return part.Column == column && part.PrefixLength == 0
+		})
+}
+
+// ReferentialAction is the ON DELETE or ON UPDATE action of a foreign key. The values are stored.
+type ReferentialAction uint8
+
+// The referential actions. InnoDB executes NO ACTION and SET DEFAULT as RESTRICT.
+const (
+	ActionNoAction ReferentialAction = iota
+	ActionRestrict
+	ActionCascade
+	ActionSetNull
+	ActionSetDefault
+)
+
+// String returns the SQL keywords of a.
+func (a ReferentialAction) String() string {
+	return [...]string{"NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"}[a]
+}
+
+// ForeignKey is a constraint of the child table. The parent is referred to by name, because with
+// foreign_key_checks=0 it may not exist.
+type ForeignKey struct {
+	Name string
+	// Columns are positions in the child's Table.Columns.
+	Columns            []int
+	ReferencedDatabase string
+	ReferencedTable    string
+	ReferencedColumns  []string
+	OnDelete           ReferentialAction `json:",omitempty"`
+	OnUpdate           ReferentialAction `json:",omitempty"`
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	Name       string
+	Expression string
+	Enforced   bool
+}
+
+// Partitioning is the PARTITION BY clause of a table.
+type Partitioning struct {
+	// Method is HASH, KEY, RANGE or LIST.
+	Method string
+	Linear bool `json:",omitempty"`
+	// Expression is empty for KEY, RANGE COLUMNS and LIST COLUMNS, which have Columns.
+	Expression string   `json:",omitempty"`
+	Columns    []string `json:",omitempty"`
+	// Count is the value of the PARTITIONS clause, or 0.
+	Count           int           `json:",omitempty"`
+	Subpartitioning *Partitioning `json:",omitempty"`
+	Partitions      []Partition   `json:",omitempty"`
+}
+
+// Partition is one named partition.
+type Partition struct {
+	Name string
+	// Values holds tuples of SQL expressions: one upper bound for RANGE, where an element may be
+	// MAXVALUE, and all members for LIST.
+	Values        [][]string `json:",omitempty"`
+	Comment       string     `json:",omitempty"`
+	Subpartitions []string   `json:",omitempty"`
+}
+
+// QualifiedName returns `database`.`table`.
+func (t *Table) QualifiedName() string {
+	return QuoteIdentifier(t.Database) + "." + QuoteIdentifier(t.Name)
+}
+
+// HasRowID reports whether rows are keyed by a hidden row ID instead of by their columns.
+func (t *Table) HasRowID() bool { return t.Primary.Kind == IndexRowID }
+
+// RowHashIndex returns the hidden hash index of a table that HasRowID, or nil.
+func (t *Table) RowHashIndex() *Index {
+	for _, index := range t.Indexes {
+		if index.Kind == IndexRowHash {
+			return index
+		}
+	}
+	return nil
+}
+
+// FindColumn returns the position of the named column, ignoring case, or -1.
+func (t *Table) FindColumn(name string) int {
+	for position := range t.Columns {
+		if strings.EqualFold(t.Columns[position].Name, name) {
+			return position
+		}
+	}
+	return -1
+}
+
+// FindColumns returns the positions of the named columns, or false if one does not exist.
+func (t *Table) FindColumns(names []string) ([]int, bool) {
+	positions := make([]int, len(names))
+	for i, name := range names {
+		if positions[i] = t.FindColumn(name); positions[i] < 0 {
+			return nil, false
+		}
+	}
+	return positions, true
+}
+
+// FindAutoIncrementColumn returns the position of the AUTO_INCREMENT column, or -1.
+func (t *Table) FindAutoIncrementColumn() int {
+	for position := range t.Columns {
+		if t.Columns[position].AutoIncrement {
+			return position
+		}
+	}
+	return -1
+}
+
+// FindIndexStartingWith returns an index, possibly Primary, that StartsWith columns, or nil.
+func (t *Table) FindIndexStartingWith(columns []int) *Index {
+	if t.Primary.StartsWith(columns) {
+		return t.Primary
+	}
+	for _, index := range t.Indexes {
+		if index.StartsWith(columns) {
+			return index
+		}
+	}
+	return nil
+}
+
+// ListStoredIndexes returns Primary followed by Indexes.
+func (t *Table) ListStoredIndexes() []*Index {
+	return append([]*Index{t.Primary}, t.Indexes...)
+}
+
+// ListUserIndexes returns the indexes that SHOW CREATE TABLE lists, in its order.
+func (t *Table) ListUserIndexes() []*Index {
+	indexes := slices.DeleteFunc(append(t.ListStoredIndexes(), t.DeclaredIndexes...), (*Index).IsHidden)
+	slices.SortStableFunc(indexes, func(a, b *Index) int { return a.Ordinal - b.Ordinal })
+	return indexes
+}
