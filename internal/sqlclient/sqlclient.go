@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"database/sql"
 	"errors"
+	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -49,6 +50,12 @@ func GetErrorNumber(err error) uint16 {
 		return serverError.Number
 	}
 	return 0
+}
+
+// IsDialError reports whether err arose before a connection existed, so that nothing was sent.
+func IsDialError(err error) bool {
+	networkError, ok := errors.AsType[*net.OpError](err)
+	return ok && networkError.Op == "dial"
 }
 
 // QuoteIdentifier returns name as a SQL identifier.

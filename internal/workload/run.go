@@ -84,7 +84,7 @@ func (r *Run) runClient(ctx context.Context, endpointIndex int) {
 			return
 		}
 		id := r.ledger.begin(r.options.Endpoints[endpointIndex].Address, dueTime)
-		outcome, err := ExecuteTransaction(pools[endpointIndex], r.dataset.formatStatements(id))
+		outcome, err := r.execute(pools[endpointIndex], id)
 		r.ledger.finish(id, outcome, err)
 		if err != nil {
 			endpointIndex = (endpointIndex + 1) % len(pools)
@@ -107,24 +107,37 @@ func (r *Run) takeDueTime() time.Time {
 	return dueTime
 }
 
-// ExecuteTransaction runs statements in one transaction and returns what the client knows of its outcome.
-func ExecuteTransaction(pool *sql.DB, statements []string) (Outcome, error) {
+// execute ignores the end of the run, so that stopping adds no unknown outcomes.
+func (r *Run) execute(pool *sql.DB, id int64) (Outcome, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), TransactionTimeout)
 	defer cancel()
-	// sql.Tx is not used because its Commit takes no context and would wait forever on a paused server.
+	return ExecuteTransaction(ctx, pool, "BEGIN", func(connection *sql.Conn) error {
+		for _, statement := range r.dataset.formatStatements(id) {
+			if _, err := connection.ExecContext(ctx, statement); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ExecuteTransaction runs beginStatement, body and COMMIT, and returns what the client knows of the outcome.
+// It avoids sql.Tx, whose Commit takes no context and would wait forever on a paused server.
+func ExecuteTransaction(ctx context.Context, pool *sql.DB, beginStatement string, body func(*sql.Conn) error) (Outcome, error) {
 	connection, err := pool.Conn(ctx)
 	if err != nil {
 		return Refused, err
 	}
 	defer connection.Close()
-	for _, statement := range append([]string{"BEGIN"}, statements...) {
-		if _, err := connection.ExecContext(ctx, statement); err != nil {
-			if _, rollbackError := connection.ExecContext(ctx, "ROLLBACK"); rollbackError != nil {
-				// The next BEGIN on this connection would commit the partial transaction.
-				_ = connection.Raw(func(any) error { return driver.ErrBadConn })
-			}
-			return Refused, err
+	if _, err = connection.ExecContext(ctx, beginStatement); err == nil {
+		err = body(connection)
+	}
+	if err != nil {
+		if _, rollbackError := connection.ExecContext(ctx, "ROLLBACK"); rollbackError != nil {
+			// The next BEGIN on this connection would commit the partial transaction.
+			_ = connection.Raw(func(any) error { return driver.ErrBadConn })
 		}
+		return Refused, err
 	}
 	_, err = connection.ExecContext(ctx, "COMMIT")
 	return ClassifyCommit(err), err

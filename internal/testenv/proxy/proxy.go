@@ -1,0 +1,131 @@
+// Package proxy is a loopback TCP proxy that blocks, delays and drops traffic.
+package proxy
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+// Direction is one of the two byte streams of a connection.
+type Direction int
+
+const (
+	// ToTarget carries what the dialing side sends.
+	ToTarget Direction = iota
+	// FromTarget carries what the target sends.
+	FromTarget
+)
+
+// Condition is the state of one direction.
+type Condition struct {
+	// Blocked holds bytes back, as a partition does until TCP retransmits them.
+	Blocked bool
+	// Delay is added to each read of up to 64 KiB, so it also limits bandwidth.
+	Delay time.Duration
+}
+
+// Proxy forwards connections to one target.
+type Proxy struct {
+	listener net.Listener
+	target   string
+
+	mutex       sync.Mutex
+	changed     *sync.Cond
+	conditions  [2]Condition
+	connections map[net.Conn]struct{}
+}
+
+// Start listens on a free loopback port and forwards to target.
+func Start(target string) (*Proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	proxy := &Proxy{listener: listener, target: target, connections: map[net.Conn]struct{}{}}
+	proxy.changed = sync.NewCond(&proxy.mutex)
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go proxy.serve(client)
+		}
+	}()
+	return proxy, nil
+}
+
+// Address returns the address to dial instead of the target.
+func (p *Proxy) Address() string { return p.listener.Addr().String() }
+
+// SetCondition replaces the condition of direction, for existing connections too.
+func (p *Proxy) SetCondition(direction Direction, condition Condition) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.conditions[direction] = condition
+	p.changed.Broadcast()
+}
+
+// DropConnections closes the current connections and discards the bytes that they hold back.
+func (p *Proxy) DropConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for connection := range p.connections {
+		_ = connection.Close()
+	}
+	clear(p.connections)
+	p.changed.Broadcast()
+}
+
+// Close stops the proxy.
+func (p *Proxy) Close() {
+	_ = p.listener.Close()
+	p.DropConnections()
+}
+
+func (p *Proxy) serve(client net.Conn) {
+	defer client.Close()
+	server, err := net.Dial("tcp", p.target)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	p.mutex.Lock()
+	p.connections[client], p.connections[server] = struct{}{}, struct{}{}
+	p.mutex.Unlock()
+
+	finished := make(chan struct{}, 2)
+	go func() { p.forward(client, server, ToTarget); finished <- struct{}{} }()
+	go func() { p.forward(server, client, FromTarget); finished <- struct{}{} }()
+	<-finished
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.connections, client)
+	delete(p.connections, server)
+	p.changed.Broadcast()
+}
+
+func (p *Proxy) forward(from, to net.Conn, direction Direction) {
+	buffer := make([]byte, 64<<10)
+	for {
+		length, readError := from.Read(buffer)
+		// The end of the stream is held back too: a partitioned peer does not learn that the other side closed.
+		time.Sleep(p.waitUntilUnblocked(from, direction).Delay)
+		if _, err := to.Write(buffer[:length]); err != nil || readError != nil {
+			return
+		}
+	}
+}
+
+func (p *Proxy) waitUntilUnblocked(connection net.Conn, direction Direction) Condition {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for {
+		if _, isOpen := p.connections[connection]; !isOpen || !p.conditions[direction].Blocked {
+			return p.conditions[direction]
+		}
+		p.changed.Wait()
+	}
+}
