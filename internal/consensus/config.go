@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/membership"
+)
+
+// Member is one node of the cluster.
+type Member = membership.Member
+
+// StateMachine is the replicated state. Apply and Install are never called
+// concurrently with each other. The other methods may be called at any time
+// except during Install.
+type StateMachine interface {
+	// Apply applies consecutive committed entries. It must not modify Data,
+	// and may retain it. An error stops the node.
+	Apply(entries []command.Entry) error
+	// Applied returns the last applied entry and the last Entry.Configuration.
+	Applied() (index, term uint64, configuration []byte)
+	// DurableIndex returns an applied index that survives a power loss.
+	DurableIndex() uint64
+	// Flush advances DurableIndex to the applied index.
+	Flush() error
+	// Checkpoint creates directory, with a synced copy of the state at index.
+	Checkpoint(directory string) (index, term uint64, configuration []byte, err error)
+	// Install replaces the state, atomically and durably, with the checkpoint
+	// in directory. It may move or link the files; the caller removes the rest.
+	Install(directory string) error
+	// Size returns the bytes that the state occupies on disk.
+	Size() int64
+}
+
+// Config configures a Node. Only Directory is required.
+type Config struct {
+	// Directory holds the identity, the log, bulk files and snapshots. It must
+	// be on the same filesystem as the state machine, which links files from it.
+	Directory string
+	// PeerAddress is the host:port at which other members reach this node. It
+	// is empty for a lone member, which opens no listener.
+	PeerAddress string
+	// ListenAddress is the address to bind. The default is PeerAddress.
+	ListenAddress string
+	// SQLAddress is published to the other members as Member.SQLAddress.
+	SQLAddress string
+	// InitialPeers are peer addresses, used only while the directory is empty.
+	// If any of them belongs to a cluster, this node joins it. If all of them
+	// are empty and have the same list, they form a new cluster. A node that is
+	// not in its own list only joins. An empty list forms a one-member cluster.
+	InitialPeers []string
+	// DialAddresses maps a peer address to the address to dial in its place,
+	// such as a proxy's.
+	DialAddresses map[string]string
+	// TLS enables mutual TLS between members; see transport.LoadTLSConfig.
+	// Without it every peer address must be a loopback address.
+	TLS *tls.Config
+	// Secret authenticates peers when TLS is nil. All members need the same one.
+	Secret string
+
+	// TrustDisk is the operator's override: the node votes at once, without
+	// evidence that its directory is not an old copy. If it is one, acknowledged
+	// writes can be lost. Use it for one start only.
+	TrustDisk bool
+	// WitnessDirectory is on a memory-backed filesystem, outside Directory. The
+	// default is under /dev/shm.
+	WitnessDirectory string
+
+	// ElectionTimeout is the time without a leader's messages after which a
+	// follower campaigns. The default is 500 ms.
+	ElectionTimeout time.Duration
+	// LogRetentionBytes bounds the log and bulk files retained for a member that
+	// is behind. The default is a quarter of the state's size, at least 2 GiB.
+	LogRetentionBytes int64
+	// SnapshotBytesPerSecond limits the rate at which this node receives a
+	// snapshot. The default is 400 MiB/s.
+	SnapshotBytesPerSecond int64
+
+	// FS is the filesystem of Directory. The default is vfs.Default.
+	FS     vfs.FS
+	Logger *slog.Logger
+}
+
+const (
+	defaultElectionTimeout        = 500 * time.Millisecond
+	minimumElectionTimeout        = 50 * time.Millisecond
+	defaultSnapshotBytesPerSecond = 400 << 20
+)
+
+// resolveConfig validates config and fills in its defaults.
+func resolveConfig(config Config) (Config, error) {
+	config.ListenAddress = cmp.Or(config.ListenAddress, config.PeerAddress)
+	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, defaultElectionTimeout)
+	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	config.InitialPeers = slices.Sorted(slices.Values(config.InitialPeers))
+	switch {
+	case config.Directory == "":
+		return config, errors.New("consensus directory is empty")
+	case config.ElectionTimeout < minimumElectionTimeout:
+		return config, fmt.Errorf("election timeout %s is below the minimum %s", config.ElectionTimeout, minimumElectionTimeout)
+	case config.LogRetentionBytes < 0 || config.SnapshotBytesPerSecond < 0:
+		return config, fmt.Errorf("log retention %d or snapshot rate %d is negative", config.LogRetentionBytes, config.SnapshotBytesPerSecond)
+	case config.PeerAddress == "" && (len(config.InitialPeers) > 0 || config.ListenAddress != ""):
+		return config, errors.New("initial peers and a peer listen address require a peer address")
+	case len(config.InitialPeers) > membership.MaximumMemberCount:
+		return config, fmt.Errorf("%d initial peers exceed the maximum of %d", len(config.InitialPeers), membership.MaximumMemberCount)
+	case len(slices.Compact(slices.Clone(config.InitialPeers))) != len(config.InitialPeers):
+		return config, fmt.Errorf("initial peers %v contain a duplicate", config.InitialPeers)
+	}
+	return config, nil
+}

@@ -1,0 +1,62 @@
+package consensus
+
+// Role is a member's function in the cluster.
+type Role string
+
+// The roles in Status and MemberStatus.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLearner   Role = "learner"
+	// RoleJoining is a node that is not a member yet, or must replace its id.
+	RoleJoining Role = "joining"
+	// RoleRecovering is a restarted node that cannot rule out an old disk yet.
+	RoleRecovering Role = "recovering"
+	RoleStopped    Role = "stopped"
+	// RoleUnreachable is a member from which this node has no recent report.
+	RoleUnreachable Role = "unreachable"
+)
+
+// Status is one node's view of itself and of the cluster.
+type Status struct {
+	ClusterID string `json:"cluster_id"`
+	ID        uint64 `json:"id"`
+	Role      Role   `json:"role"`
+	Term      uint64 `json:"term"`
+	// LeaderID is zero when no leader is known.
+	LeaderID uint64 `json:"leader_id"`
+	// WaitingFor says why the node does not vote or answer, and the remedy.
+	WaitingFor string `json:"waiting_for,omitempty"`
+
+	FirstIndex   uint64 `json:"first_index"`
+	LastIndex    uint64 `json:"last_index"`
+	CommitIndex  uint64 `json:"commit_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// LogBytes counts the retained log and bulk files.
+	LogBytes int64 `json:"log_bytes"`
+	// LeaderChangeCount counts the leaders seen since the process started.
+	LeaderChangeCount uint64 `json:"leader_change_count"`
+
+	Members []MemberStatus `json:"members"`
+	// Snapshot is set while this node receives a snapshot.
+	Snapshot *SnapshotStatus `json:"snapshot,omitempty"`
+}
+
+// MemberStatus is the last known state of a member, on any node.
+type MemberStatus struct {
+	Member
+	Role      Role `json:"role"`
+	Reachable bool `json:"reachable"`
+	// LastIndex is the last entry that the member has synced.
+	LastIndex    uint64 `json:"last_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+}
+
+// SnapshotStatus is the progress of a snapshot transfer.
+type SnapshotStatus struct {
+	Source        string `json:"source"`
+	Index         uint64 `json:"index"`
+	ReceivedBytes int64  `json:"received_bytes"`
+	TotalBytes    int64  `json:"total_bytes"`
+}
