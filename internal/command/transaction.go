@@ -1,0 +1,116 @@
+package command
+
+import (
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/gtid"
+)
+
+// Origin tells who wrote a transaction. The values are stored.
+type Origin uint8
+
+const (
+	// OriginInternal is the cluster's own bookkeeping. It has no GTID and no Gate stops it.
+	OriginInternal Origin = iota
+	// OriginClient gets the cluster's next GTID and goes to the binlog.
+	OriginClient
+	// OriginUpstream carries transactions of the source, identified by Transaction.GTIDs.
+	OriginUpstream
+)
+
+// Transaction is one atomic change of the replicated state. Its parts take effect in the order
+// Conditions, Catalog, DeleteSpans, Rows, Writes.
+//
+// A transaction with Files has no Rows and no Writes, and its files overlap neither each other,
+// nor DeleteSpans, nor an index that Catalog retires.
+type Transaction struct {
+	Origin Origin
+	// GTIDs are added to the upstream set. The transaction is refused if the set has any of them.
+	GTIDs gtid.Set
+	// ResetGTIDs replaces the upstream set before GTIDs are added.
+	ResetGTIDs *gtid.Set
+	// CommitTime is stored in microseconds. The zero value is replaced by the leader's clock.
+	CommitTime time.Time
+	Conditions Conditions
+
+	Catalog *catalog.Change
+	// Statement is the text that the binlog carries for a transaction of OriginClient.
+	Statement *Statement
+
+	// Rows are in execution order; a key may repeat. The leader derives the changes of index
+	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps Before in the log.
+	Rows []RowChange
+	// Writes change storage keys directly, without index maintenance; a key may repeat.
+	Writes      []Write
+	DeleteSpans []Span
+	// Files are sstables to ingest.
+	Files []FileReference
+
+	Counters []CounterAdvance
+	Records  []RecordWrite
+	Gate     *Gate
+
+	// ServerUUID sets the UUID of the cluster's own GTIDs, unless it is already set.
+	ServerUUID *[16]byte
+	// RequestHash makes every member hash its state at the entry of this transaction.
+	RequestHash bool
+}
+
+// RowChange is an insert, update or delete of the row at one primary key. A change of the key is a
+// delete followed by an insert.
+type RowChange struct {
+	TableID uint32
+	// Key is the full storage key.
+	Key []byte
+	// Before and After are encoded rows; nil means that the row is absent.
+	Before, After []byte
+	// KeyChanged marks the delete of an UPDATE that changed the primary key. The next RowChange is
+	// its insert, and the binlog shows the two as one update.
+	KeyChanged bool
+}
+
+// Write sets or deletes one storage key.
+type Write struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// Span is the half-open key range [Start, End).
+type Span struct{ Start, End []byte }
+
+// Statement is a DDL or account statement with the session state that it depends on.
+type Statement struct {
+	SQL      string
+	Database string
+	SQLMode  string
+	// Collation is collation_connection, and ServerCollation is collation_server.
+	Collation, ServerCollation catalog.Collation
+	DisableForeignKeyChecks    bool
+}
+
+// CounterAdvance raises a counter to Value, the largest value used. Counters never decrease.
+type CounterAdvance struct {
+	// ID is a table's AutoIncrementCounterID, or its Primary.ID for hidden row IDs.
+	ID    uint32
+	Value uint64
+}
+
+// RecordWrite sets a named, opaque record. A nil Value deletes it. Every member keeps all records
+// in memory.
+type RecordWrite struct {
+	Name  string
+	Value []byte
+}
+
+// Conditions must all hold, or the transaction changes nothing. The leader checks them on its
+// pending state, and every member checks them again at apply.
+type Conditions struct {
+	// Records must have these values; a nil Value requires that the record is absent.
+	Records []RecordWrite
+	// NoTables requires a catalog without tables.
+	NoTables bool
+	// UpstreamGTIDs must equal the stored upstream set.
+	UpstreamGTIDs  *gtid.Set
+	CatalogVersion *uint64
+}

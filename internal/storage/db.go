@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// DB is one Pebble database. Batches become durable in commit order, each entirely or not at all,
+// when their memtable is flushed. One goroutine at a time may write; any number may read.
+type DB struct {
+	pebbleReader
+	db *pebble.DB
+	// failure ends with the first background error. Pebble retries a failed flush forever.
+	failure context.Context
+	// hasUnflushedBatch is false only if every committed batch is durable.
+	hasUnflushedBatch bool
+}
+
+// Open opens or creates the database in directory.
+func Open(directory string, options Options) (*DB, error) {
+	failure, setFailure := context.WithCancelCause(context.Background())
+	onFailure := options.OnFailure
+	options.OnFailure = func(err error) {
+		onFailure(err)
+		setFailure(err)
+	}
+	db, err := pebble.Open(directory, newPebbleOptions(options))
+	if err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
+	}
+	return &DB{pebbleReader: pebbleReader{db}, db: db, failure: failure}, nil
+}
+
+// Close closes the database without a flush. Every Snapshot and Iterator must be closed first.
+func (d *DB) Close() error { return d.db.Close() }
+
+// Writer receives changes of keys. It copies its arguments.
+type Writer interface {
+	Set(key, value []byte) error
+	Delete(key []byte) error
+}
+
+// Batch is a Writer whose changes commit atomically. A later change of a key overrides an earlier one.
+type Batch struct{ batch *pebble.Batch }
+
+// NewBatch returns an empty batch with room for size bytes.
+func (d *DB) NewBatch(size int) Batch {
+	return Batch{d.db.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(8<<20))}
+}
+
+// Set implements Writer.
+func (b Batch) Set(key, value []byte) error { return b.batch.Set(key, value, nil) }
+
+// Delete implements Writer.
+func (b Batch) Delete(key []byte) error { return b.batch.Delete(key, nil) }
+
+// DeleteRange deletes the keys of [start, end).
+func (b Batch) DeleteRange(start, end []byte) error { return b.batch.DeleteRange(start, end, nil) }
+
+// Commit makes batch visible and releases it.
+func (d *DB) Commit(batch Batch) error {
+	d.hasUnflushedBatch = true
+	if err := batch.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return batch.batch.Close()
+}
+
+// Flush makes every committed batch durable. It is a write, in the sense of DB.
+func (d *DB) Flush() error {
+	if !d.hasUnflushedBatch {
+		return nil
+	}
+	if err := d.FlushConcurrently(); err != nil {
+		return err
+	}
+	d.hasUnflushedBatch = false
+	return nil
+}
+
+// FlushConcurrently makes the batches committed before the call durable, while writes go on.
+func (d *DB) FlushConcurrently() error {
+	flushed, err := d.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-d.failure.Done():
+		return context.Cause(d.failure)
+	}
+}
+
+// Ingest atomically and durably adds sstables that do not overlap each other, and removes paths.
+func (d *DB) Ingest(paths []string) error {
+	// Without the flush, a crash could keep the files and lose an earlier batch.
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	return d.db.Ingest(context.Background(), paths)
+}
+
+// Checkpoint creates directory with hard links to the durable state. It omits unflushed batches.
+func (d *DB) Checkpoint(directory string) error { return d.db.Checkpoint(directory) }
+
+// GetDurable returns the value that key would have after a crash, or nil.
+func (d *DB) GetDurable(key []byte) ([]byte, error) {
+	iterator, err := d.db.NewIter(&pebble.IterOptions{
+		LowerBound: key, UpperBound: append(key[:len(key):len(key)], 0), OnlyReadGuaranteedDurable: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var value []byte
+	if iterator.First() {
+		value, err = iterator.ValueAndErr()
+		value = append([]byte{}, value...)
+	}
+	return value, errors.Join(err, iterator.Close())
+}
+
+// EstimateSize returns the approximate bytes on disk of the flushed keys of [start, end].
+func (d *DB) EstimateSize(start, end []byte) (uint64, error) {
+	return d.db.EstimateDiskUsage(start, end)
+}
+
+// Statistics describe the work of a DB since it was opened, and its size.
+type Statistics struct {
+	// TableBytes is the size of the live files.
+	TableBytes int64
+	// WrittenBytes counts the output of flushes and compactions.
+	WrittenBytes        uint64
+	CompactionDebtBytes uint64
+	// ReadAmplification is the number of sorted runs that a read may consult.
+	ReadAmplification      int
+	CacheHits, CacheMisses int64
+}
+
+// GetStatistics returns the current Statistics.
+func (d *DB) GetStatistics() Statistics {
+	metrics := d.db.Metrics()
+	total := metrics.Total()
+	statistics := Statistics{
+		TableBytes:          total.TablesSize + int64(metrics.BlobFiles.LiveSize),
+		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		ReadAmplification:   metrics.ReadAmp(),
+		CacheHits:           metrics.BlockCache.Hits,
+		CacheMisses:         metrics.BlockCache.Misses,
+	}
+	for _, level := range metrics.Levels {
+		statistics.WrittenBytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted
+	}
+	return statistics
+}
+
+// Snapshot is a Reader of the state at its creation.
+type Snapshot struct{ pebbleReader }
+
+// NewSnapshot returns a Snapshot of the batches committed so far.
+func (d *DB) NewSnapshot() Snapshot { return Snapshot{pebbleReader{d.db.NewSnapshot()}} }
+
+// Close releases the snapshot.
+func (s Snapshot) Close() error { return s.reader.Close() }

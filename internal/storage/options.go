@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// formatVersion is pinned so that a Pebble upgrade does not change the stored format.
+	formatVersion = pebble.FormatValueSeparation
+	// flushCategory is the category with which Pebble creates the output files of a flush.
+	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+	// memtableCount is the number of memtables at which writes stall.
+	memtableCount = 4
+)
+
+// Options configure a DB.
+type Options struct {
+	FS vfs.FS
+	// MemoryBudget bounds the block cache and the memtables together, in bytes.
+	MemoryBudget int64
+	Logger       *slog.Logger
+	// BeforeFlush is called before committed batches become durable. An error fails the flush.
+	BeforeFlush func() error
+	// OnFailure receives each failed background write and each corruption. The DB must not be
+	// written afterward.
+	OnFailure func(error)
+}
+
+// newFormatOptions returns the options that determine the layout of an sstable.
+func newFormatOptions() *pebble.Options {
+	options := &pebble.Options{FS: vfs.Default, FormatMajorVersion: formatVersion}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      16 << 10,
+		IndexBlockSize: 256 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+	}
+	return options
+}
+
+func newPebbleOptions(o Options) *pebble.Options {
+	options := newFormatOptions()
+	options.FS = flushHookFS{FS: o.FS, beforeFlush: o.BeforeFlush}
+	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
+	// The replicated log is the only write-ahead log.
+	options.DisableWAL = true
+	// A flushable ingestion is recovered from the WAL, so without one a crash loses it.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+
+	// Pebble reserves the memtables in the block cache, so CacheSize bounds both.
+	options.CacheSize = o.MemoryBudget
+	options.MemTableSize = uint64(min(max(o.MemoryBudget/(2*memtableCount), 256<<10), 256<<20))
+	options.MemTableStopWritesThreshold = memtableCount
+	options.MaxOpenFiles = 16384
+
+	options.TargetFileSizes[0] = 16 << 20
+	options.LBaseMaxBytes = 512 << 20
+	// The index files of a bulk load overlap and each adds a sublevel. Stalling writes on them
+	// would stall the whole log behind compaction.
+	options.L0StopWritesThreshold = 1000
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(2, min(runtime.GOMAXPROCS(0)/2, 6)) }
+	// Every flush and ingestion rewrites metadata. Splitting files at its end keeps that from
+	// overlapping, and so recompacting, the rows of the first table.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(startKey) == 0 || startKey[0] < FirstDataByte {
+			return pebble.SpanPolicy{PreferFastCompression: true}, []byte{FirstDataByte}, nil
+		}
+		return pebble.SpanPolicy{}, nil, nil
+	}
+
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				o.OnFailure(err)
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			o.OnFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			o.Logger.Debug("storage write stall", "reason", info.Reason)
+		},
+	}
+	return options
+}
+
+// flushHookFS calls beforeFlush when a flush creates a file. By then the flushed memtables are
+// immutable, and unlike in Pebble's FlushBegin event the database mutex is not held.
+type flushHookFS struct {
+	vfs.FS
+	beforeFlush func() error
+}
+
+func (fs flushHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory && fs.beforeFlush != nil {
+		if err := fs.beforeFlush(); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs flushHookFS) Unwrap() vfs.FS { return fs.FS }
+
+type pebbleLogger struct {
+	logger    *slog.Logger
+	onFailure func(error)
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf never returns, because Pebble's state is undefined after it.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.onFailure(fmt.Errorf(format, arguments...))
+	select {}
+}

@@ -1,0 +1,151 @@
+// Package storage is the ordered key-value store of one member: Pebble without a write-ahead log,
+// and the sstables that it ingests. It does not interpret keys or values.
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// FirstDataByte is the smallest first byte of a row or index key. Smaller keys are metadata.
+const FirstDataByte = 0x10
+
+// Reader reads one consistent state.
+type Reader interface {
+	// Get appends the value of key to dst. It returns dst unchanged if key is absent.
+	Get(dst, key []byte) (value []byte, found bool, err error)
+	// NewIterator returns the keys of [lower, upper) in ascending order. A nil bound is unlimited.
+	NewIterator(lower, upper []byte) (Iterator, error)
+	// NewReverseIterator returns the keys of [lower, upper) in descending order.
+	NewReverseIterator(lower, upper []byte) (Iterator, error)
+}
+
+// Iterator moves through keys in one direction. It starts before its first key. Key and Value are
+// valid until the next move, and must not be modified.
+type Iterator interface {
+	// Next moves to the next key. After false, the caller must check Err or Close.
+	Next() bool
+	// Seek moves to the first key >= key, or in a reverse iterator to the first key < key. It may
+	// move backward; a short move forward is much cheaper than a Get.
+	Seek(key []byte) bool
+	Key() []byte
+	// Value returns nil if the read fails, and Err then returns the cause.
+	Value() []byte
+	Err() error
+	// Close releases the iterator and returns Err.
+	Close() error
+}
+
+// GetPrefixEnd returns the smallest key above every key that starts with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			end := bytes.Clone(prefix[:i+1])
+			end[i]++
+			return end
+		}
+	}
+	return nil
+}
+
+// pebbleReader adapts a Pebble database or snapshot.
+type pebbleReader struct{ reader pebble.Reader }
+
+func (r pebbleReader) Get(dst, key []byte) ([]byte, bool, error) {
+	value, closer, err := r.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return dst, false, nil
+	}
+	if err != nil {
+		return dst, false, err
+	}
+	return append(dst, value...), true, closer.Close()
+}
+
+func (r pebbleReader) NewIterator(lower, upper []byte) (Iterator, error) {
+	return r.openIterator(lower, upper, false)
+}
+
+func (r pebbleReader) NewReverseIterator(lower, upper []byte) (Iterator, error) {
+	return r.openIterator(lower, upper, true)
+}
+
+func (r pebbleReader) openIterator(lower, upper []byte, reverse bool) (Iterator, error) {
+	if upper != nil && bytes.Compare(lower, upper) > 0 {
+		lower = upper
+	}
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	return &pebbleIterator{iterator: iterator, reverse: reverse}, nil
+}
+
+type pebbleIterator struct {
+	// iterator is nil after Close.
+	iterator         *pebble.Iterator
+	reverse, started bool
+	// err keeps an error that a later seek would clear in iterator.
+	err error
+}
+
+func (i *pebbleIterator) Next() bool {
+	started := i.started
+	i.started = true
+	switch {
+	case i.err != nil:
+		return false
+	case started && i.reverse:
+		return i.checkMove(i.iterator.Prev())
+	case started:
+		return i.checkMove(i.iterator.Next())
+	case i.reverse:
+		return i.checkMove(i.iterator.Last())
+	default:
+		return i.checkMove(i.iterator.First())
+	}
+}
+
+func (i *pebbleIterator) Seek(key []byte) bool {
+	i.started = true
+	switch {
+	case i.err != nil:
+		return false
+	case i.reverse:
+		return i.checkMove(i.iterator.SeekLT(key))
+	default:
+		return i.checkMove(i.iterator.SeekGE(key))
+	}
+}
+
+func (i *pebbleIterator) checkMove(valid bool) bool {
+	if !valid {
+		i.err = i.iterator.Error()
+	}
+	return valid
+}
+
+func (i *pebbleIterator) Key() []byte { return i.iterator.Key() }
+
+func (i *pebbleIterator) Value() []byte {
+	value, err := i.iterator.ValueAndErr()
+	if err != nil {
+		i.err = err
+		return nil
+	}
+	return value
+}
+
+func (i *pebbleIterator) Err() error { return i.err }
+
+func (i *pebbleIterator) Close() error {
+	if i.iterator != nil {
+		if err := i.iterator.Close(); i.err == nil {
+			i.err = err
+		}
+		i.iterator = nil
+	}
+	return i.err
+}
