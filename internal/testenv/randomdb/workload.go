@@ -1,0 +1,171 @@
+// Package randomdb generates a seeded random schema on real MySQL and runs random DML and DDL on it,
+// with every row image format, compression, partial JSON, cascades and XA.
+package randomdb
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/sqlclient"
+)
+
+// Options configure a Workload.
+type Options struct {
+	Seed       uint64
+	TableCount int
+	// KeyCount is the number of distinct keys per table.
+	KeyCount int
+	// SchemaChangeInterval is the mean number of transactions between two schema changes.
+	SchemaChangeInterval int
+}
+
+// Workload is a random schema and the generator of statements for it.
+type Workload struct {
+	pool    *sql.DB
+	options Options
+	random  *rand.Rand
+
+	// modelMutex is held for reading by a transaction and for writing by a schema change.
+	modelMutex sync.RWMutex
+	tables     []*table
+	nameCount  int
+}
+
+// Create creates and fills the tables in the default database of pool.
+func Create(ctx context.Context, pool *sql.DB, options Options) (*Workload, error) {
+	w := &Workload{pool: pool, options: options, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	connection, err := w.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if _, err := connection.ExecContext(ctx, "ALTER DATABASE CHARACTER SET utf8mb4"); err != nil {
+		return nil, err
+	}
+	const rowsPerInsert = 200
+	for range options.TableCount {
+		created, statement := w.generateTable(w.random)
+		w.tables = append(w.tables, created)
+		statements := []string{statement}
+		keyNumbers := w.random.Perm(options.KeyCount)[:options.KeyCount*3/4]
+		for start := 0; start < len(keyNumbers); start += rowsPerInsert {
+			statements = append(statements, "INSERT IGNORE INTO "+created.generateInsert(w.random, keyNumbers[start:min(start+rowsPerInsert, len(keyNumbers))]...))
+		}
+		for _, statement := range statements {
+			if _, err := connection.ExecContext(ctx, statement); err != nil {
+				return nil, fmt.Errorf("%.500s: %w", statement, err)
+			}
+		}
+	}
+	return w, nil
+}
+
+// Run executes transactions on sessionCount sessions. Each session calls shouldContinue before a
+// transaction, and ends when it returns false.
+func (w *Workload) Run(ctx context.Context, sessionCount int, shouldContinue func() bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for range sessionCount {
+		random := rand.New(rand.NewPCG(w.options.Seed, w.random.Uint64()))
+		group.Go(func() error {
+			connection, err := w.connect(ctx)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			for err == nil && shouldContinue() {
+				if random.IntN(w.options.SchemaChangeInterval) == 0 {
+					err = w.runSchemaChange(ctx, connection, random)
+				} else {
+					err = w.runTransaction(ctx, connection, random)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (w *Workload) connect(ctx context.Context) (*sql.Conn, error) {
+	connection, err := w.pool.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Zero dates are allowed, as in many old databases.
+	if _, err := connection.ExecContext(ctx, "SET sql_mode = 'STRICT_TRANS_TABLES', foreign_key_checks = 1"); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// MySQL error numbers that random statements cause in normal operation.
+const (
+	errorDuplicateKey          = 1062
+	errorNoSuchIndex           = 1091
+	errorLockTimeout           = 1205
+	errorDeadlock              = 1213
+	errorRowIsReferenced       = 1451
+	errorNoReferencedRow       = 1452
+	errorCascadeDuplicatesKey  = 1761
+	errorCascadeDuplicatesRow  = 1762
+	errorCascadeDepthExceeded  = 3008
+	errorCascadeDepthExceeded9 = 6575
+)
+
+func (w *Workload) runTransaction(ctx context.Context, connection *sql.Conn, random *rand.Rand) error {
+	w.modelMutex.RLock()
+	defer w.modelMutex.RUnlock()
+	statements := w.generateTransaction(random)
+	for _, statement := range statements {
+		_, err := connection.ExecContext(ctx, statement)
+		switch sqlclient.GetErrorNumber(err) {
+		case errorDuplicateKey, errorRowIsReferenced, errorNoReferencedRow, errorCascadeDuplicatesKey, errorCascadeDuplicatesRow,
+			errorCascadeDepthExceeded, errorCascadeDepthExceeded9:
+		case errorDeadlock, errorLockTimeout:
+			return rollBack(ctx, connection, statements[1])
+		default:
+			if err != nil {
+				return fmt.Errorf("%.500s: %w", statement, err)
+			}
+		}
+	}
+	return nil
+}
+
+// rollBack ends the transaction that beginStatement started.
+func rollBack(ctx context.Context, connection *sql.Conn, beginStatement string) error {
+	statement := "ROLLBACK"
+	if beginStatement != "BEGIN" {
+		xid := beginStatement[len("XA START "):]
+		// After a deadlock XA END fails, and only XA ROLLBACK is accepted.
+		_, _ = connection.ExecContext(ctx, "XA END "+xid)
+		statement = "XA ROLLBACK " + xid
+	}
+	_, err := connection.ExecContext(ctx, statement)
+	return err
+}
+
+func (w *Workload) runSchemaChange(ctx context.Context, connection *sql.Conn, random *rand.Rand) error {
+	w.modelMutex.Lock()
+	defer w.modelMutex.Unlock()
+	change := w.generateSchemaChange(random)
+	for _, statement := range change.statements {
+		_, err := connection.ExecContext(ctx, statement)
+		switch sqlclient.GetErrorNumber(err) {
+		case errorNoSuchIndex: // DROP COLUMN also drops the column's indexes, which the model does not track.
+		case errorNoReferencedRow: // A table copy found a row written with foreign_key_checks=0.
+			return nil
+		default:
+			if err != nil {
+				return fmt.Errorf("%.500s: %w", statement, err)
+			}
+		}
+	}
+	change.updateModel()
+	return nil
+}
