@@ -1,0 +1,147 @@
+// Package source connects to the server that is being taken over, opens consistent snapshots on it
+// and reads its schema. Real MySQL and the built-in upstream go through the same code.
+package source
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+)
+
+// TLSMode says how a connection is protected. The names are those of MySQL's --ssl-mode.
+type TLSMode string
+
+// The modes.
+const (
+	TLSDisabled TLSMode = "disabled"
+	// TLSRequired encrypts without authenticating the server.
+	TLSRequired TLSMode = "required"
+	// TLSVerifyCA checks the certificate chain, but not the host name.
+	TLSVerifyCA       TLSMode = "verify-ca"
+	TLSVerifyIdentity TLSMode = "verify-identity"
+)
+
+const (
+	defaultPort = "3306"
+	urlSyntax   = "mysql://USER[:PASSWORD]@HOST[:PORT][?ssl-mode=MODE&ssl-ca=FILE]"
+)
+
+// Config says how to reach the source. Its JSON form and URL contain the password; String and
+// LogValue do not.
+type Config struct {
+	// Address is HOST:PORT.
+	Address  string  `json:"address"`
+	User     string  `json:"user"`
+	Password string  `json:"password,omitempty"`
+	TLSMode  TLSMode `json:"tls_mode"`
+	// CertificateAuthorities is PEM text. If it is empty, the system's roots are used.
+	CertificateAuthorities string `json:"certificate_authorities,omitempty"`
+}
+
+// ParseURL parses mysql://USER[:PASSWORD]@HOST[:PORT] with the options ssl-mode, ssl-ca (a file,
+// which is read now) and ssl-ca-pem. Without ssl-mode, a loopback host is reached without TLS and any
+// other host with verify-identity. No error contains the password.
+func ParseURL(text string) (Config, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != "mysql" || parsed.Hostname() == "" || parsed.User.Username() == "" ||
+		strings.Trim(parsed.Path, "/") != "" || parsed.Fragment != "" {
+		return Config{}, fmt.Errorf("source URL must have the form %s; percent-encode special characters in the password", urlSyntax)
+	}
+	port := parsed.Port()
+	if port == "" {
+		port = defaultPort
+	}
+	config := Config{Address: net.JoinHostPort(parsed.Hostname(), port), User: parsed.User.Username()}
+	config.Password, _ = parsed.User.Password()
+	options, err := url.ParseQuery(parsed.RawQuery)
+	if err != nil {
+		return Config{}, fmt.Errorf("source URL has malformed options; expected %s", urlSyntax)
+	}
+	for name := range options {
+		switch value := options.Get(name); name {
+		case "ssl-mode":
+			config.TLSMode = TLSMode(strings.ReplaceAll(strings.ToLower(value), "_", "-"))
+		case "ssl-ca":
+			content, err := os.ReadFile(value)
+			if err != nil {
+				return Config{}, fmt.Errorf("read ssl-ca of the source URL: %w", err)
+			}
+			config.CertificateAuthorities = string(content)
+		case "ssl-ca-pem":
+			config.CertificateAuthorities = value
+		default:
+			return Config{}, errors.New("source URL has an unknown option; expected ssl-mode, ssl-ca or ssl-ca-pem")
+		}
+	}
+	if config.TLSMode == "" {
+		config.TLSMode = TLSVerifyIdentity
+		if isLoopback(parsed.Hostname()) && config.CertificateAuthorities == "" {
+			config.TLSMode = TLSDisabled
+		}
+	}
+	if _, err := config.NewTLSConfig(); err != nil {
+		return Config{}, err
+	}
+	return config, nil
+}
+
+func isLoopback(host string) bool {
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// URL returns the text that ParseURL turns into c on any machine. It contains the password.
+func (c Config) URL() string {
+	options := url.Values{"ssl-mode": {string(c.TLSMode)}}
+	if c.CertificateAuthorities != "" {
+		options.Set("ssl-ca-pem", c.CertificateAuthorities)
+	}
+	result := url.URL{Scheme: "mysql", User: url.UserPassword(c.User, c.Password), Host: c.Address, RawQuery: options.Encode()}
+	return result.String()
+}
+
+// String returns the URL without the password and the options.
+func (c Config) String() string {
+	result := url.URL{Scheme: "mysql", User: url.User(c.User), Host: c.Address}
+	return result.String()
+}
+
+// LogValue implements slog.LogValuer.
+func (c Config) LogValue() slog.Value { return slog.StringValue(c.String()) }
+
+// NewTLSConfig returns the client configuration for c.TLSMode, which is nil for TLSDisabled.
+func (c Config) NewTLSConfig() (*tls.Config, error) {
+	host, _, _ := net.SplitHostPort(c.Address)
+	config := &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}
+	if c.CertificateAuthorities != "" {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(c.CertificateAuthorities)) {
+			return nil, errors.New("ssl-ca of the source URL contains no PEM certificate")
+		}
+	}
+	switch c.TLSMode {
+	case TLSDisabled:
+		return nil, nil
+	case TLSRequired:
+		config.InsecureSkipVerify = true
+	case TLSVerifyCA:
+		config.InsecureSkipVerify = true
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+			for _, certificate := range state.PeerCertificates[1:] {
+				options.Intermediates.AddCert(certificate)
+			}
+			_, err := state.PeerCertificates[0].Verify(options)
+			return err
+		}
+	case TLSVerifyIdentity:
+	default:
+		return nil, fmt.Errorf("ssl-mode is %q; expected disabled, required, verify-ca or verify-identity", c.TLSMode)
+	}
+	return config, nil
+}

@@ -1,0 +1,252 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/go-mysql-org/go-mysql/client"
+	"github.com/go-mysql-org/go-mysql/mysql"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	readBufferSize = 256 << 10
+	nullCell       = 0xfb
+	// A packet that starts with mysql.EOF_HEADER is a row if it is at least this long.
+	minimumLongRowSize = 9
+)
+
+// sessionSetup makes results independent of the source's defaults: values arrive in their column's
+// character set, TIMESTAMP in UTC, and SHOW CREATE in its plain form. Backpressure and throttling may
+// leave a connection unread or idle for long; TCP keepalive ends those of a dead peer.
+const sessionSetup = "SET SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = '', autocommit = 1, " +
+	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, " +
+	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
+
+// Dial returns an authenticated connection with the source's default session settings. ctx bounds
+// only the attempt to connect.
+func Dial(ctx context.Context, config Config) (*client.Conn, error) {
+	tlsConfig, err := config.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
+	socket, err := dialer.DialContext(ctx, "tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to source %s: %w", config, err)
+	}
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	useSocket := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	conn, err := client.ConnectWithDialer(ctx, "tcp", config.Address, config.User, config.Password, "", useSocket, func(conn *client.Conn) error {
+		conn.BufferSize = readBufferSize
+		conn.SetTLSConfig(tlsConfig)
+		// Conn.VisitRows speaks the protocol without these two extensions.
+		conn.UnsetCapability(mysql.CLIENT_QUERY_ATTRIBUTES | mysql.CLIENT_DEPRECATE_EOF)
+		return nil
+	})
+	if !stop() {
+		return nil, fmt.Errorf("connect to source %s: handshake did not finish: %w: %w", config, context.Cause(ctx), ErrRetry)
+	}
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
+		return nil, fmt.Errorf("connect to source %s: %w; add ssl-mode=verify-ca&ssl-ca=FILE to the URL, "+
+			"or ssl-mode=required to encrypt without verification", config, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connect to source %s: %w", config, err)
+	}
+	conn.EnableReadBuffering(readBufferSize)
+	return conn, nil
+}
+
+// Conn is a session on the source. It never reconnects, and it is not safe for concurrent use,
+// except for Close. A call whose context ends closes the connection.
+type Conn struct {
+	client *client.Conn
+	packet bytes.Buffer
+	cells  [][]byte
+	// isTransload is true for the built-in upstream and for another Transload cluster.
+	isTransload bool
+}
+
+// Connect opens a session with the settings that exact reading needs.
+func Connect(ctx context.Context, config Config) (*Conn, error) {
+	raw, err := Dial(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	conn := &Conn{client: raw, isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload")}
+	if err := conn.Execute(ctx, sessionSetup); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Close ends the session, which releases its locks and its snapshot.
+func (c *Conn) Close() { c.client.Conn.Conn.Close() }
+
+// IsTransload reports whether the server is a Transload node.
+func (c *Conn) IsTransload() bool { return c.isTransload }
+
+// ServerVersion returns the version that the server announced.
+func (c *Conn) ServerVersion() string { return c.client.GetServerVersion() }
+
+// Execute runs statements in order and discards their results.
+func (c *Conn) Execute(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		if err := c.VisitRows(ctx, statement, func([][]byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Query returns all rows of query as text. NULL is the empty string.
+func (c *Conn) Query(ctx context.Context, query string) ([][]string, error) {
+	var rows [][]string
+	err := c.VisitRows(ctx, query, func(cells [][]byte) error {
+		row := make([]string, len(cells))
+		for i, cell := range cells {
+			row[i] = string(cell)
+		}
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, err
+}
+
+// QueryRow returns the only row of query, which must have at least minimumColumnCount columns.
+func (c *Conn) QueryRow(ctx context.Context, query string, minimumColumnCount int) ([]string, error) {
+	rows, err := c.Query(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) != 1 || len(rows[0]) < minimumColumnCount {
+		return nil, fmt.Errorf("source query %q returned %d rows; expected one with %d columns", abbreviate(query), len(rows), minimumColumnCount)
+	}
+	return rows[0], nil
+}
+
+// VisitRows streams the rows of query to visit without allocating. A nil cell is NULL, and cells
+// are valid only during the call. It returns nil only after the server has marked the end of the
+// result, so a broken connection never looks like a short table. An error of visit closes the
+// connection and is returned as it is.
+func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][]byte) error) error {
+	stop := context.AfterFunc(ctx, c.Close)
+	defer stop()
+	var visitError error
+	err := c.streamRows(query, func(cells [][]byte) error {
+		visitError = visit(cells)
+		return visitError
+	})
+	switch {
+	case err == nil:
+		return nil
+	case visitError != nil:
+		c.Close()
+		return visitError
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	default:
+		return fmt.Errorf("source query %q: %w", abbreviate(query), err)
+	}
+}
+
+func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error {
+	c.client.ResetSequence()
+	if err := c.client.WritePacket(append([]byte{0, 0, 0, 0, mysql.COM_QUERY}, query...)); err != nil {
+		return err
+	}
+	packet, err := c.readPacket()
+	if err != nil || packet[0] == mysql.OK_HEADER {
+		return err
+	}
+	columnCount, _, ok := cutLength(packet)
+	if !ok {
+		return mysql.ErrMalformPacket
+	}
+	// The column definitions and their terminator.
+	for range columnCount + 1 {
+		if _, err := c.readPacket(); err != nil {
+			return err
+		}
+	}
+	for {
+		packet, err := c.readPacket()
+		if err != nil || (packet[0] == mysql.EOF_HEADER && len(packet) < minimumLongRowSize) {
+			return err
+		}
+		if c.cells, ok = splitCells(c.cells[:0], packet); !ok || uint64(len(c.cells)) != columnCount {
+			return mysql.ErrMalformPacket
+		}
+		if err := visit(c.cells); err != nil {
+			return err
+		}
+	}
+}
+
+// readPacket returns a non-empty packet that is valid until the next call, or the server's error.
+func (c *Conn) readPacket() ([]byte, error) {
+	c.packet.Reset()
+	if err := c.client.ReadPacketTo(&c.packet); err != nil {
+		return nil, err
+	}
+	packet := c.packet.Bytes()
+	if len(packet) == 0 {
+		return nil, mysql.ErrMalformPacket
+	}
+	if packet[0] == mysql.ERR_HEADER {
+		return nil, c.client.HandleErrorPacket(bytes.Clone(packet))
+	}
+	return packet, nil
+}
+
+func splitCells(cells [][]byte, packet []byte) ([][]byte, bool) {
+	for len(packet) > 0 {
+		if packet[0] == nullCell {
+			cells, packet = append(cells, nil), packet[1:]
+			continue
+		}
+		length, rest, ok := cutLength(packet)
+		if !ok || length > uint64(len(rest)) {
+			return nil, false
+		}
+		cells, packet = append(cells, rest[:length:length]), rest[length:]
+	}
+	return cells, true
+}
+
+// cutLength splits a length-encoded integer from the non-empty data.
+func cutLength(data []byte) (length uint64, rest []byte, ok bool) {
+	var size int
+	switch data[0] {
+	case 0xfc:
+		size = 2
+	case 0xfd:
+		size = 3
+	case 0xfe:
+		size = 8
+	default:
+		return uint64(data[0]), data[1:], data[0] < nullCell
+	}
+	if len(data) <= size {
+		return 0, nil, false
+	}
+	return mysql.FixedLengthInt(data[1 : 1+size]), data[1+size:], true
+}
+
+func abbreviate(query string) string {
+	const limit = 160
+	if len(query) <= limit {
+		return query
+	}
+	return strings.ToValidUTF8(query[:limit], "") + "..."
+}

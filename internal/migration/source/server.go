@@ -1,0 +1,116 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/gtid"
+)
+
+// IsSystemDatabase reports whether name is one of MySQL's own databases, which are never migrated.
+func IsSystemDatabase(name string) bool {
+	return slices.Contains([]string{"mysql", "sys", "information_schema", "performance_schema"}, strings.ToLower(name))
+}
+
+// ReadVariable returns the global value of a system variable. Booleans are "0" and "1".
+func (c *Conn) ReadVariable(ctx context.Context, name string) (string, error) {
+	row, err := c.QueryRow(ctx, "SELECT @@global."+name, 1)
+	if err != nil {
+		return "", err
+	}
+	return row[0], nil
+}
+
+// ReadExecutedGTIDSet returns gtid_executed. It describes a snapshot only when read under a lock.
+func (c *Conn) ReadExecutedGTIDSet(ctx context.Context) (gtid.Set, error) {
+	return c.readGTIDSet(ctx, "gtid_executed")
+}
+
+// ReadPurgedGTIDSet returns gtid_purged.
+func (c *Conn) ReadPurgedGTIDSet(ctx context.Context) (gtid.Set, error) {
+	return c.readGTIDSet(ctx, "gtid_purged")
+}
+
+func (c *Conn) readGTIDSet(ctx context.Context, variable string) (gtid.Set, error) {
+	text, err := c.ReadVariable(ctx, variable)
+	if err != nil {
+		return gtid.Set{}, err
+	}
+	return gtid.Parse(text)
+}
+
+// ReadRetention returns the age at which the source purges its binlog, or 0 if it never does.
+func (c *Conn) ReadRetention(ctx context.Context) (time.Duration, error) {
+	text, err := c.ReadVariable(ctx, "binlog_expire_logs_seconds")
+	if err != nil {
+		return 0, err
+	}
+	seconds, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("binlog_expire_logs_seconds of the source: %w", err)
+	}
+	return time.Duration(seconds) * time.Second, nil
+}
+
+// ListDatabases returns the user databases that the account sees. If selected is not empty it
+// returns those, and an error if one is missing.
+func (c *Conn) ListDatabases(ctx context.Context, selected []string) ([]string, error) {
+	rows, err := c.Query(ctx, "SHOW DATABASES")
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, row := range rows {
+		if !IsSystemDatabase(row[0]) && (len(selected) == 0 || slices.Contains(selected, row[0])) {
+			names = append(names, row[0])
+		}
+	}
+	for _, name := range selected {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("database %s is not a user database of the source, or the account cannot see it", catalog.QuoteIdentifier(name))
+		}
+	}
+	return names, nil
+}
+
+// TableSummary is what the source knows about a table without reading it.
+type TableSummary struct {
+	Database, Name string
+	IsView         bool
+	Engine         string
+	// The sizes are the storage engine's estimates.
+	RowCount, DataBytes, IndexBytes int64
+}
+
+// ListTables returns the tables and views of databases.
+func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSummary, error) {
+	var tables []TableSummary
+	for _, database := range databases {
+		rows, err := c.Query(ctx, "SELECT TABLE_NAME, TABLE_TYPE, ENGINE, TABLE_ROWS, DATA_LENGTH, INDEX_LENGTH "+
+			"FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+catalog.QuoteString(database)+" ORDER BY TABLE_NAME")
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			table := TableSummary{Database: database, Name: row[0], IsView: row[1] == "VIEW", Engine: row[2]}
+			// An estimate that is NULL stays zero.
+			table.RowCount, _ = strconv.ParseInt(row[3], 10, 64)
+			table.DataBytes, _ = strconv.ParseInt(row[4], 10, 64)
+			table.IndexBytes, _ = strconv.ParseInt(row[5], 10, 64)
+			tables = append(tables, table)
+		}
+	}
+	return tables, nil
+}
+
+// QualifiedName returns `database`.`table`.
+func (t TableSummary) QualifiedName() string { return qualifyName(t.Database, t.Name) }
+
+func qualifyName(database, name string) string {
+	return catalog.QuoteIdentifier(database) + "." + catalog.QuoteIdentifier(name)
+}

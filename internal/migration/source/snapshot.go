@@ -1,0 +1,189 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/gtid"
+)
+
+// lockSessionSetup bounds how long the source's writers can stall: one second while the lock is
+// awaited, and five if this process pauses while it holds the lock.
+const lockSessionSetup = "SET SESSION lock_wait_timeout = 1, wait_timeout = 5"
+
+// longQueryFilter finds statements that FLUSH TABLES would wait for. Even after it has timed out,
+// other statements on their tables wait until they end, so it is not attempted while there are any.
+const longQueryFilter = "SELECT ID, TIME FROM information_schema.PROCESSLIST WHERE COMMAND IN ('Query', 'Execute') AND TIME >= 2 " +
+	"AND INFO IS NOT NULL AND STATE <> 'User lock'"
+
+// SnapshotOptions configures OpenSnapshot.
+type SnapshotOptions struct {
+	ConnectionCount int
+	// Databases are those that will be read; empty means all.
+	Databases []string
+	// RefusePreparedXA requires that no XA transaction is prepared at the snapshot. Its GTID would be
+	// in the set while its rows are neither in the snapshot nor later in the stream.
+	RefusePreparedXA bool
+}
+
+// Snapshot is a set of connections whose transactions all see exactly the transactions of GTIDSet.
+type Snapshot struct {
+	GTIDSet     gtid.Set
+	Connections []*Conn
+}
+
+// OpenSnapshot makes one attempt to open a snapshot. Commits on the source are blocked for three
+// round trips. The error IsTransient if the source was too busy.
+func OpenSnapshot(ctx context.Context, config Config, options SnapshotOptions) (*Snapshot, error) {
+	snapshot := &Snapshot{Connections: make([]*Conn, options.ConnectionCount)}
+	if err := snapshot.open(ctx, config, options); err != nil {
+		snapshot.Close()
+		return nil, fmt.Errorf("open a snapshot of the source: %w", err)
+	}
+	return snapshot, nil
+}
+
+func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOptions) error {
+	err := s.runOnEach(func(i int) (err error) {
+		if s.Connections[i], err = Connect(ctx, config); err != nil {
+			return err
+		}
+		return s.Connections[i].Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'")
+	})
+	if err != nil {
+		return err
+	}
+	locker, err := Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer locker.Close()
+	if err := blockCommits(ctx, locker, options.Databases); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error {
+		return s.runOnEach(func(i int) error {
+			return s.Connections[i].Execute(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
+		})
+	})
+	group.Go(func() (err error) {
+		if s.GTIDSet, err = locker.ReadExecutedGTIDSet(ctx); err != nil || !options.RefusePreparedXA {
+			return err
+		}
+		return refusePreparedXA(ctx, locker)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// The session never reconnects, so success proves that the lock was held throughout.
+	if err := locker.Execute(ctx, "UNLOCK TABLES"); err != nil {
+		return err
+	}
+	return s.runOnEach(func(i int) error { return s.Connections[i].Execute(ctx, "SAVEPOINT snapshot") })
+}
+
+func (s *Snapshot) runOnEach(run func(index int) error) error {
+	var group errgroup.Group
+	for i := range s.Connections {
+		group.Go(func() error { return run(i) })
+	}
+	return group.Wait()
+}
+
+// Close ends the snapshot.
+func (s *Snapshot) Close() {
+	for _, conn := range s.Connections {
+		if conn != nil {
+			conn.Close()
+		}
+	}
+}
+
+// ReleaseMetadataLocks releases the table locks of a snapshot connection and keeps its snapshot.
+// DDL that waits for such a lock would block every statement on its table.
+func (c *Conn) ReleaseMetadataLocks(ctx context.Context) error {
+	return c.Execute(ctx, "ROLLBACK TO SAVEPOINT snapshot")
+}
+
+// blockCommits returns once every commit that has begun is visible and no other can change
+// databases. It holds until UNLOCK TABLES.
+func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
+	if err := locker.Execute(ctx, lockSessionSetup); err != nil {
+		return err
+	}
+	if !locker.IsTransload() {
+		rows, err := locker.Query(ctx, longQueryFilter)
+		if err != nil {
+			return err
+		}
+		if len(rows) > 0 {
+			return fmt.Errorf("connection %s has been running a statement for %s s, and a lock would stall writers behind it: %w",
+				rows[0][0], rows[0][1], ErrRetry)
+		}
+	}
+	flushError := locker.Execute(ctx, "FLUSH TABLES WITH READ LOCK")
+	if !IsAccessDenied(flushError) {
+		return flushError
+	}
+	// Managed services withhold the global lock. Read locks on the tables give the same barrier for
+	// them; a concurrent commit elsewhere changes no row that the snapshot is read for.
+	if err := lockTables(ctx, locker, databases); err != nil {
+		return errors.Join(err, flushError)
+	}
+	return nil
+}
+
+func lockTables(ctx context.Context, locker *Conn, selected []string) error {
+	databases, err := locker.ListDatabases(ctx, selected)
+	if err != nil {
+		return err
+	}
+	tables, err := locker.ListTables(ctx, databases)
+	if err != nil {
+		return err
+	}
+	var locks []string
+	for _, table := range tables {
+		if !table.IsView {
+			locks = append(locks, table.QualifiedName()+" READ")
+		}
+	}
+	if len(locks) == 0 {
+		return nil
+	}
+	return locker.Execute(ctx, "LOCK TABLES "+strings.Join(locks, ", "))
+}
+
+func refusePreparedXA(ctx context.Context, locker *Conn) error {
+	count, err := locker.CountPreparedXA(ctx)
+	if err == nil && count > 0 {
+		return fmt.Errorf("%d XA transactions are prepared; the load starts once XA RECOVER shows none: %w", count, ErrRetry)
+	}
+	if errors.Is(err, ErrXARecoverDenied) {
+		// The stream stops at the commit of a transaction whose rows it has not seen.
+		return nil
+	}
+	return err
+}
+
+// ErrXARecoverDenied means that the account lacks XA_RECOVER_ADMIN.
+var ErrXARecoverDenied = errors.New("the account lacks XA_RECOVER_ADMIN")
+
+// CountPreparedXA returns the number of prepared XA transactions.
+func (c *Conn) CountPreparedXA(ctx context.Context) (int, error) {
+	// MySQL reports the missing privilege as XAER_RMERR.
+	const resourceManagerError = 1401
+	if c.IsTransload() {
+		return 0, nil
+	}
+	rows, err := c.Query(ctx, "XA RECOVER")
+	if IsAccessDenied(err) || GetErrorNumber(err) == resourceManagerError {
+		return 0, ErrXARecoverDenied
+	}
+	return len(rows), err
+}
