@@ -76,7 +76,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		dst = appendBytes(dst, change)
 	}
 	if s := t.Statement; s != nil {
-		dst = appendBytes(appendBytes(appendBytes(dst, s.SQL), s.Database), s.SQLMode)
+		for _, text := range []string{s.SQL, s.Database, s.SQLMode, s.TimeZone} {
+			dst = appendBytes(dst, text)
+		}
 		dst = binary.AppendUvarint(dst, uint64(s.Collation))
 		dst = binary.AppendUvarint(dst, uint64(s.ServerCollation))
 		dst = binary.AppendUvarint(dst, selectFlag(s.DisableForeignKeyChecks, 1))
@@ -217,7 +219,8 @@ func (d *Decoder) readHeader(t *Transaction) {
 	}
 	if flags&hasStatement != 0 {
 		t.Statement = &Statement{
-			SQL: string(d.readBytes()), Database: string(d.readBytes()), SQLMode: string(d.readBytes()),
+			SQL: string(d.readBytes()), Database: string(d.readBytes()),
+			SQLMode: string(d.readBytes()), TimeZone: string(d.readBytes()),
 			Collation: catalog.Collation(d.readNumber()), ServerCollation: catalog.Collation(d.readNumber()),
 			DisableForeignKeyChecks: d.readNumber() != 0,
 		}

@@ -84,6 +84,7 @@ type Statement struct {
 	SQL      string
 	Database string
 	SQLMode  string
+	TimeZone string
 	// Collation is collation_connection, and ServerCollation is collation_server.
 	Collation, ServerCollation catalog.Collation
 	DisableForeignKeyChecks    bool

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // DB is one Pebble database. Batches become durable in commit order, each entirely or not at all,
@@ -32,6 +34,15 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
 	}
 	return &DB{pebbleReader: pebbleReader{db}, db: db, failure: failure}, nil
+}
+
+// OpenReadOnly opens an existing database for reading, with a small cache. Failures reach the caller
+// only as errors of reads.
+func OpenReadOnly(fs vfs.FS, directory string) (*DB, error) {
+	return Open(directory, Options{
+		FS: fs, MemoryBudget: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		MustExist: true, readOnly: true, OnFailure: func(error) {},
+	})
 }
 
 // Close closes the database without a flush. Every Snapshot and Iterator must be closed first.

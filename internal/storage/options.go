@@ -27,6 +27,9 @@ type Options struct {
 	// MemoryBudget bounds the block cache and the memtables together, in bytes.
 	MemoryBudget int64
 	Logger       *slog.Logger
+	// MustExist refuses to create a database.
+	MustExist bool
+	readOnly  bool
 	// BeforeFlush is called before committed batches become durable. An error fails the flush.
 	BeforeFlush func() error
 	// OnFailure receives each failed background write and each corruption. The DB must not be
@@ -50,6 +53,7 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
 	options.FS = flushHookFS{FS: o.FS, beforeFlush: o.BeforeFlush}
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
+	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
 	// The replicated log is the only write-ahead log.
 	options.DisableWAL = true
 	// A flushable ingestion is recovered from the WAL, so without one a crash loses it.
