@@ -1,0 +1,337 @@
+package binlog
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/gtid"
+)
+
+// Kind says how a transaction ends.
+type Kind uint8
+
+const (
+	// KindCommit is a committed transaction: rows, a statement, both, or nothing.
+	KindCommit Kind = iota
+	// KindXAPrepare has rows that take effect only at the KindXACommit with the same XID.
+	KindXAPrepare
+	// KindXACommit commits the prepared transaction XID, under a GTID of its own.
+	KindXACommit
+	// KindXARollback discards the prepared transaction XID, under a GTID of its own.
+	KindXARollback
+	// KindHeartbeat is no transaction and has no other field. It shows only that the source is
+	// alive: a source sends heartbeats when it is idle, but also while it skips transactions.
+	KindHeartbeat
+)
+
+// Transaction is a whole transaction, or one part of a large one. It is
+// immutable and stays valid after later reads.
+type Transaction struct {
+	GTIDEvent
+	// Kind is meaningful only if HasMore is false.
+	Kind Kind
+	// XID identifies an XA transaction, as in XA COMMIT. Every part has it.
+	XID string
+	// Statement is DDL or an account statement. It runs before RowsEvents, which only CREATE TABLE ... SELECT has too.
+	Statement  *Statement
+	RowsEvents []RowsEvent
+	// Size is the number of bytes that RowsEvents hold.
+	Size int
+	// IsContinuation says that an earlier part exists. HasMore says that a later
+	// one does: nothing may be committed before the last part has been read.
+	IsContinuation, HasMore bool
+}
+
+// maxTableMapCount bounds the cache of table maps, which is emptied between transactions.
+const maxTableMapCount = 4096
+
+// Reader assembles transactions from a stream of events.
+type Reader struct {
+	events   eventReader
+	partSize int
+	err      error
+
+	tableMaps map[uint64]*TableMap
+	// rowsEventSlab is unused capacity, shared by successive transactions to save allocations.
+	rowsEventSlab []RowsEvent
+
+	current        *Transaction // nil between transactions
+	hasBegun       bool         // BEGIN or XA START was read
+	savepoints     []savepoint
+	partStartIndex int // number of rows events in earlier parts
+}
+
+type savepoint struct {
+	name           string
+	rowsEventCount int
+}
+
+// NewReader reads events from input, which is a PacketReader or a buffered
+// binlog file positioned after FileMagic. A transaction whose rows exceed
+// partSize bytes is returned in parts of about that size, split between events.
+func NewReader(input io.Reader, partSize int) *Reader {
+	return &Reader{events: eventReader{input: input}, partSize: partSize, tableMaps: map[uint64]*TableMap{}}
+}
+
+// Next returns the next transaction, part or heartbeat. It returns io.EOF only
+// between transactions. An error that wraps ErrCorrupt or ErrUnsupported is
+// about the events; any other comes from the input. Every error is final.
+func (r *Reader) Next() (*Transaction, error) {
+	for r.err == nil {
+		transaction, err := r.processEvent()
+		if err != nil && r.current != nil {
+			err = fmt.Errorf("transaction %s: %w", r.current.GTID, convertEOF(err))
+		}
+		if r.err = err; err == nil && transaction != nil {
+			return transaction, nil
+		}
+	}
+	return nil, r.err
+}
+
+// CurrentGTID returns the GTID of the transaction that is being read, or in which Next failed.
+func (r *Reader) CurrentGTID() (id gtid.GTID, found bool) {
+	if r.current == nil {
+		return gtid.GTID{}, false
+	}
+	return r.current.GTID, true
+}
+
+// processEvent reads one event and returns what it completes, if anything.
+func (r *Reader) processEvent() (*Transaction, error) {
+	header, body, err := r.events.readEvent()
+	if err != nil {
+		return nil, err
+	}
+	switch header.Type {
+	case EventGTID, EventTaggedGTID:
+		return nil, r.startTransaction(header, body)
+	case EventQuery:
+		return r.processQuery(header, body)
+	case EventTableMap, EventXID, EventXAPrepare, EventViewChange, EventWriteRows, EventUpdateRows, EventDeleteRows,
+		EventPartialUpdateRows, EventWriteRowsV1, EventUpdateRowsV1, EventDeleteRowsV1:
+		if !r.hasBegun {
+			return nil, newCorruptError("event of type %d is outside BEGIN and COMMIT", header.Type)
+		}
+		return r.processTransactionEvent(header, body)
+	case EventHeartbeat, EventHeartbeatV2:
+		if r.current != nil {
+			return nil, nil
+		}
+		return &Transaction{Kind: KindHeartbeat}, nil
+	case EventFormatDescription, EventRotate, EventPreviousGTIDs, EventStop, EventRowsQuery:
+		return nil, nil
+	case EventAnonymousGTID:
+		return nil, newUnsupportedError("transaction has no GTID; set gtid_mode=ON on the source")
+	case EventIncident:
+		return nil, newUnsupportedError("the source logged an incident: its binlog lacks changes that it made")
+	case EventIntegerVariable, EventRandomSeed, EventUserVariable, EventBeginLoadQuery:
+		return nil, errStatementFormat
+	}
+	if header.Flags&flagIgnorable != 0 {
+		return nil, nil
+	}
+	return nil, newUnsupportedError("unknown event type %d", header.Type)
+}
+
+var errStatementFormat = newUnsupportedError("a change was logged as a statement; every session on the source needs binlog_format=ROW")
+
+func (r *Reader) startTransaction(header Header, body []byte) error {
+	event, err := ParseGTIDEvent(header, body)
+	if err != nil {
+		return err
+	}
+	if r.current != nil {
+		return newCorruptError("transaction %s starts before the commit", event.GTID)
+	}
+	if len(r.tableMaps) > maxTableMapCount {
+		clear(r.tableMaps)
+	}
+	r.current = &Transaction{GTIDEvent: event}
+	return nil
+}
+
+func (r *Reader) processTransactionEvent(header Header, body []byte) (*Transaction, error) {
+	switch header.Type {
+	case EventViewChange: // Group Replication logs a membership change as a transaction without rows.
+		return nil, nil
+	case EventXID:
+		return r.finishTransaction(KindCommit)
+	case EventXAPrepare:
+		if len(body) == 0 || r.current.XID == "" {
+			return nil, newCorruptError("XA prepare event is empty or lacks XA START")
+		}
+		if isOnePhase := body[0] != 0; isOnePhase {
+			return r.finishTransaction(KindCommit)
+		}
+		return r.finishTransaction(KindXAPrepare)
+	case EventTableMap:
+		return nil, r.updateTableMap(body)
+	default:
+		return r.addRowsEvent(header, body)
+	}
+}
+
+func (r *Reader) updateTableMap(body []byte) error {
+	fields := cursor{data: body}
+	id := fields.readUint(tableIDSize)
+	fields.readBytes(2) // flags
+	if cached := r.tableMaps[id]; cached != nil && bytes.Equal(cached.encoded, fields.data) {
+		return nil
+	}
+	tableMap, err := parseTableMap(bytes.Clone(fields.data))
+	r.tableMaps[id] = tableMap
+	return err
+}
+
+func (r *Reader) addRowsEvent(header Header, body []byte) (part *Transaction, err error) {
+	event, tableID, err := parseRowsEvent(header, body)
+	if err != nil || len(event.body) == 0 {
+		return nil, err
+	}
+	if event.Table = r.tableMaps[tableID]; event.Table == nil {
+		if tableID == dummyTableID {
+			return nil, nil
+		}
+		return nil, newCorruptError("rows event names table id %d, which has no table map", tableID)
+	}
+	r.events.retain()
+	// Splitting before an event, not after one, keeps a transaction of one large event whole.
+	if r.current.Size > 0 && r.current.Size+len(body) > r.partSize {
+		part = r.current
+		r.current = &Transaction{GTIDEvent: part.GTIDEvent, XID: part.XID, IsContinuation: true}
+		r.partStartIndex += len(part.RowsEvents)
+		part.HasMore = true
+		r.releaseSlab(part)
+	}
+	if r.current.RowsEvents == nil {
+		const slabLength, minimumCapacity = 128, 16
+		if cap(r.rowsEventSlab) < minimumCapacity {
+			r.rowsEventSlab = make([]RowsEvent, 0, slabLength)
+		}
+		r.current.RowsEvents, r.rowsEventSlab = r.rowsEventSlab, nil
+	}
+	r.current.RowsEvents = append(r.current.RowsEvents, event)
+	r.current.Size += len(event.body)
+	return part, nil
+}
+
+// releaseSlab takes back the capacity that transaction did not use. The slab keeps the
+// events of earlier transactions reachable, so a large transaction's slab is dropped.
+func (r *Reader) releaseSlab(transaction *Transaction) {
+	if events := transaction.RowsEvents; events != nil {
+		transaction.RowsEvents = slices.Clip(events)
+		if transaction.Size < arenaSize {
+			r.rowsEventSlab = events[len(events):]
+		}
+	}
+}
+
+func (r *Reader) finishTransaction(kind Kind) (*Transaction, error) {
+	if r.events.payload != nil {
+		return nil, newCorruptError("compressed payload continues after the commit")
+	}
+	transaction := r.current
+	transaction.Kind = kind
+	r.releaseSlab(transaction)
+	r.current, r.hasBegun, r.savepoints, r.partStartIndex = nil, false, r.savepoints[:0], 0
+	return transaction, nil
+}
+
+// processQuery relies on the server writing transaction control statements itself, in one fixed form.
+func (r *Reader) processQuery(header Header, body []byte) (*Transaction, error) {
+	event, err := parseQueryEvent(header, body)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.current == nil:
+		return nil, newCorruptError("Query event has no GTID event before it")
+	case r.hasBegun:
+		return r.processQueryInTransaction(event)
+	case string(event.text) == "BEGIN":
+		r.hasBegun = true
+		return nil, nil
+	}
+	if xid, found := bytes.CutPrefix(event.text, []byte("XA START ")); found {
+		r.current.XID, r.hasBegun = string(xid), true
+		return nil, nil
+	}
+	if xid, found := bytes.CutPrefix(event.text, []byte("XA COMMIT ")); found {
+		r.current.XID = string(xid)
+		return r.finishTransaction(KindXACommit)
+	}
+	if xid, found := bytes.CutPrefix(event.text, []byte("XA ROLLBACK ")); found {
+		r.current.XID = string(xid)
+		return r.finishTransaction(KindXARollback)
+	}
+	if r.current.Statement, err = event.decodeStatement(); err != nil {
+		return nil, err
+	}
+	return r.finishTransaction(KindCommit)
+}
+
+func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, error) {
+	text := string(event.text)
+	rowsEventCount := r.partStartIndex + len(r.current.RowsEvents)
+	if name, found := strings.CutPrefix(text, "SAVEPOINT "); found {
+		r.setSavepoint(savepoint{name, rowsEventCount})
+		return nil, nil
+	}
+	if name, found := strings.CutPrefix(text, "ROLLBACK TO "); found {
+		return nil, r.rollBackToSavepoint(name)
+	}
+	const createSuffix = " START TRANSACTION"
+	switch {
+	case text == "COMMIT":
+		return r.finishTransaction(KindCommit)
+	case text == "ROLLBACK" && rowsEventCount == 0 && r.current.Statement == nil:
+		return r.finishTransaction(KindCommit)
+	case text == "ROLLBACK":
+		return nil, newUnsupportedError("the source logged rows and then a ROLLBACK")
+	case strings.HasPrefix(text, "XA END "):
+		return nil, nil
+	case strings.HasPrefix(text, "CREATE TABLE ") && strings.HasSuffix(text, createSuffix) && rowsEventCount == 0 && r.current.Statement == nil:
+		// CREATE TABLE ... SELECT is logged as the table's definition and then its rows.
+		event.text = event.text[:len(event.text)-len(createSuffix)]
+		var err error
+		r.current.Statement, err = event.decodeStatement()
+		return nil, err
+	default:
+		return nil, errStatementFormat
+	}
+}
+
+func (r *Reader) findSavepoint(name string) int {
+	for i, candidate := range slices.Backward(r.savepoints) {
+		if strings.EqualFold(candidate.name, name) {
+			return i
+		}
+	}
+	return -1
+}
+
+// setSavepoint bounds memory by forgetting savepoints in earlier parts, which cannot be rolled back to.
+func (r *Reader) setSavepoint(added savepoint) {
+	if len(r.savepoints) > 0 && r.savepoints[len(r.savepoints)-1].rowsEventCount < r.partStartIndex {
+		r.savepoints = r.savepoints[:0]
+	}
+	r.savepoints = append(r.savepoints, added)
+}
+
+// rollBackToSavepoint discards rows. MySQL removes them from the log itself,
+// unless the transaction also changed a non-transactional table.
+func (r *Reader) rollBackToSavepoint(name string) error {
+	index := r.findSavepoint(name)
+	if index < 0 || r.savepoints[index].rowsEventCount < r.partStartIndex {
+		return newUnsupportedError("ROLLBACK TO %s: the savepoint is not within the last %d bytes of rows", name, r.partSize)
+	}
+	keptCount := r.savepoints[index].rowsEventCount - r.partStartIndex
+	for _, event := range r.current.RowsEvents[keptCount:] {
+		r.current.Size -= len(event.body)
+	}
+	r.current.RowsEvents, r.savepoints = r.current.RowsEvents[:keptCount], r.savepoints[:index+1]
+	return nil
+}

@@ -1,0 +1,165 @@
+package binlog
+
+import (
+	"bytes"
+	"time"
+
+	"vitess.io/vitess/go/mysql/collations"
+	"vitess.io/vitess/go/mysql/collations/charset"
+	"vitess.io/vitess/go/mysql/collations/colldata"
+)
+
+// Statement is a statement that is logged as text, with the session settings that it ran under.
+// Collations are MySQL collation ids, and 0 where the source did not log them.
+type Statement struct {
+	// SQL is in UTF-8, unless the client's character set was binary.
+	SQL string
+	// Database is the default database, and may be empty.
+	Database string
+	// Time is the value of NOW(6).
+	Time time.Time
+	// TimeZone is empty unless the statement used the session's time zone.
+	TimeZone string
+	// SQLMode has MySQL's bit values; see FormatSQLMode.
+	SQLMode uint64
+
+	ClientCollation     uint16
+	ConnectionCollation uint16
+	ServerCollation     uint16
+	UTF8MB4Collation    uint16 // default_collation_for_utf8mb4
+
+	AutoIncrementIncrement uint16
+	AutoIncrementOffset    uint16
+
+	ForeignKeyChecks             bool
+	ExplicitDefaultsForTimestamp bool
+
+	// InvokerUser and InvokerHost are the value of CURRENT_USER(), if the statement used it.
+	InvokerUser, InvokerHost string
+}
+
+// Status variables of a Query event.
+const (
+	statusFlags                        = 0
+	statusSQLMode                      = 1
+	statusAutoIncrement                = 3
+	statusCharacterSets                = 4
+	statusTimeZone                     = 5
+	statusCatalog                      = 6
+	statusTimeNames                    = 7
+	statusDatabaseCollation            = 8
+	statusTablesForUpdate              = 9
+	statusInvoker                      = 11
+	statusUpdatedDatabases             = 12
+	statusMicroseconds                 = 13
+	statusExplicitDefaultsForTimestamp = 16
+	statusDDLTransactionID             = 17
+	statusUTF8MB4Collation             = 18
+	statusRequirePrimaryKey            = 19
+	statusDefaultTableEncryption       = 20
+)
+
+const (
+	optionNoForeignKeyChecks = 1 << 26
+	// databaseCountUnknown replaces the list in statusUpdatedDatabases, and makes a replica apply the event alone.
+	databaseCountUnknown = 254
+)
+
+// queryEvent is a Query event split into its parts, which alias the event.
+type queryEvent struct {
+	timestamp                       uint32
+	statusVariables, database, text []byte
+}
+
+func parseQueryEvent(header Header, body []byte) (queryEvent, error) {
+	fields := cursor{data: body}
+	fields.readBytes(8) // thread id and execution time
+	databaseSize, errorNumber := fields.readUint(1), fields.readUint(2)
+	event := queryEvent{timestamp: header.Timestamp}
+	event.statusVariables = fields.readBytes(fields.readUint(2))
+	event.database = fields.readBytes(databaseSize)
+	fields.readBytes(1)
+	event.text = fields.data
+	if !fields.isInvalid && errorNumber != 0 {
+		return queryEvent{}, newUnsupportedError("a statement failed on the source with error %d after it had changed data", errorNumber)
+	}
+	return event, fields.check("Query event")
+}
+
+func (e queryEvent) decodeStatement() (*Statement, error) {
+	statement := &Statement{
+		Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
+		AutoIncrementIncrement: 1, AutoIncrementOffset: 1, ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true,
+	}
+	fields := cursor{data: e.statusVariables}
+	for len(fields.data) > 0 {
+		if err := statement.readStatusVariable(&fields); err != nil {
+			return nil, err
+		}
+	}
+	if err := fields.check("status variable list"); err != nil {
+		return nil, err
+	}
+	text, err := convertToUTF8(e.text, statement.ClientCollation)
+	statement.SQL = string(text)
+	return statement, err
+}
+
+func (s *Statement) readStatusVariable(fields *cursor) error {
+	switch code := fields.readUint(1); code {
+	case statusFlags:
+		s.ForeignKeyChecks = fields.readUint(4)&optionNoForeignKeyChecks == 0
+	case statusSQLMode:
+		s.SQLMode = fields.readUint(8)
+	case statusAutoIncrement:
+		s.AutoIncrementIncrement, s.AutoIncrementOffset = uint16(fields.readUint(2)), uint16(fields.readUint(2))
+	case statusCharacterSets:
+		s.ClientCollation, s.ConnectionCollation = uint16(fields.readUint(2)), uint16(fields.readUint(2))
+		s.ServerCollation = uint16(fields.readUint(2))
+	case statusTimeZone:
+		s.TimeZone = string(fields.readShortString())
+	case statusInvoker:
+		s.InvokerUser, s.InvokerHost = string(fields.readShortString()), string(fields.readShortString())
+	case statusMicroseconds:
+		s.Time = s.Time.Add(time.Duration(fields.readUint(3)) * time.Microsecond)
+	case statusExplicitDefaultsForTimestamp:
+		s.ExplicitDefaultsForTimestamp = fields.readUint(1) != 0
+	case statusUTF8MB4Collation:
+		s.UTF8MB4Collation = uint16(fields.readUint(2))
+	case statusCatalog:
+		fields.readShortString()
+	case statusRequirePrimaryKey, statusDefaultTableEncryption:
+		fields.readBytes(1)
+	case statusTimeNames, statusDatabaseCollation:
+		fields.readBytes(2)
+	case statusTablesForUpdate, statusDDLTransactionID:
+		fields.readBytes(8)
+	case statusUpdatedDatabases:
+		for count := fields.readUint(1); count > 0 && count != databaseCountUnknown; count-- {
+			fields.readBytes(uint64(bytes.IndexByte(fields.data, 0)))
+			fields.readBytes(1)
+		}
+	default:
+		return newUnsupportedError("Query event has unknown status variable %d", code)
+	}
+	return nil
+}
+
+func convertToUTF8(text []byte, collationID uint16) ([]byte, error) {
+	if !bytes.ContainsFunc(text, func(character rune) bool { return character >= 0x80 }) {
+		return text, nil
+	}
+	collation := colldata.Lookup(collations.ID(collationID))
+	if collation == nil {
+		return nil, newUnsupportedError("statement has non-ASCII text in unknown collation %d", collationID)
+	}
+	switch collation.Charset().(type) {
+	case charset.Charset_utf8mb4, charset.Charset_utf8mb3, charset.Charset_binary:
+		return text, nil
+	}
+	converted, err := charset.Convert(nil, charset.Charset_utf8mb4{}, text, collation.Charset())
+	if err != nil {
+		return nil, newUnsupportedError("statement is not valid %s text", collation.Charset().Name())
+	}
+	return converted, nil
+}
