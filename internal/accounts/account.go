@@ -1,0 +1,155 @@
+// Package accounts holds MySQL accounts, roles and grants as replicated state, and checks passwords and privileges.
+//
+// All accounts are one record of the state machine, so a statement that changes several of them is atomic, and a
+// node's cache is one immutable Set.
+package accounts
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// RecordName is the state machine record that holds all accounts.
+const RecordName = "accounts"
+
+const (
+	formatVersion = 1
+	maxRecordSize = 4 << 20
+)
+
+// Root is the administrator that Bootstrap creates.
+var Root = Name{User: "root", Host: "%"}
+
+// Name identifies an account or a role. Host is in lower case.
+type Name struct {
+	User string `json:"user"`
+	Host string `json:"host"`
+}
+
+// String returns the form that MySQL's error messages use.
+func (n Name) String() string { return "'" + n.User + "'@'" + n.Host + "'" }
+
+// Quote returns the name as SQL text.
+func (n Name) Quote() string { return quoteIdentifier(n.User) + "@" + quoteIdentifier(n.Host) }
+
+func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+// IsReserved reports whether the account belongs to one server's own administration. Such an account is neither
+// taken from a source nor written to the binlog: a source's root@localhost would hide the cluster's administrator.
+func (n Name) IsReserved() bool { return n.User == Root.User || strings.HasPrefix(n.User, "mysql.") }
+
+// TLSRequirement is the REQUIRE clause of an account.
+type TLSRequirement string
+
+// The supported REQUIRE clauses.
+const (
+	RequireNone TLSRequirement = ""
+	RequireSSL  TLSRequirement = "SSL"
+	RequireX509 TLSRequirement = "X509"
+)
+
+// RoleGrant makes a role available to an account.
+type RoleGrant struct {
+	Role        Name `json:"role"`
+	AdminOption bool `json:"admin_option,omitempty"`
+}
+
+// Account is a user or a role. The accounts of a Set must not be modified.
+type Account struct {
+	Name
+	Plugin string `json:"plugin"`
+	// Credential is mysql.user.authentication_string. It is empty for an empty password.
+	Credential      []byte         `json:"credential,omitempty"`
+	Locked          bool           `json:"locked,omitempty"`
+	PasswordExpired bool           `json:"password_expired,omitempty"`
+	Require         TLSRequirement `json:"require,omitempty"`
+	// MaxConnections limits the account's connections to each node. Zero is no limit.
+	MaxConnections int     `json:"max_connections,omitempty"`
+	Grants         []Grant `json:"grants,omitempty"`
+	// Dynamic maps each dynamic privilege, in upper case, to its grant option. AllDynamic stands for all of them.
+	Dynamic      map[string]bool `json:"dynamic,omitempty"`
+	AllDynamic   bool            `json:"all_dynamic,omitempty"`
+	Roles        []RoleGrant     `json:"roles,omitempty"`
+	DefaultRoles []Name          `json:"default_roles,omitempty"`
+}
+
+func (a *Account) clone() *Account {
+	cloned := *a
+	cloned.Grants, cloned.Dynamic = slices.Clone(a.Grants), maps.Clone(a.Dynamic)
+	cloned.Roles, cloned.DefaultRoles = slices.Clone(a.Roles), slices.Clone(a.DefaultRoles)
+	return &cloned
+}
+
+// getPrivileges returns the privileges granted on exactly object.
+func (a *Account) getPrivileges(object Object) Privilege {
+	for _, grant := range a.Grants {
+		if grant.Object == object {
+			return grant.Privileges
+		}
+	}
+	return 0
+}
+
+func (a *Account) setPrivileges(object Object, privileges Privilege) {
+	a.Grants = slices.DeleteFunc(a.Grants, func(grant Grant) bool { return grant.Object == object })
+	if privileges != 0 {
+		a.Grants = append(a.Grants, Grant{Object: object, Privileges: privileges})
+	}
+}
+
+func (a *Account) findRole(role Name) int {
+	return slices.IndexFunc(a.Roles, func(grant RoleGrant) bool { return grant.Role == role })
+}
+
+// Set is an immutable set of accounts.
+type Set struct {
+	// accounts is in the order in which a connection is matched: the most specific host first.
+	accounts []*Account
+	byName   map[Name]*Account
+}
+
+type storedSet struct {
+	Version  int        `json:"version"`
+	Accounts []*Account `json:"accounts"`
+}
+
+func newSet(byName map[Name]*Account) *Set {
+	return &Set{accounts: slices.SortedFunc(maps.Values(byName), compareSpecificity), byName: byName}
+}
+
+// Decode decodes the record RecordName. An absent record is the empty set.
+func Decode(record []byte) (*Set, error) {
+	byName := map[Name]*Account{}
+	if len(record) == 0 {
+		return newSet(byName), nil
+	}
+	var stored storedSet
+	if err := json.Unmarshal(record, &stored); err != nil {
+		return nil, fmt.Errorf("decode accounts: %w", err)
+	}
+	if stored.Version != formatVersion {
+		return nil, fmt.Errorf("decode accounts: format version is %d, expected %d", stored.Version, formatVersion)
+	}
+	for _, account := range stored.Accounts {
+		byName[account.Name] = account
+	}
+	return newSet(byName), nil
+}
+
+// Encode returns the value of the record RecordName.
+func (s *Set) Encode() ([]byte, error) {
+	record, err := json.Marshal(storedSet{Version: formatVersion, Accounts: s.accounts})
+	if err == nil && len(record) > maxRecordSize {
+		return nil, fmt.Errorf("accounts and grants take %d bytes, above the limit of %d", len(record), maxRecordSize)
+	}
+	return record, err
+}
+
+// List returns all accounts and roles. The caller must not modify them.
+func (s *Set) List() []*Account { return s.accounts }
+
+// Lookup returns the account with exactly this name, or nil.
+func (s *Set) Lookup(name Name) *Account { return s.byName[name] }

@@ -1,0 +1,123 @@
+package accounts
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqltoken"
+)
+
+// editor applies one statement to a copy of a Set.
+type editor struct {
+	accounts map[Name]*Account
+	actor    *Access
+	// replicated marks a statement that a source has already executed. It skips reserved and absent accounts,
+	// and replaces existing ones.
+	replicated bool
+	// loggedText is the statement with password hashes in place of passwords. Rewrites go from left to right,
+	// and lengthChange is the sum of their differences in length.
+	loggedText   string
+	lengthChange int
+	// isLocal marks a statement that stays out of the binlog.
+	isLocal bool
+}
+
+func (s *Set) edit(statement *Statement, actor *Access, replicated bool) (*editor, error) {
+	e := &editor{accounts: maps.Clone(s.byName), actor: actor, replicated: replicated, loggedText: statement.text}
+	return e, statement.apply(e)
+}
+
+// ApplyReplicated applies an account statement from a source's stream, or from its SHOW CREATE USER and SHOW GRANTS,
+// and returns the new set. Parts that name reserved or absent accounts have no effect. A statement that is not an
+// account statement, or that uses an unsupported clause, is an error.
+func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
+	statement, remainder, err := Parse(session, text)
+	if err != nil {
+		return nil, err
+	}
+	if statement == nil || statement.IsQuery() || remainder != "" {
+		return nil, sqlerror.NewUnsupported("%s as an account statement", sqltoken.Redact(text, session.Mode, 100))
+	}
+	e, err := s.edit(statement, NewUnrestrictedAccess(), true)
+	if err != nil {
+		return nil, err
+	}
+	return newSet(e.accounts), nil
+}
+
+// includes reports whether the statement applies to name.
+func (e *editor) includes(name Name) bool {
+	e.isLocal = e.isLocal || name.IsReserved()
+	return !e.replicated || !name.IsReserved()
+}
+
+// update calls modify with a copy of the account. If the account does not exist it returns whenAbsent.
+func (e *editor) update(name Name, whenAbsent error, modify func(*Account) error) error {
+	account := e.accounts[name]
+	switch {
+	case !e.includes(name), account == nil && e.replicated:
+		return nil
+	case account == nil:
+		return whenAbsent
+	}
+	e.accounts[name] = account.clone()
+	return modify(e.accounts[name])
+}
+
+// replaceRoleReferences renames a role in every grant of it, or removes those grants if replacement is nil.
+func (e *editor) replaceRoleReferences(role Name, replacement *Name) {
+	for name, account := range e.accounts {
+		updated := account.clone()
+		updated.Roles, updated.DefaultRoles = nil, nil
+		for _, grant := range account.Roles {
+			if grant.Role != role {
+				updated.Roles = append(updated.Roles, grant)
+			} else if replacement != nil {
+				updated.Roles = append(updated.Roles, RoleGrant{Role: *replacement, AdminOption: grant.AdminOption})
+			}
+		}
+		for _, defaultRole := range account.DefaultRoles {
+			if defaultRole != role {
+				updated.DefaultRoles = append(updated.DefaultRoles, defaultRole)
+			} else if replacement != nil {
+				updated.DefaultRoles = append(updated.DefaultRoles, *replacement)
+			}
+		}
+		e.accounts[name] = updated
+	}
+}
+
+// rewriteLoggedText replaces the bytes from start to end of the original statement.
+func (e *editor) rewriteLoggedText(start, end int, replacement string) {
+	e.loggedText = e.loggedText[:start+e.lengthChange] + replacement + e.loggedText[end+e.lengthChange:]
+	e.lengthChange += len(replacement) - (end - start)
+}
+
+func newOperationError(operation string, name Name) error {
+	return sqlerror.New(1396, "Operation %s failed for %s", operation, name)
+}
+
+func newUnknownRoleError(role Name) error {
+	return sqlerror.New(3523, "Unknown authorization ID %s", role.Quote())
+}
+
+func formatIdentifiedClause(account *Account) string {
+	clause := "IDENTIFIED WITH '" + account.Plugin + "'"
+	switch {
+	case len(account.Credential) == 0:
+		return clause
+	case account.Plugin == NativePlugin:
+		return clause + " AS '" + string(account.Credential) + "'"
+	}
+	return fmt.Sprintf("%s AS 0x%X", clause, account.Credential)
+}
+
+func quoteNames(names []Name) string {
+	quoted := make([]string, len(names))
+	for index, name := range names {
+		quoted[index] = name.Quote()
+	}
+	return strings.Join(quoted, ",")
+}

@@ -1,0 +1,334 @@
+package accounts
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqltoken"
+)
+
+// privilegeClause is "privileges ON object" of GRANT and REVOKE.
+type privilegeClause struct {
+	object Object
+	// all marks ALL PRIVILEGES, which at the global level includes the dynamic ones.
+	all     bool
+	static  Privilege
+	columns map[string]Privilege
+	dynamic []string
+}
+
+// isPrivilegeClause reports whether ON comes before terminator, which distinguishes privileges from roles.
+func (p *parser) isPrivilegeClause(terminator string) bool {
+	lookahead := p.Scanner
+	for token := lookahead.Next(); token.Kind != sqltoken.End && !token.IsWord(terminator) && !token.IsSymbol(';'); token = lookahead.Next() {
+		if token.IsWord("ON") {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *parser) parsePrivilegeClause() privilegeClause {
+	clause := privilegeClause{columns: map[string]Privilege{}}
+	for p.parsePrivilege(&clause); p.AcceptSymbol(','); {
+		p.parsePrivilege(&clause)
+	}
+	p.expectWords("ON")
+	clause.object = p.parseObject()
+	level := clause.object.Level
+	if clause.all {
+		clause.static |= level.getValidPrivileges() &^ GrantOption
+	}
+	switch {
+	case len(clause.dynamic) > 0 && level != GlobalLevel:
+		p.fail(sqlerror.New(3619, "Illegal privilege level specified for %s", clause.dynamic[0]))
+	case clause.static&^level.getValidPrivileges() != 0 && level == DatabaseLevel:
+		p.fail(sqlerror.New(1221, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES"))
+	case clause.static&^level.getValidPrivileges() != 0, len(clause.columns) > 0 && level != TableLevel:
+		p.fail(sqlerror.New(1144, "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"))
+	}
+	return clause
+}
+
+func (p *parser) parsePrivilege(clause *privilegeClause) {
+	var words []string
+	for next := p.Peek(); next.Kind == sqltoken.Word && !next.IsWord("ON"); next = p.Peek() {
+		words = append(words, strings.ToUpper(p.Next().Text))
+	}
+	name := strings.Join(words, " ")
+	position := slices.Index(privilegeNames, name)
+	switch {
+	case name == "USAGE":
+	case name == "ALL", name == "ALL PRIVILEGES":
+		clause.all = true
+	case name == "PROXY":
+		p.refuse("proxy users")
+	case position < 0 && len(words) == 1 && strings.Contains(name, "_"):
+		clause.dynamic = append(clause.dynamic, name)
+	case position < 0:
+		p.failSyntax("a privilege")
+	case Privilege(1<<position)&columnPrivileges != 0 && p.AcceptSymbol('('):
+		for _, column := range parseList(p, p.parseIdentifier) {
+			clause.columns[strings.ToLower(column)] |= 1 << position
+		}
+		p.expectSymbol(')')
+	default:
+		clause.static |= 1 << position
+	}
+}
+
+func (p *parser) parseObject() Object {
+	object := Object{Level: TableLevel, Database: p.session.Database}
+	switch {
+	case p.AcceptWords("PROCEDURE"):
+		object.Level = ProcedureLevel
+	case p.AcceptWords("FUNCTION"):
+		object.Level = FunctionLevel
+	default:
+		p.AcceptWords("TABLE")
+	}
+	wildcard := p.AcceptSymbol('*')
+	if wildcard && p.AcceptSymbol('.') {
+		p.expectSymbol('*')
+		return Object{Level: GlobalLevel}
+	}
+	if !wildcard {
+		if object.Name = p.parseIdentifier(); p.AcceptSymbol('.') {
+			object.Database = object.Name
+			if wildcard = p.AcceptSymbol('*'); !wildcard {
+				object.Name = p.parseIdentifier()
+			}
+		}
+	}
+	switch {
+	case object.Database == "":
+		p.fail(sqlerror.New(sqlerror.NoDatabaseSelected, "No database selected"))
+	case wildcard:
+		return Object{Level: DatabaseLevel, Database: object.Database}
+	case object.Level != TableLevel:
+		object.Name = strings.ToLower(object.Name)
+	}
+	return object
+}
+
+// listGrants returns the static privileges of the clause by object.
+func (c privilegeClause) listGrants() []Grant {
+	grants := []Grant{{Object: c.object, Privileges: c.static}}
+	for column, privileges := range c.columns {
+		object := Object{Level: ColumnLevel, Database: c.object.Database, Name: c.object.Name, Column: column}
+		grants = append(grants, Grant{Object: object, Privileges: privileges})
+	}
+	return grants
+}
+
+// checkGrantor requires the actor to hold every privilege of the clause, with the grant option.
+func (e *editor) checkGrantor(clause privilegeClause) error {
+	denied := sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need (at least one of) the GRANT OPTION privilege(s) for this operation")
+	for _, name := range clause.dynamic {
+		if !slices.ContainsFunc(e.actor.holders, func(holder *Account) bool { return holder.canGrantDynamic(name) }) {
+			return denied
+		}
+	}
+	if len(clause.dynamic) > 0 && clause.static == 0 {
+		return nil
+	}
+	for _, grant := range clause.listGrants() {
+		required := grant.Privileges | GrantOption
+		switch grant.Level {
+		case GlobalLevel:
+			hasAllDynamic := slices.ContainsFunc(e.actor.holders, func(holder *Account) bool { return holder.AllDynamic })
+			if required&^e.actor.global != 0 || clause.all && !hasAllDynamic && !e.actor.HasGlobal(0, "SYSTEM_USER") {
+				return sqlerror.New(sqlerror.AccessDenied, "Access denied for user %s (using password: YES)", e.actor.name)
+			}
+		case DatabaseLevel:
+			if required&^e.actor.getPatternPrivileges(grant.Database) != 0 {
+				return e.actor.newDatabaseError(grant.Database)
+			}
+		default:
+			if err := e.actor.newTableError(required&^e.actor.getObjectPrivileges(grant.Object), grant.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// getPatternPrivileges returns the privileges that hold on every database that pattern matches.
+func (a *Access) getPatternPrivileges(pattern string) Privilege {
+	if rankPattern(pattern) == literalRank {
+		return a.global | a.getDatabasePrivileges(strings.NewReplacer(`\_`, "_", `\%`, "%", `\\`, `\`).Replace(pattern))
+	}
+	return a.global | a.collectPrivileges(func(object Object) bool {
+		prefix, isPrefix := strings.CutSuffix(object.Database, "%")
+		return object.Level == DatabaseLevel &&
+			(object.Database == pattern || isPrefix && !strings.HasSuffix(prefix, `\`) && strings.HasPrefix(pattern, prefix))
+	})
+}
+
+func (a *Account) canGrantDynamic(name string) bool {
+	return a.Dynamic[name] || a.AllDynamic && a.getPrivileges(Object{Level: GlobalLevel})&GrantOption != 0
+}
+
+func (p *parser) parseGrant() {
+	if !p.isPrivilegeClause("TO") {
+		roles := p.parseNames()
+		p.expectWords("TO")
+		names := p.parseNames()
+		adminOption := p.AcceptWords("WITH", "ADMIN", "OPTION")
+		p.statement.apply = func(e *editor) error { return e.grantRoles(roles, names, adminOption) }
+		return
+	}
+	clause := p.parsePrivilegeClause()
+	p.expectWords("TO")
+	names := p.parseNames()
+	grantOption := p.AcceptWords("WITH", "GRANT", "OPTION")
+	if grantOption && (len(clause.dynamic) == 0 || clause.static != 0) {
+		clause.static |= GrantOption
+	}
+	if p.AcceptWords("AS") {
+		p.refuse("GRANT ... AS")
+	}
+	p.statement.apply = func(e *editor) error {
+		err := e.checkGrantor(clause)
+		for index := 0; index < len(names) && err == nil; index++ {
+			err = e.update(names[index], sqlerror.New(1410, "You are not allowed to create a user with GRANT"), func(account *Account) error {
+				account.grant(clause, grantOption)
+				return nil
+			})
+		}
+		return err
+	}
+}
+
+func (a *Account) grant(clause privilegeClause, grantOption bool) {
+	for _, grant := range clause.listGrants() {
+		a.setPrivileges(grant.Object, a.getPrivileges(grant.Object)|grant.Privileges)
+	}
+	a.AllDynamic = a.AllDynamic || clause.all && clause.object.Level == GlobalLevel
+	for _, name := range clause.dynamic {
+		if a.Dynamic == nil {
+			a.Dynamic = map[string]bool{}
+		}
+		a.Dynamic[name] = a.Dynamic[name] || grantOption
+	}
+}
+
+func (p *parser) parseRevoke() {
+	ifExists := p.AcceptWords("IF", "EXISTS")
+	var authorize func(*editor) error
+	var revoke func(*Account) error
+	switch {
+	case p.isPrivilegeClause("FROM"):
+		clause := p.parsePrivilegeClause()
+		authorize = func(e *editor) error { return e.checkGrantor(clause) }
+		revoke = func(account *Account) error { return account.revoke(clause, ifExists) }
+	case p.AcceptWords("ALL"):
+		p.AcceptWords("PRIVILEGES")
+		p.expectSymbol(',')
+		p.expectWords("GRANT", "OPTION")
+		authorize = func(e *editor) error { return e.actor.CheckGlobal(CreateUser) }
+		revoke = func(account *Account) error {
+			account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
+			return nil
+		}
+	default:
+		roles := p.parseNames()
+		authorize = func(e *editor) error { return e.checkRoleAdministration(roles) }
+		revoke = func(account *Account) error {
+			account.Roles = slices.DeleteFunc(account.Roles, func(grant RoleGrant) bool { return slices.Contains(roles, grant.Role) })
+			account.DefaultRoles = account.listActiveRoles()
+			return nil
+		}
+	}
+	p.expectWords("FROM")
+	names := p.parseNames()
+	ignoreUnknown := p.AcceptWords("IGNORE", "UNKNOWN", "USER")
+	p.statement.apply = func(e *editor) error {
+		err := authorize(e)
+		for index := 0; index < len(names) && err == nil; index++ {
+			var whenAbsent error
+			if !ignoreUnknown {
+				whenAbsent = newNoGrantError(names[index])
+			}
+			if err = e.checkSystemUser(names[index]); err == nil {
+				err = e.update(names[index], whenAbsent, revoke)
+			}
+		}
+		return err
+	}
+}
+
+func newNoGrantError(name Name) error {
+	return sqlerror.New(1141, "There is no such grant defined for user '%s' on host '%s'", name.User, name.Host)
+}
+
+func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
+	global := clause.object.Level == GlobalLevel
+	if global && a.AllDynamic && len(clause.dynamic) > 0 {
+		return sqlerror.NewUnsupported("revoking one dynamic privilege from an account that was granted ALL")
+	}
+	found := global
+	for _, grant := range slices.Clone(a.Grants) {
+		var revoked Privilege
+		if grant.Object == clause.object {
+			revoked, found = clause.static, true
+		} else if grant.Level == ColumnLevel && clause.object == (Object{Level: TableLevel, Database: grant.Database, Name: grant.Name}) {
+			revoked, found = clause.static|clause.columns[grant.Column], true
+		}
+		a.setPrivileges(grant.Object, grant.Privileges&^revoked)
+	}
+	if global && clause.all {
+		a.Dynamic, a.AllDynamic = nil, false
+	}
+	for _, name := range clause.dynamic {
+		delete(a.Dynamic, name)
+	}
+	switch {
+	case found || ifExists:
+		return nil
+	case clause.object.Level == DatabaseLevel:
+		return newNoGrantError(a.Name)
+	}
+	return sqlerror.New(1147, "There is no such grant defined for user '%s' on host '%s' on table '%s'", a.User, a.Host, clause.object.Name)
+}
+
+func (e *editor) checkRoleAdministration(roles []Name) error {
+	for _, role := range roles {
+		if err := e.checkSystemUser(role); err != nil {
+			return err
+		}
+		hasAdminOption := slices.ContainsFunc(e.actor.holders, func(holder *Account) bool {
+			return slices.Contains(holder.Roles, RoleGrant{Role: role, AdminOption: true})
+		})
+		if err := e.actor.CheckGlobal(Super, "ROLE_ADMIN"); err != nil && !hasAdminOption {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
+	if err := e.checkRoleAdministration(roles); err != nil {
+		return err
+	}
+	for _, role := range roles {
+		// A source's accounts are imported in any order, so a replicated grant may precede its role.
+		if e.accounts[role] == nil && !e.replicated {
+			return newUnknownRoleError(role)
+		}
+		for _, name := range names {
+			if err := e.update(name, newUnknownRoleError(name), func(account *Account) error {
+				if position := account.findRole(role); position >= 0 {
+					account.Roles[position].AdminOption = account.Roles[position].AdminOption || adminOption
+				} else {
+					account.Roles = append(account.Roles, RoleGrant{Role: role, AdminOption: adminOption})
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

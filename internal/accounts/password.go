@@ -1,0 +1,99 @@
+package accounts
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"regexp"
+
+	"github.com/pingcap/tidb/pkg/parser/auth"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// The supported authentication plugins.
+const (
+	CachingSHA2Plugin = "caching_sha2_password"
+	NativePlugin      = "mysql_native_password"
+)
+
+// MaxPasswordLength bounds the cost of hashing, which is quadratic in the length. MySQL has the same limit.
+const MaxPasswordLength = 256
+
+var credentialFormats = map[string]*regexp.Regexp{
+	NativePlugin: regexp.MustCompile(`^\*[0-9A-Fa-f]{40}$`),
+	// The salt is 20 arbitrary bytes, so the length is checked separately.
+	CachingSHA2Plugin: regexp.MustCompile(`(?s)^\$A\$[0-9A-F]{3}\$.*[./0-9A-Za-z]{43}$`),
+}
+
+const cachingSHA2CredentialLength = 70
+
+func hashPassword(plugin, password string) ([]byte, error) {
+	switch {
+	case len(password) > MaxPasswordLength:
+		return nil, sqlerror.New(1819, "The password has %d bytes, above the limit of %d", len(password), MaxPasswordLength)
+	case password == "":
+		return nil, nil
+	case plugin == NativePlugin:
+		return []byte(auth.EncodePassword(password)), nil
+	}
+	return []byte(auth.NewHashPassword(password, CachingSHA2Plugin)), nil
+}
+
+// lockedCredential is the caching_sha2_password value of MySQL's internal accounts. No password matches it.
+const lockedCredential = "$A$005$THISISACOMBINATIONOFINVALIDSALTANDPASSWORDTHATMUSTNEVERBRBEUSED"
+
+func validateCredential(plugin string, credential []byte) error {
+	if len(credential) == 0 || credentialFormats[plugin].Match(credential) &&
+		(plugin == NativePlugin || len(credential) == cachingSHA2CredentialLength) {
+		return nil
+	}
+	return sqlerror.New(1827, "The password hash doesn't have the expected format.")
+}
+
+// NewDecoyAccount returns an account that no password matches. A connection that names an unknown user
+// authenticates against it, so the exchange does not reveal which users exist.
+func NewDecoyAccount() *Account {
+	return &Account{Plugin: CachingSHA2Plugin, Credential: []byte(lockedCredential)}
+}
+
+// VerifyNativeScramble checks the mysql_native_password response to nonce.
+func (a *Account) VerifyNativeScramble(nonce, response []byte) bool {
+	if len(a.Credential) == 0 || len(response) == 0 {
+		return len(a.Credential) == 0 && len(response) == 0
+	}
+	hash, err := auth.DecodePassword(string(a.Credential))
+	return err == nil && len(response) == len(hash) && auth.CheckScrambledPassword(nonce, hash, response)
+}
+
+// VerifyPassword checks a clear-text password of a caching_sha2_password account. After a success,
+// VerifyCachedScramble accepts the account on this node until its password changes.
+func (r *Registry) VerifyPassword(account *Account, password string) bool {
+	if len(account.Credential) == 0 || len(password) > MaxPasswordLength {
+		return len(account.Credential) == 0 && password == ""
+	}
+	if matches, err := auth.CheckHashingPassword(account.Credential, password, CachingSHA2Plugin); err != nil || !matches {
+		return false
+	}
+	digest := sha256.Sum256([]byte(password))
+	r.cachedDigests.Store(account.Name, cachedDigest{credential: string(account.Credential), digest: sha256.Sum256(digest[:])})
+	return true
+}
+
+// cachedDigest is SHA256(SHA256(password)) of the password that matches credential.
+type cachedDigest struct {
+	credential string
+	digest     [sha256.Size]byte
+}
+
+// VerifyCachedScramble checks the first caching_sha2_password response to nonce. False requires the full exchange.
+func (r *Registry) VerifyCachedScramble(account *Account, nonce, response []byte) bool {
+	value, _ := r.cachedDigests.Load(account.Name)
+	cached, ok := value.(cachedDigest)
+	if !ok || cached.credential != string(account.Credential) || len(response) != sha256.Size {
+		return false
+	}
+	candidate := sha256.Sum256(append(cached.digest[:], nonce...))
+	subtle.XORBytes(candidate[:], candidate[:], response)
+	candidate = sha256.Sum256(candidate[:])
+	return subtle.ConstantTimeCompare(candidate[:], cached.digest[:]) == 1
+}

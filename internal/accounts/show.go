@@ -1,0 +1,186 @@
+package accounts
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Listing is the one-column result of a SHOW statement.
+type Listing struct {
+	Title string
+	Rows  []string
+}
+
+// Show runs a statement for which IsQuery is true, with the privileges of actor.
+func (s *Set) Show(statement *Statement, actor Name) (Listing, error) {
+	return statement.show(s, s.GetAccess(actor))
+}
+
+// lookupVisible returns an account that is the actor's own, or any with SELECT on the mysql database.
+func (s *Set) lookupVisible(name Name, actor *Access, whenAbsent error) (*Account, error) {
+	if name != actor.name {
+		if err := actor.CheckDatabase(Select, "mysql"); err != nil {
+			return nil, err
+		}
+	}
+	if account := s.byName[name]; account != nil {
+		return account, nil
+	}
+	return nil, whenAbsent
+}
+
+func (p *parser) parseShowGrants() {
+	name, includeRoles := p.session.Account, true
+	if p.AcceptWords("FOR") {
+		name = p.parseName()
+		includeRoles = name == p.session.Account
+	}
+	if p.AcceptWords("USING") {
+		p.refuse("SHOW GRANTS ... USING")
+	}
+	p.statement.show = func(set *Set, actor *Access) (Listing, error) {
+		account, err := set.lookupVisible(name, actor, newNoGrantError(name))
+		if err != nil {
+			return Listing{}, err
+		}
+		if includeRoles {
+			account = mergeGrants(actor.holders)
+		}
+		return Listing{Title: "Grants for " + name.User + "@" + name.Host, Rows: account.formatGrants()}, nil
+	}
+}
+
+// mergeGrants returns the first holder with the privileges of the others added.
+func mergeGrants(holders []*Account) *Account {
+	merged := holders[0].clone()
+	for _, role := range holders[1:] {
+		for _, grant := range role.Grants {
+			merged.setPrivileges(grant.Object, merged.getPrivileges(grant.Object)|grant.Privileges)
+		}
+		for name, grantOption := range role.Dynamic {
+			merged.grant(privilegeClause{dynamic: []string{name}}, grantOption)
+		}
+		merged.AllDynamic = merged.AllDynamic || role.AllDynamic
+	}
+	return merged
+}
+
+func (p *parser) parseShowCreateUser() {
+	name := p.parseName()
+	p.statement.show = func(set *Set, actor *Access) (Listing, error) {
+		account, err := set.lookupVisible(name, actor, newOperationError("SHOW CREATE USER", name))
+		if err != nil {
+			return Listing{}, err
+		}
+		identified := formatIdentifiedClause(account)
+		if actor.CheckTable(Select, "mysql", "user") != nil && len(account.Credential) > 0 {
+			identified = "IDENTIFIED WITH '" + account.Plugin + "' AS '<secret>'"
+		}
+		return Listing{Title: "CREATE USER for " + name.User + "@" + name.Host, Rows: []string{account.formatCreateUser(identified)}}, nil
+	}
+}
+
+func (a *Account) formatCreateUser(identified string) string {
+	text := "CREATE USER " + a.Quote() + " " + identified
+	if len(a.DefaultRoles) > 0 {
+		text += " DEFAULT ROLE " + quoteNames(a.DefaultRoles)
+	}
+	text += " REQUIRE " + cmp.Or(string(a.Require), "NONE")
+	if a.MaxConnections > 0 {
+		text += fmt.Sprintf(" WITH MAX_USER_CONNECTIONS %d", a.MaxConnections)
+	}
+	if text += " PASSWORD EXPIRE"; !a.PasswordExpired {
+		text += " DEFAULT"
+	}
+	if a.Locked {
+		text += " ACCOUNT LOCK"
+	} else {
+		text += " ACCOUNT UNLOCK"
+	}
+	return text + " PASSWORD HISTORY DEFAULT PASSWORD REUSE INTERVAL DEFAULT PASSWORD REQUIRE CURRENT DEFAULT"
+}
+
+var levelOrder = []Level{GlobalLevel, DatabaseLevel, TableLevel, ProcedureLevel, FunctionLevel}
+
+// formatGrants returns the GRANT statements that give the account its privileges and roles.
+func (a *Account) formatGrants() []string {
+	objects := []Object{{Level: GlobalLevel}}
+	for _, grant := range a.Grants {
+		if grant.Level == ColumnLevel {
+			grant.Object = Object{Level: TableLevel, Database: grant.Database, Name: grant.Name}
+		}
+		objects = append(objects, grant.Object)
+	}
+	slices.SortFunc(objects, func(left, right Object) int {
+		return cmp.Or(cmp.Compare(slices.Index(levelOrder, left.Level), slices.Index(levelOrder, right.Level)),
+			cmp.Compare(left.Database, right.Database), cmp.Compare(left.Name, right.Name))
+	})
+	var statements []string
+	add := func(granted, option string, hasOption bool) {
+		if !hasOption {
+			option = ""
+		}
+		statements = append(statements, "GRANT "+granted+" TO "+a.Quote()+option)
+	}
+	for _, object := range slices.Compact(objects) {
+		add(a.formatPrivileges(object)+" ON "+formatObject(object), " WITH GRANT OPTION", a.getPrivileges(object)&GrantOption != 0)
+		for _, grantOption := range []bool{false, true} {
+			names := slices.DeleteFunc(slices.Sorted(maps.Keys(a.Dynamic)), func(name string) bool { return a.Dynamic[name] != grantOption })
+			if object.Level == GlobalLevel && len(names) > 0 {
+				add(strings.Join(names, ",")+" ON *.*", " WITH GRANT OPTION", grantOption)
+			}
+		}
+	}
+	for _, adminOption := range []bool{false, true} {
+		var roles []Name
+		for _, grant := range a.Roles {
+			if grant.AdminOption == adminOption {
+				roles = append(roles, grant.Role)
+			}
+		}
+		if len(roles) > 0 {
+			add(quoteNames(roles), " WITH ADMIN OPTION", adminOption)
+		}
+	}
+	return statements
+}
+
+func (a *Account) formatPrivileges(object Object) string {
+	privileges := a.getPrivileges(object) &^ GrantOption
+	isComplete := privileges == object.Level.getValidPrivileges()&^GrantOption
+	if isComplete && (object.Level == DatabaseLevel || object.Level == TableLevel || object.Level == GlobalLevel && a.AllDynamic) {
+		return "ALL PRIVILEGES"
+	}
+	var parts []string
+	for position, name := range privilegeNames {
+		if privileges&(1<<position) != 0 {
+			parts = append(parts, name)
+		}
+		var columns []string
+		for _, grant := range a.Grants {
+			if object.Level == TableLevel && grant.Level == ColumnLevel && grant.Database == object.Database &&
+				grant.Name == object.Name && grant.Privileges&(1<<position) != 0 {
+				columns = append(columns, quoteIdentifier(grant.Column))
+			}
+		}
+		if slices.Sort(columns); len(columns) > 0 {
+			parts = append(parts, name+" ("+strings.Join(columns, ", ")+")")
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "USAGE")
+}
+
+func formatObject(object Object) string {
+	switch object.Level {
+	case GlobalLevel:
+		return "*.*"
+	case DatabaseLevel:
+		return quoteIdentifier(object.Database) + ".*"
+	case TableLevel:
+		return quoteIdentifier(object.Database) + "." + quoteIdentifier(object.Name)
+	}
+	return strings.ToUpper(string(object.Level)) + " " + quoteIdentifier(object.Database) + "." + quoteIdentifier(object.Name)
+}

@@ -1,0 +1,49 @@
+package accounts
+
+import (
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// NewBootstrapSet returns the accounts of a new cluster: Root with all privileges.
+func NewBootstrapSet(rootPassword string) (*Set, error) {
+	credential, err := hashPassword(CachingSHA2Plugin, rootPassword)
+	if err != nil {
+		return nil, err
+	}
+	return newSet(map[Name]*Account{Root: {
+		Name: Root, Plugin: CachingSHA2Plugin, Credential: credential, AllDynamic: true,
+		Grants: []Grant{{Object: Object{Level: GlobalLevel}, Privileges: globalPrivileges}},
+	}}), nil
+}
+
+// AddToTransaction makes transaction store s, on the condition that the record is still previous.
+func (s *Set) AddToTransaction(transaction *command.Transaction, previous []byte) error {
+	record, err := s.Encode()
+	if err != nil {
+		return err
+	}
+	transaction.Records = append(transaction.Records, command.RecordWrite{Name: RecordName, Value: record})
+	transaction.Conditions.Records = append(transaction.Conditions.Records, command.RecordWrite{Name: RecordName, Value: previous})
+	return nil
+}
+
+// NewTransaction returns the transaction that executes a client's statement on state, after checking the privileges
+// of session.Account. The binlog gets the statement with password hashes in place of passwords.
+func NewTransaction(state *statemachine.State, session Session, statement *Statement) (*command.Transaction, error) {
+	record := state.Record(RecordName)
+	set, err := Decode(record)
+	if err != nil {
+		return nil, err
+	}
+	e, err := set.edit(statement, set.GetAccess(session.Account), false)
+	if err != nil {
+		return nil, err
+	}
+	transaction := &command.Transaction{}
+	if !e.isLocal {
+		transaction.Origin = command.OriginClient
+		transaction.Statement = &command.Statement{SQL: e.loggedText, Database: session.Database, SQLMode: session.Mode.String()}
+	}
+	return transaction, newSet(e.accounts).AddToTransaction(transaction, record)
+}

@@ -1,0 +1,409 @@
+package accounts
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqltoken"
+)
+
+// userSpecification is an account name with its optional IDENTIFIED clause, between the bytes start and end.
+type userSpecification struct {
+	name       Name
+	start, end int
+	identified bool
+	plugin     string
+	password   string
+	// credential is the hash given with AS.
+	credential []byte
+}
+
+func (p *parser) parseUserSpecification() userSpecification {
+	specification := userSpecification{start: p.Peek().Offset}
+	specification.name = p.parseName()
+	if specification.identified = p.AcceptWords("IDENTIFIED"); specification.identified {
+		p.parseAuthentication(&specification)
+	}
+	specification.end = p.Offset()
+	return specification
+}
+
+func (p *parser) parseAuthentication(specification *userSpecification) {
+	if p.AcceptWords("WITH") {
+		specification.plugin = strings.ToLower(p.parseIdentifierOrString())
+		if credentialFormats[specification.plugin] == nil {
+			p.refuse("the authentication plugin " + specification.plugin)
+		}
+	}
+	switch {
+	case p.AcceptWords("BY", "RANDOM"):
+		p.refuse("RANDOM PASSWORD")
+	case p.AcceptWords("BY"):
+		specification.password = p.parseValue("a password", sqltoken.String)
+	case specification.plugin == "":
+		p.failSyntax("BY or WITH")
+	case p.AcceptWords("AS"):
+		specification.credential = []byte(p.parseValue("a password hash", sqltoken.String, sqltoken.Hexadecimal))
+	}
+	p.refuseSecondPassword()
+}
+
+func (p *parser) refuseSecondPassword() {
+	if next := p.Peek(); next.IsWord("REPLACE") || next.IsWord("RETAIN") || next.IsWord("AND") {
+		p.refuse("REPLACE, RETAIN CURRENT PASSWORD or multifactor authentication")
+	}
+}
+
+// setCredential applies the IDENTIFIED clause.
+func (s userSpecification) setCredential(account *Account) (err error) {
+	if !s.identified {
+		return nil
+	}
+	if s.plugin != "" {
+		account.Plugin = s.plugin
+	}
+	account.PasswordExpired = false
+	if s.credential != nil {
+		account.Credential = s.credential
+		return validateCredential(account.Plugin, s.credential)
+	}
+	account.Credential, err = hashPassword(account.Plugin, s.password)
+	return err
+}
+
+// logSpecification replaces CURRENT_USER and the password in the logged text.
+func (e *editor) logSpecification(specification userSpecification) {
+	text := specification.name.Quote()
+	if account := e.accounts[specification.name]; account != nil && specification.identified {
+		text += " " + formatIdentifiedClause(account)
+	}
+	e.rewriteLoggedText(specification.start, specification.end, text)
+}
+
+// accountOption is one clause after the user list of CREATE USER or ALTER USER.
+type accountOption func(*Account)
+
+func (p *parser) parseAccountOptions() (options []accountOption) {
+	if p.AcceptWords("REQUIRE") {
+		options = append(options, p.parseRequire())
+	}
+	if p.AcceptWords("WITH") {
+		options = append(options, p.parseResourceLimits()...)
+	}
+	for {
+		switch {
+		case p.AcceptWords("ACCOUNT", "LOCK"):
+			options = append(options, func(account *Account) { account.Locked = true })
+		case p.AcceptWords("ACCOUNT", "UNLOCK"):
+			options = append(options, func(account *Account) { account.Locked = false })
+		case p.acceptDisabledPasswordPolicy():
+		case p.AcceptWords("PASSWORD", "EXPIRE", "INTERVAL"):
+			p.refuse("PASSWORD EXPIRE INTERVAL")
+		case p.AcceptWords("PASSWORD", "EXPIRE"):
+			options = append(options, func(account *Account) { account.PasswordExpired = true })
+		case p.AcceptWords("FAILED_LOGIN_ATTEMPTS"), p.AcceptWords("PASSWORD_LOCK_TIME"):
+			if p.Next().Text != "0" {
+				p.refuse("locking an account after failed logins")
+			}
+		case p.AcceptWords("PASSWORD"), p.AcceptWords("DISCARD"):
+			p.refuse("password history, reuse, verification or dual passwords")
+		case p.AcceptWords("COMMENT"), p.AcceptWords("ATTRIBUTE"):
+			p.refuse("the COMMENT or ATTRIBUTE of an account")
+		default:
+			return options
+		}
+	}
+}
+
+// acceptDisabledPasswordPolicy consumes a clause that selects the behavior of a default MySQL server.
+func (p *parser) acceptDisabledPasswordPolicy() bool {
+	return p.AcceptWords("PASSWORD", "EXPIRE", "DEFAULT") || p.AcceptWords("PASSWORD", "EXPIRE", "NEVER") ||
+		p.AcceptWords("PASSWORD", "HISTORY", "DEFAULT") || p.AcceptWords("PASSWORD", "REUSE", "INTERVAL", "DEFAULT") ||
+		p.AcceptWords("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT") || p.AcceptWords("PASSWORD", "REQUIRE", "CURRENT", "OPTIONAL")
+}
+
+func (p *parser) parseRequire() accountOption {
+	requirement := RequireNone
+	switch {
+	case p.AcceptWords("NONE"):
+	case p.AcceptWords("SSL"):
+		requirement = RequireSSL
+	case p.AcceptWords("X509"):
+		requirement = RequireX509
+	default:
+		p.refuse("REQUIRE CIPHER, ISSUER or SUBJECT")
+	}
+	return func(account *Account) { account.Require = requirement }
+}
+
+func (p *parser) parseResourceLimits() (options []accountOption) {
+	for {
+		switch {
+		case p.AcceptWords("MAX_USER_CONNECTIONS"):
+			limit := p.parseInteger()
+			options = append(options, func(account *Account) { account.MaxConnections = limit })
+		case p.AcceptWords("MAX_QUERIES_PER_HOUR"), p.AcceptWords("MAX_UPDATES_PER_HOUR"), p.AcceptWords("MAX_CONNECTIONS_PER_HOUR"):
+			if p.parseInteger() != 0 {
+				p.refuse("hourly resource limits")
+			}
+		default:
+			return options
+		}
+	}
+}
+
+func configureAccount(account *Account, specification userSpecification, options []accountOption) error {
+	err := specification.setCredential(account)
+	for _, option := range options {
+		option(account)
+	}
+	return err
+}
+
+// create adds account unless its name is taken, and reports whether it did.
+func (e *editor) create(operation string, account *Account, ifNotExists bool) (bool, error) {
+	exists := e.accounts[account.Name] != nil
+	switch {
+	case !e.includes(account.Name), exists && ifNotExists:
+		return false, nil
+	case exists && !e.replicated:
+		return false, newOperationError(operation, account.Name)
+	}
+	e.accounts[account.Name] = account
+	return true, nil
+}
+
+func (p *parser) parseCreateUser() {
+	ifNotExists := p.AcceptWords("IF", "NOT", "EXISTS")
+	specifications := parseList(p, p.parseUserSpecification)
+	var defaultRoles []Name
+	if p.AcceptWords("DEFAULT", "ROLE") {
+		defaultRoles = p.parseNames()
+	}
+	options := p.parseAccountOptions()
+	p.statement.apply = func(e *editor) error {
+		if err := e.actor.CheckGlobal(CreateUser); err != nil {
+			return err
+		}
+		for _, specification := range specifications {
+			account := &Account{Name: specification.name, Plugin: CachingSHA2Plugin, DefaultRoles: defaultRoles}
+			if err := configureAccount(account, specification, options); err != nil {
+				return err
+			}
+			created, err := e.create("CREATE USER", account, ifNotExists)
+			if err == nil && created && len(defaultRoles) > 0 {
+				err = e.grantRoles(defaultRoles, []Name{account.Name}, false)
+			}
+			if err != nil {
+				return err
+			}
+			e.logSpecification(specification)
+		}
+		return nil
+	}
+}
+
+func (p *parser) parseCreateRole() {
+	ifNotExists := p.AcceptWords("IF", "NOT", "EXISTS")
+	names := p.parseNames()
+	p.statement.apply = func(e *editor) error {
+		if err := e.actor.CheckGlobal(CreateUser | CreateRole); err != nil {
+			return err
+		}
+		for _, name := range names {
+			role := &Account{Name: name, Plugin: CachingSHA2Plugin, Locked: true, PasswordExpired: true}
+			if _, err := e.create("CREATE ROLE", role, ifNotExists); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// checkAdministration requires one of the privileges anyOf to modify name.
+func (e *editor) checkAdministration(anyOf Privilege, name Name) error {
+	if err := e.actor.CheckGlobal(anyOf); err != nil {
+		return err
+	}
+	return e.checkSystemUser(name)
+}
+
+// checkSystemUser allows only an account with SYSTEM_USER to modify another such account, as root is.
+func (e *editor) checkSystemUser(name Name) error {
+	if account := e.accounts[name]; account != nil && (&Access{holders: []*Account{account}}).HasGlobal(0, "SYSTEM_USER") {
+		return e.actor.CheckGlobal(0, "SYSTEM_USER")
+	}
+	return nil
+}
+
+func (p *parser) parseAlterUser() {
+	ifExists := p.AcceptWords("IF", "EXISTS")
+	specifications := parseList(p, p.parseUserSpecification)
+	if len(specifications) == 1 && !specifications[0].identified && p.AcceptWords("DEFAULT", "ROLE") {
+		selection := p.parseRoleSelection()
+		p.statement.apply = func(e *editor) error { return e.setDefaultRoles(specifications[0].name, selection) }
+		return
+	}
+	options := p.parseAccountOptions()
+	first := specifications[0]
+	ownPassword := len(specifications) == 1 && len(options) == 0 && first.name == p.session.Account && first.identified && first.plugin == ""
+	p.statement.changesOwnPassword = ownPassword
+	p.statement.apply = func(e *editor) error {
+		for _, specification := range specifications {
+			if err := e.alterUser(specification, options, ownPassword, ifExists); err != nil {
+				return err
+			}
+			e.logSpecification(specification)
+		}
+		return nil
+	}
+}
+
+func (e *editor) alterUser(specification userSpecification, options []accountOption, ownPassword, ifExists bool) error {
+	if !ownPassword || specification.name.User == "" {
+		if err := e.checkAdministration(CreateUser, specification.name); err != nil {
+			return err
+		}
+	}
+	var whenAbsent error
+	if !ifExists {
+		whenAbsent = newOperationError("ALTER USER", specification.name)
+	}
+	return e.update(specification.name, whenAbsent, func(account *Account) error { return configureAccount(account, specification, options) })
+}
+
+func (p *parser) parseSetPassword() {
+	specification := userSpecification{name: p.session.Account, identified: true}
+	if p.AcceptWords("FOR") {
+		specification.name = p.parseName()
+	}
+	if p.AcceptWords("TO", "RANDOM") {
+		p.refuse("RANDOM PASSWORD")
+	}
+	p.expectSymbol('=')
+	specification.password = p.parseValue("a password", sqltoken.String)
+	p.refuseSecondPassword()
+	ownPassword := specification.name == p.session.Account
+	p.statement.changesOwnPassword = ownPassword
+	p.statement.apply = func(e *editor) error {
+		if err := e.alterUser(specification, nil, ownPassword, false); err != nil {
+			return err
+		}
+		e.loggedText = "ALTER USER "
+		specification.start, specification.end = len(e.loggedText), len(e.loggedText)
+		e.logSpecification(specification)
+		return nil
+	}
+}
+
+func (p *parser) parseDrop(operation string, anyOf Privilege) {
+	ifExists := p.AcceptWords("IF", "EXISTS")
+	names := p.parseNames()
+	p.statement.apply = func(e *editor) error {
+		for _, name := range names {
+			var whenAbsent error
+			if !ifExists {
+				whenAbsent = newOperationError(operation, name)
+			}
+			required := anyOf
+			if account := e.accounts[name]; account != nil && !account.Locked {
+				required = CreateUser // DROP ROLE alone covers only accounts that cannot log in.
+			}
+			if err := e.checkAdministration(required, name); err != nil {
+				return err
+			}
+			if err := e.update(name, whenAbsent, func(*Account) error {
+				delete(e.accounts, name)
+				e.replaceRoleReferences(name, nil)
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (p *parser) parseRenameUser() {
+	pairs := parseList(p, func() [2]Name {
+		from := p.parseName()
+		p.expectWords("TO")
+		return [2]Name{from, p.parseName()}
+	})
+	p.statement.apply = func(e *editor) error {
+		for _, pair := range pairs {
+			from, to := pair[0], pair[1]
+			if err := e.checkAdministration(CreateUser, from); err != nil {
+				return err
+			}
+			if err := e.update(from, newOperationError("RENAME USER", from), func(account *Account) error {
+				delete(e.accounts, from)
+				account.Name = to
+				_, err := e.create("RENAME USER", account, false)
+				e.replaceRoleReferences(from, &to)
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// roleSelection is NONE, ALL or a list of roles.
+type roleSelection struct {
+	all   bool
+	roles []Name
+}
+
+func (p *parser) parseRoleSelection() roleSelection {
+	if all := p.AcceptWords("ALL"); all || p.AcceptWords("NONE") {
+		return roleSelection{all: all}
+	}
+	return roleSelection{roles: p.parseNames()}
+}
+
+func (p *parser) parseSetDefaultRole() {
+	selection := p.parseRoleSelection()
+	p.expectWords("TO")
+	names := p.parseNames()
+	p.statement.apply = func(e *editor) error {
+		for _, name := range names {
+			if err := e.setDefaultRoles(name, selection); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (e *editor) setDefaultRoles(name Name, selection roleSelection) error {
+	if name != e.actor.name {
+		if err := e.checkAdministration(CreateUser, name); err != nil {
+			return err
+		}
+	}
+	return e.update(name, newUnknownRoleError(name), func(account *Account) error {
+		account.DefaultRoles = slices.Clone(selection.roles)
+		for _, role := range selection.roles {
+			if account.findRole(role) < 0 && !e.replicated {
+				return sqlerror.New(3530, "%s is not granted to %s", role.Quote(), name.Quote())
+			}
+		}
+		if selection.all {
+			for _, grant := range account.Roles {
+				account.DefaultRoles = append(account.DefaultRoles, grant.Role)
+			}
+		}
+		return nil
+	})
+}
+
+// parseFlushPrivileges parses a statement without effect: every node always uses the committed accounts.
+func (p *parser) parseFlushPrivileges() {
+	p.statement.apply = func(e *editor) error {
+		e.isLocal = true
+		return e.actor.CheckGlobal(Reload, "FLUSH_PRIVILEGES")
+	}
+}
