@@ -1,0 +1,94 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/gtid"
+)
+
+const (
+	heartbeatPeriod = 500 * time.Millisecond
+	// streamReadTimeout is long because a source sends nothing while it searches its binlog files.
+	streamReadTimeout = 30 * time.Second
+	// StreamPartSize is the size of rows above which a transaction is read in parts.
+	StreamPartSize = 4 << 20
+)
+
+// BinlogStream reads the transactions that the source committed after a GTID set, in commit order.
+type BinlogStream struct {
+	// BeforeSocketRead, if set, is called by Next each time that it has used up the received bytes.
+	BeforeSocketRead func()
+
+	conn   *Conn
+	reader *binlog.Reader
+	stop   func() bool
+}
+
+// OpenBinlogStream requests every transaction that is not in position. The stream ends with ctx.
+func OpenBinlogStream(ctx context.Context, config Config, position gtid.Set) (*BinlogStream, error) {
+	conn, err := Connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	// The checksum variables declare that checksums are understood. NONE affects only the first,
+	// artificial event, which precedes the format description.
+	err = conn.Execute(ctx, fmt.Sprintf("SET @master_binlog_checksum = 'NONE', @source_binlog_checksum = 'NONE', "+
+		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", heartbeatPeriod.Nanoseconds()))
+	if err == nil {
+		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
+		request := binlog.DumpRequest{ServerID: 1<<31 | rand.Uint32(), GTIDSet: &position}
+		conn.client.ResetSequence()
+		err = conn.client.WritePacket(request.AppendCommand(make([]byte, 4)))
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	stream := &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}
+	stream.reader = binlog.NewReader(binlog.NewPacketReader(streamSocket{stream, conn.client.Conn.Conn}), StreamPartSize)
+	return stream, nil
+}
+
+// Next returns the next transaction, part of a transaction, or heartbeat. Every error is final.
+// IsTransient and GetErrorNumber apply to it.
+func (s *BinlogStream) Next() (*binlog.Transaction, error) {
+	transaction, err := s.reader.Next()
+	if serverError, ok := errors.AsType[*binlog.ServerError](err); ok {
+		err = &mysql.MyError{Code: serverError.Number, State: serverError.SQLState, Message: serverError.Message}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the source's binlog: %w", err)
+	}
+	return transaction, nil
+}
+
+// Close ends the stream. It may be called during Next.
+func (s *BinlogStream) Close() {
+	s.stop()
+	s.conn.Close()
+}
+
+// streamSocket detects a dead source by the absence of heartbeats.
+type streamSocket struct {
+	stream *BinlogStream
+	socket net.Conn
+}
+
+func (s streamSocket) Read(buffer []byte) (int, error) {
+	if s.stream.BeforeSocketRead != nil {
+		s.stream.BeforeSocketRead()
+	}
+	if err := s.socket.SetReadDeadline(time.Now().Add(streamReadTimeout)); err != nil {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return s.socket.Read(buffer)
+}
