@@ -1,0 +1,192 @@
+package syntax
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// ShareLockMarker is the table name that marks a shared lock. The parser lacks FOR SHARE, so it receives
+// FOR UPDATE OF with this name first.
+const ShareLockMarker = "!share"
+
+const maxParameters = 65535
+
+var (
+	parserPositionPattern = regexp.MustCompile(`at position (\d+)(?: near '(?s:(.*))')?`)
+
+	// unsupportedWords occur in valid MySQL statements that the parser rejects.
+	unsupportedWords = []string{"rollup", "sounds", "member", "any", "some", "xml", "weight_string", "returning", "at", "array", "nulls"}
+
+	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
+)
+
+// Query is a statement, or a single expression in the form SELECT expression, that go-mysql-server plans.
+type Query struct {
+	command
+	// Text is the input of go-mysql-server's parser.
+	Text string
+	Mode Mode
+	// FirstParameter is the index of the query's first placeholder within the enclosing statement.
+	FirstParameter, ParameterCount int
+	// Into lists the targets of SELECT ... INTO. DiscardsRows is set for DO.
+	Into         []Variable
+	DiscardsRows bool
+	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
+	Writes, Locks bool
+
+	tree sqlparser.Statement
+}
+
+// TakeTree returns a syntax tree that the caller may modify, as go-mysql-server's binder does.
+// It must not be called concurrently.
+func (q *Query) TakeTree() (sqlparser.Statement, error) {
+	if tree := q.tree; tree != nil {
+		q.tree = nil
+		return tree, nil
+	}
+	options := sqlparser.ParserOptions{AnsiQuotes: q.Mode.ANSIQuotes, PipesAsConcat: q.Mode.PipesAsConcat}
+	tree, err := sqlparser.ParseWithOptions(context.Background(), q.Text, options)
+	if err != nil {
+		return nil, q.convertParserError(err)
+	}
+	return tree, nil
+}
+
+// ParseQuery parses text that holds exactly one query.
+func ParseQuery(text string, mode Mode) (*Query, error) {
+	c := newCursor(text, mode)
+	query := c.parseQuery()
+	if c.accept(";"); c.token.Kind != TokenEnd {
+		c.failSyntax()
+	}
+	return query, c.err
+}
+
+// parseQuery translates the clauses that go-mysql-server's parser lacks, and checks the result with it.
+func (c *cursor) parseQuery() *Query {
+	query := &Query{Mode: c.lexer.mode, FirstParameter: c.parameterCount}
+	isSelect := c.isAtAny("select", "with", "(", "table")
+	text := textEditor{source: c.lexer.text, offset: c.token.Offset}
+	if c.token.InVersionComment {
+		text.result.WriteString("/*! ")
+	}
+	if query.DiscardsRows = c.accept("do"); query.DiscardsRows {
+		text.replace(c.previous, c.previous, "SELECT")
+	}
+	for !c.isAtStatementEnd() {
+		switch first := c.advance(); {
+		case first.Kind == TokenString && c.lexer.mode.NoBackslashEscapes:
+			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
+		case first.Is("?"):
+			query.ParameterCount++
+		case first.Is("."), first.Is("@"):
+			if c.token.Kind == TokenWord && c.token.Offset == first.End() {
+				c.advance()
+			}
+		case first.Is(":") && !c.token.Is("="):
+			c.failSyntax()
+		case first.Kind != TokenWord:
+		case first.Is("for") && c.accept("share"):
+			clause := "FOR UPDATE OF `" + ShareLockMarker + "`"
+			if c.accept("of") {
+				clause += ","
+			}
+			text.replace(first, c.previous, clause)
+			query.Locks = true
+		case first.Is("for") && c.token.Is("update"), first.Is("lock"), c.token.Is("(") && slices.ContainsFunc(namedLockFunctions, first.Is):
+			query.Locks = true
+		case isSelect && first.Is("into"):
+			if c.isAtAny("outfile", "dumpfile") {
+				c.fail(sqlerror.New(sqlerror.OptionPrevents,
+					"The MySQL server is running with the --secure-file-priv option so it cannot execute this statement"))
+			}
+			query.Into = parseList(c, func() Variable { return c.parseVariable(ScopeBare) })
+			text.replace(first, c.previous, "")
+		}
+	}
+	if c.err != nil {
+		return nil
+	}
+	query.Text = text.finish(c.previous)
+	c.checkQuery(query)
+	return query
+}
+
+func (c *cursor) checkQuery(query *Query) {
+	if c.parameterCount += query.ParameterCount; c.parameterCount > maxParameters {
+		c.fail(sqlerror.New(1390, "Prepared statement contains too many placeholders"))
+		return
+	}
+	err := checkNesting(query.Text, Mode{ANSIQuotes: query.Mode.ANSIQuotes})
+	if err == nil {
+		query.tree, err = query.TakeTree()
+	}
+	if err != nil {
+		c.fail(err)
+	}
+	switch query.tree.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		query.Writes = true
+	}
+}
+
+func (c *cursor) parseExpressionText(text string) *Query {
+	if c.err != nil {
+		return nil
+	}
+	inner := newCursor("SELECT "+text, c.lexer.mode)
+	inner.parameterCount = c.parameterCount
+	query := inner.parseQuery()
+	if c.parameterCount = inner.parameterCount; inner.err != nil {
+		c.fail(inner.err)
+		return nil
+	}
+	if tree, ok := query.tree.(*sqlparser.Select); !ok || len(tree.SelectExprs) != 1 || tree.From != nil {
+		c.fail(newSyntaxError(text, 1))
+	}
+	return query
+}
+
+func (q *Query) convertParserError(err error) error {
+	lexer := NewLexer(q.Text, q.Mode)
+	for previous, token := (Token{}), lexer.Next(); token.Kind != TokenEnd; previous, token = token, lexer.Next() {
+		isQuantifier := token.Is("all") && (previous.Is("=") || previous.Is("<") || previous.Is(">"))
+		if isQuantifier || token.Is(":") || slices.ContainsFunc(unsupportedWords, token.Is) {
+			return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[token.Offset:])
+		}
+	}
+	offset := 0
+	if match := parserPositionPattern.FindStringSubmatch(err.Error()); match != nil {
+		position, _ := strconv.Atoi(match[1])
+		offset = max(min(position-1, len(q.Text))-len(match[2]), 0)
+	}
+	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
+}
+
+// textEditor copies source from left to right, replacing runs of tokens.
+type textEditor struct {
+	source string
+	offset int
+	result strings.Builder
+}
+
+func (e *textEditor) replace(first, last Token, replacement string) {
+	e.result.WriteString(e.source[e.offset:first.Offset])
+	e.result.WriteString(replacement)
+	e.offset = last.End()
+}
+
+func (e *textEditor) finish(last Token) string {
+	rest := e.source[e.offset:max(last.End(), e.offset)]
+	if last.InVersionComment {
+		rest += " */"
+	}
+	return e.result.String() + rest
+}
