@@ -1,0 +1,217 @@
+package committest
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// Log is a commit.Log that commits each proposal in the background, unless it is paused.
+type Log struct {
+	machine       *statemachine.Machine
+	fileDirectory string
+	fileCount     atomic.Int64
+	worker        sync.WaitGroup
+
+	// applyMutex is held while entries are applied. It is locked before mutex.
+	applyMutex sync.Mutex
+
+	mutex sync.Mutex
+	// changed is broadcast when a field below changes.
+	changed                      *sync.Cond
+	term                         uint64
+	leadership                   context.Context
+	endLeadership                context.CancelFunc
+	queue                        []*Proposal
+	isPaused, isIsolated, closed bool
+}
+
+// Proposal implements commit.Proposal.
+type Proposal struct {
+	entry command.Entry
+	done  chan struct{}
+	err   error
+}
+
+// Wait returns the outcome of the proposal.
+func (p *Proposal) Wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return consensus.ErrOutcomeUnknown
+	}
+}
+
+func newLog(machine *statemachine.Machine, fileDirectory string) *Log {
+	l := &Log{machine: machine, fileDirectory: fileDirectory}
+	l.changed = sync.NewCond(&l.mutex)
+	l.StartTerm()
+	l.worker.Go(func() {
+		for l.waitUntil(context.Background(), func() bool { return len(l.queue) > 0 && !l.isPaused }) == nil {
+			l.applyMutex.Lock()
+			var proposals []*Proposal
+			l.update(func() {
+				if !l.isPaused {
+					proposals, l.queue = l.queue, nil
+				}
+			})
+			finishProposals(proposals, l.applyProposals(proposals))
+			l.applyMutex.Unlock()
+		}
+	})
+	return l
+}
+
+func (l *Log) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change()
+	l.changed.Broadcast()
+}
+
+// waitUntil evaluates isReady under the mutex until it is true.
+func (l *Log) waitUntil(ctx context.Context, isReady func() bool) error {
+	defer context.AfterFunc(ctx, func() { l.update(func() {}) })()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for !l.closed && ctx.Err() == nil {
+		if isReady() {
+			return nil
+		}
+		l.changed.Wait()
+	}
+	return consensus.ErrClosed
+}
+
+func (l *Log) applyProposals(proposals []*Proposal) error {
+	entries := make([]command.Entry, len(proposals))
+	for i, proposal := range proposals {
+		entries[i] = proposal.entry
+		entries[i].Index = l.machine.State().AppliedIndex + 1 + uint64(i)
+	}
+	return l.machine.Apply(entries)
+}
+
+func finishProposals(proposals []*Proposal, err error) {
+	for _, proposal := range proposals {
+		for _, path := range proposal.entry.FilePaths {
+			_ = os.Remove(path)
+		}
+		proposal.err = err
+		close(proposal.done)
+	}
+}
+
+func (l *Log) close() {
+	l.StepDown(0)
+	l.update(func() { l.closed = true })
+	l.worker.Wait()
+}
+
+// SetPaused stops or resumes the commit of proposals. ReadIndex is not affected.
+func (l *Log) SetPaused(isPaused bool) {
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
+	l.update(func() { l.isPaused = isPaused })
+}
+
+// SetIsolated makes ReadIndex fail with ErrNoQuorum, or succeed again, without ending the term.
+func (l *Log) SetIsolated(isIsolated bool) { l.update(func() { l.isIsolated = isIsolated }) }
+
+// PendingCount returns the number of proposals that wait for their commit.
+func (l *Log) PendingCount() (count int) {
+	l.update(func() { count = len(l.queue) })
+	return count
+}
+
+// StepDown ends the term. The first committedCount pending proposals commit, but their proposers get
+// ErrOutcomeUnknown; the others get ErrNotCommitted.
+func (l *Log) StepDown(committedCount int) {
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
+	var proposals []*Proposal
+	l.update(func() {
+		l.endLeadership()
+		proposals, l.queue = l.queue, nil
+	})
+	// A failure of the machine reaches the test through its OnFailure.
+	_ = l.applyProposals(proposals[:committedCount])
+	finishProposals(proposals[:committedCount], consensus.ErrOutcomeUnknown)
+	finishProposals(proposals[committedCount:], consensus.ErrNotCommitted)
+}
+
+// StartTerm makes the log the leader of a new term, after StepDown. It also ends SetPaused.
+func (l *Log) StartTerm() {
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
+	term := l.machine.State().AppliedTerm + 1
+	_ = l.applyProposals([]*Proposal{{entry: command.Entry{Term: term}}})
+	l.update(func() {
+		l.term, l.isPaused = term, false
+		l.leadership, l.endLeadership = context.WithCancel(context.Background())
+	})
+}
+
+// WaitForLeadership implements commit.Log.
+func (l *Log) WaitForLeadership(ctx context.Context) (term uint64, leadership context.Context, err error) {
+	err = l.waitUntil(ctx, func() bool {
+		term, leadership = l.term, l.leadership
+		return leadership.Err() == nil
+	})
+	return term, leadership, err
+}
+
+// Propose implements commit.Log.
+func (l *Log) Propose(_ context.Context, term uint64, data []byte, files []command.FileReference) (proposal *Proposal, err error) {
+	proposal = &Proposal{entry: command.Entry{Term: term, Data: bytes.Clone(data)}, done: make(chan struct{})}
+	for _, file := range files {
+		proposal.entry.FilePaths = append(proposal.entry.FilePaths, file.ID)
+	}
+	l.update(func() {
+		if term != l.term || l.leadership.Err() != nil {
+			proposal, err = nil, consensus.ErrNotLeader
+			return
+		}
+		l.queue = append(l.queue, proposal)
+	})
+	return proposal, err
+}
+
+// ReadIndex implements commit.Log.
+func (l *Log) ReadIndex(context.Context) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isIsolated {
+		return consensus.ErrNoQuorum
+	}
+	return nil
+}
+
+// ConfirmCaughtUp implements commit.Log.
+func (l *Log) ConfirmCaughtUp(context.Context) error { return nil }
+
+// NewFilePath implements commit.Log.
+func (l *Log) NewFilePath() string {
+	return filepath.Join(l.fileDirectory, strconv.FormatInt(l.fileCount.Add(1), 10)+".sst")
+}
+
+// ReplicateFile implements commit.Log. The ID of the result is path.
+func (l *Log) ReplicateFile(_ context.Context, _ uint64, path string) (command.FileReference, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return command.FileReference{}, err
+	}
+	return command.FileReference{ID: path, Size: info.Size()}, nil
+}
+
+// DiscardFile implements commit.Log.
+func (l *Log) DiscardFile(file command.FileReference) { _ = os.Remove(file.ID) }

@@ -1,0 +1,330 @@
+package commit
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
+)
+
+// RowResolver derives from row changes the changes of index entries and of AUTO_INCREMENT counters.
+// The zero value is ready. It is not safe for concurrent use.
+type RowResolver struct {
+	before, after  rowcodec.Row
+	oldKey, newKey []byte
+	// table and autoIncrementColumn cache the last lookup.
+	table               *catalog.Table
+	autoIncrementColumn int
+	counters            []command.CounterAdvance
+}
+
+// WriteIndexChanges passes to output the changes of secondary index entries that change implies.
+// It reads only the indexed columns of change.Before.
+func (r *RowResolver) WriteIndexChanges(output storage.Writer, table *catalog.Table, change *command.RowChange) (err error) {
+	if table != r.table {
+		r.table, r.autoIncrementColumn = table, table.FindAutoIncrementColumn()
+	}
+	if id, _ := rowcodec.DecodeIndexID(change.Key); id != table.Primary.ID {
+		return fmt.Errorf("%w: key %x is not a primary key of table %s", ErrInvalid, change.Key, table.QualifiedName())
+	}
+	hasBefore, hasAfter := change.Before != nil, change.After != nil
+	if hasBefore && len(table.Indexes) > 0 {
+		if r.before, err = rowcodec.DecodeRow(r.before, table, change.Before); err != nil {
+			return err
+		}
+	}
+	if hasAfter && (len(table.Indexes) > 0 || r.autoIncrementColumn >= 0) {
+		if r.after, err = rowcodec.DecodeRow(r.after, table, change.After); err != nil {
+			return err
+		}
+		if r.autoIncrementColumn >= 0 {
+			r.advanceCounter(table.AutoIncrementCounterID, GetAutoIncrementValue(&table.Columns[r.autoIncrementColumn].Type, r.after[r.autoIncrementColumn]))
+		}
+	}
+	for _, index := range table.Indexes {
+		if hasBefore && hasAfter && rowcodec.EqualParts(index, r.before, r.after) {
+			continue
+		}
+		var value []byte
+		r.oldKey, r.newKey = r.oldKey[:0], r.newKey[:0]
+		if hasBefore {
+			r.oldKey, _ = rowcodec.AppendIndexEntry(r.oldKey, table, index, r.before, change.Key)
+		}
+		if hasAfter {
+			r.newKey, value = rowcodec.AppendIndexEntry(r.newKey, table, index, r.after, change.Key)
+		}
+		if bytes.Equal(r.oldKey, r.newKey) {
+			continue
+		}
+		if hasBefore {
+			err = output.Delete(r.oldKey)
+		}
+		if hasAfter && err == nil {
+			err = output.Set(r.newKey, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Counters returns the largest AUTO_INCREMENT value of each table that WriteIndexChanges has seen.
+func (r *RowResolver) Counters() []command.CounterAdvance { return r.counters }
+
+func (r *RowResolver) advanceCounter(id uint32, value uint64) {
+	for i := range r.counters {
+		if r.counters[i].ID == id {
+			r.counters[i].Value = max(r.counters[i].Value, value)
+			return
+		}
+	}
+	r.counters = append(r.counters, command.CounterAdvance{ID: id, Value: value})
+}
+
+// GetAutoIncrementValue returns the counter value that a value of an AUTO_INCREMENT column uses up:
+// 0 for NULL and for negative numbers.
+func GetAutoIncrementValue(t *catalog.Type, value rowcodec.Value) uint64 {
+	switch {
+	case value == nil:
+		return 0
+	case !t.Kind.IsInteger():
+		return uint64(min(max(rowcodec.DecodeFloat(value), 0), 1<<53))
+	case t.Unsigned:
+		return rowcodec.DecodeUint(t, value)
+	default:
+		return uint64(max(rowcodec.DecodeInt(t, value), 0))
+	}
+}
+
+// writeList is a storage.Writer that collects changes in memory.
+type writeList struct {
+	writes []command.Write
+	// arena is the unused part of the last block that keys and values were copied to.
+	arena     []byte
+	blockSize int
+}
+
+func (l *writeList) copyBytes(source []byte) []byte {
+	if len(source) > len(l.arena) {
+		l.blockSize = min(max(2*l.blockSize, 128), 64<<10)
+		l.arena = make([]byte, max(l.blockSize, len(source)))
+	}
+	copied := l.arena[:copy(l.arena, source):len(source)]
+	l.arena = l.arena[len(source):]
+	return copied
+}
+
+func (l *writeList) Set(key, value []byte) error {
+	l.writes = append(l.writes, command.Write{Key: l.copyBytes(key), Value: l.copyBytes(value)})
+	return nil
+}
+
+func (l *writeList) Delete(key []byte) error {
+	l.writes = append(l.writes, command.Write{Key: l.copyBytes(key), Delete: true})
+	return nil
+}
+
+// resolvedTransaction is the part of a transaction's encoding that does not depend on its position.
+type resolvedTransaction struct {
+	body []byte
+	// writes are the final changes of all keys, sorted, or nil if they bypass the overlay.
+	writes []command.Write
+}
+
+// rowsPerWorker is the least number of rows for which a goroutine of its own pays off.
+const rowsPerWorker = 1024
+
+// resolveTransaction derives index entries, sorts and coalesces the changes, encodes them, and
+// advances the counters. Followers then only copy keys and values, in an order that memtables favor.
+func (e *Epoch) resolveTransaction(basis *statemachine.State, t *command.Transaction) (resolved resolvedTransaction, err error) {
+	if err := checkKeys(t); err != nil {
+		return resolved, err
+	}
+	schema := basis.Catalog
+	if t.Catalog != nil && len(t.Rows) > 0 {
+		if schema, err = schema.Apply(t.Catalog); err != nil {
+			return resolved, fmt.Errorf("%w: %w", statemachine.ErrConditionFailed, err)
+		}
+	}
+	var writes []command.Write
+	if workerCount := min(len(t.Rows)/rowsPerWorker, runtime.GOMAXPROCS(0), 4); workerCount < 2 {
+		writes, err = e.resolveRows(schema, t.Rows)
+	} else {
+		writes, err = e.resolveRowsInParallel(schema, t.Rows, workerCount)
+	}
+	if err != nil {
+		return resolved, err
+	}
+	if len(t.Writes) > 0 {
+		writes = mergeWrites(writes, sortWrites(slices.Clone(t.Writes)))
+	}
+	for _, counter := range t.Counters {
+		if err := e.AdvanceCounter(counter.ID, counter.Value); err != nil {
+			return resolved, err
+		}
+	}
+
+	var loggedRows []command.RowChange
+	loggedWrites := writes
+	if t.Origin == command.OriginClient && len(t.Rows) > 0 {
+		// The binlog needs the rows in execution order, and apply takes their values from there.
+		loggedRows = t.Rows
+		if len(t.Writes) == 0 {
+			loggedWrites = removeRowWrites(schema, t.Rows, writes)
+		}
+	}
+	resolved.body = command.AppendBody(make([]byte, 0, command.EstimateBodySize(loggedRows, loggedWrites)), loggedRows, loggedWrites)
+	if t.Origin != command.OriginUpstream {
+		resolved.writes = writes
+	}
+	return resolved, nil
+}
+
+// checkKeys refuses a transaction that would change metadata keys or that apply could not execute.
+func checkKeys(t *command.Transaction) error {
+	if len(t.Files) > 0 && len(t.Rows)+len(t.Writes) > 0 {
+		return fmt.Errorf("%w: it has both Files and Rows or Writes", ErrInvalid)
+	}
+	for i := range t.Writes {
+		if !isDataKey(t.Writes[i].Key) {
+			return fmt.Errorf("%w: key %x is not a row or index key", ErrInvalid, t.Writes[i].Key)
+		}
+	}
+	for _, span := range t.DeleteSpans {
+		if !isDataKey(span.Start) || bytes.Compare(span.Start, span.End) >= 0 {
+			return fmt.Errorf("%w: span [%x, %x) is empty or covers metadata", ErrInvalid, span.Start, span.End)
+		}
+	}
+	return nil
+}
+
+func isDataKey(key []byte) bool { return len(key) > 0 && key[0] >= storage.FirstDataByte }
+
+// resolveRows returns the final change of every key that rows touch, sorted.
+func (e *Epoch) resolveRows(schema *catalog.Catalog, rows []command.RowChange) ([]command.Write, error) {
+	var resolver RowResolver
+	var table *catalog.Table
+	list := writeList{writes: make([]command.Write, 0, 2*len(rows))}
+	for i := range rows {
+		row := &rows[i]
+		if table == nil || table.ID != row.TableID {
+			if table = schema.TableByID(row.TableID); table == nil {
+				return nil, fmt.Errorf("%w: ID %d", statemachine.ErrUnknownTable, row.TableID)
+			}
+		}
+		list.writes = append(list.writes, command.Write{Key: row.Key, Value: row.After, Delete: row.After == nil})
+		if err := resolver.WriteIndexChanges(&list, table, row); err != nil {
+			return nil, err
+		}
+	}
+	for _, counter := range resolver.counters {
+		if err := e.AdvanceCounter(counter.ID, counter.Value); err != nil {
+			return nil, err
+		}
+	}
+	return sortWrites(list.writes), nil
+}
+
+func (e *Epoch) resolveRowsInParallel(schema *catalog.Catalog, rows []command.RowChange, workerCount int) ([]command.Write, error) {
+	if workerCount == 1 {
+		return e.resolveRows(schema, rows)
+	}
+	var older []command.Write
+	var worker errgroup.Group
+	worker.Go(func() (err error) {
+		older, err = e.resolveRowsInParallel(schema, rows[:len(rows)/2], workerCount/2)
+		return err
+	})
+	newer, err := e.resolveRowsInParallel(schema, rows[len(rows)/2:], workerCount/2)
+	if err := cmp.Or(worker.Wait(), err); err != nil {
+		return nil, err
+	}
+	return mergeWrites(older, newer), nil
+}
+
+// removeRowWrites returns the index entries among writes, which were resolved from rows alone.
+func removeRowWrites(schema *catalog.Catalog, rows []command.RowChange, writes []command.Write) []command.Write {
+	primaryIDs := make([]uint32, 0, 8)
+	for i := range rows {
+		if i == 0 || rows[i].TableID != rows[i-1].TableID {
+			if id := schema.TableByID(rows[i].TableID).Primary.ID; !slices.Contains(primaryIDs, id) {
+				primaryIDs = append(primaryIDs, id)
+			}
+		}
+	}
+	var entries []command.Write
+	for _, write := range writes {
+		if id, _ := rowcodec.DecodeIndexID(write.Key); !slices.Contains(primaryIDs, id) {
+			entries = append(entries, write)
+		}
+	}
+	return entries
+}
+
+// sortWrites returns the last change of each key, in key order. It may reorder writes.
+func sortWrites(writes []command.Write) []command.Write {
+	if len(writes) < 2 {
+		return writes
+	}
+	// Comparing the first 16 bytes as integers decides most pairs without following a pointer.
+	type sortItem struct {
+		high, low uint64
+		position  int
+	}
+	items := make([]sortItem, len(writes))
+	for i := range writes {
+		var start [16]byte
+		copy(start[:], writes[i].Key)
+		items[i] = sortItem{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), i}
+	}
+	slices.SortFunc(items, func(a, b sortItem) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(bytes.Compare(writes[a.position].Key, writes[b.position].Key), a.position-b.position)
+	})
+	sorted := make([]command.Write, 0, len(writes))
+	for i, item := range items {
+		write := writes[item.position]
+		if i > 0 && item.low == items[i-1].low && bytes.Equal(write.Key, sorted[len(sorted)-1].Key) {
+			sorted = sorted[:len(sorted)-1]
+		}
+		sorted = append(sorted, write)
+	}
+	return sorted
+}
+
+func mergeWrites(older, newer []command.Write) []command.Write {
+	return mergeSorted(older, newer, func(write *command.Write) []byte { return write.Key })
+}
+
+// mergeSorted merges two slices with ascending, distinct keys. Of two equal keys it keeps the newer.
+func mergeSorted[T any](older, newer []T, getKey func(*T) []byte) []T {
+	merged := make([]T, 0, len(older)+len(newer))
+	for len(older) > 0 && len(newer) > 0 {
+		order := bytes.Compare(getKey(&older[0]), getKey(&newer[0]))
+		if order < 0 {
+			merged = append(merged, older[0])
+		} else {
+			merged, newer = append(merged, newer[0]), newer[1:]
+		}
+		if order <= 0 {
+			older = older[1:]
+		}
+	}
+	return append(append(merged, older...), newer...)
+}
