@@ -21,22 +21,21 @@ const (
 	maxEncodedTableCount = 16384
 )
 
-// TransactionInfo describes a transaction to encode.
-type TransactionInfo struct {
-	// GTID has no tag.
-	GTID       gtid.GTID
-	CommitTime time.Time
+// LogicalClock tells a replica which transactions it may apply in parallel.
+type LogicalClock struct {
 	// SequenceNumber counts the transactions of a file from 1.
 	SequenceNumber uint64
-	// LastCommitted is the SequenceNumber of the last transaction that a replica must apply before this one.
+	// LastCommitted is the SequenceNumber of the last transaction that must be applied before this one.
 	LastCommitted uint64
 }
 
 // pendingTransaction holds events whose positions and checksums are not yet set. They start at
 // maxGTIDEventSize in buffer, because the GTID event before them holds their total size.
 type pendingTransaction struct {
-	TransactionInfo
-	buffer []byte
+	id           gtid.GTID
+	commitTime   time.Time
+	hasStatement bool
+	buffer       []byte
 
 	// The rows event that is still open starts at rowsStart. table is nil if there is none.
 	table     *encodedTable
@@ -44,18 +43,21 @@ type pendingTransaction struct {
 	rowsStart int
 }
 
-// EncodeStatement returns the events of a DDL or account statement that starts at position in its
-// file. The result is valid until the next transaction is started.
-func (e *Encoder) EncodeStatement(info TransactionInfo, statement *Statement, position int64) []byte {
-	e.startTransaction(info)
-	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, 0)
-	return e.finishTransaction(true, position)
+// Begin starts the transaction id, which has no tag. One call of AddStatement or any number of
+// calls of AddRow follow, and then Commit.
+func (e *Encoder) Begin(id gtid.GTID, commitTime time.Time) {
+	buffer := e.pending.buffer
+	if buffer == nil {
+		buffer = make([]byte, 0, 2*rowsEventSize)
+	}
+	e.pending = pendingTransaction{id: id, commitTime: commitTime, buffer: buffer[:maxGTIDEventSize]}
+	e.appendQuery(beginStatusVariables, "", "BEGIN", flagSuppressUse)
 }
 
-// Begin starts a transaction of row changes, to be continued by AddRow and ended by Commit.
-func (e *Encoder) Begin(info TransactionInfo) {
-	e.startTransaction(info)
-	e.appendQuery(beginStatusVariables, "", "BEGIN", flagSuppressUse)
+// AddStatement makes the transaction a DDL or account statement, which has no BEGIN.
+func (e *Encoder) AddStatement(statement *Statement) {
+	e.pending.hasStatement, e.pending.buffer = true, e.pending.buffer[:maxGTIDEventSize]
+	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, 0)
 }
 
 // AddRow adds one change. before is nil for an insert, and after is nil for a delete.
@@ -89,24 +91,24 @@ func (e *Encoder) AddRow(table *catalog.Table, before, after rowcodec.Row) {
 }
 
 // Commit returns the events of the transaction, which starts at position in its file. The result
-// is valid until the next transaction is started.
-func (e *Encoder) Commit(position int64) []byte {
-	e.endRowsEvent(true)
-	start := e.startEvent(EventXID, 0)
-	e.pending.buffer = endEvent(appendUint(e.pending.buffer, e.pending.GTID.Number, 8), start)
-	return e.finishTransaction(false, position)
-}
-
-func (e *Encoder) startTransaction(info TransactionInfo) {
-	buffer := e.pending.buffer
-	if cap(buffer) == 0 || cap(buffer) > maxIdleBufferSize {
-		buffer = make([]byte, 0, 2*rowsEventSize)
+// is valid until the next Begin.
+func (e *Encoder) Commit(clock LogicalClock, position int64) []byte {
+	pending := &e.pending
+	if !pending.hasStatement {
+		e.endRowsEvent(true)
+		start := e.startEvent(EventXID, 0)
+		pending.buffer = endEvent(appendUint(pending.buffer, pending.id.Number, 8), start)
 	}
-	e.pending = pendingTransaction{TransactionInfo: info, buffer: buffer[:maxGTIDEventSize]}
+	events := e.prependGTIDEvent(clock)
+	sealEvents(events, position)
+	if cap(pending.buffer) > maxIdleBufferSize {
+		pending.buffer = nil
+	}
+	return events
 }
 
 func (e *Encoder) buildHeader(eventType EventType, flags uint16) Header {
-	return Header{Timestamp: uint32(e.pending.CommitTime.Unix()), Type: eventType, ServerID: e.serverID, Flags: flags}
+	return Header{Timestamp: uint32(e.pending.commitTime.Unix()), Type: eventType, ServerID: e.serverID, Flags: flags}
 }
 
 func (e *Encoder) startEvent(eventType EventType, flags uint16) (start int) {
@@ -115,18 +117,17 @@ func (e *Encoder) startEvent(eventType EventType, flags uint16) (start int) {
 	return start
 }
 
-// finishTransaction puts the GTID event directly before the other events.
-func (e *Encoder) finishTransaction(hasStatement bool, position int64) []byte {
+func (e *Encoder) prependGTIDEvent(clock LogicalClock) []byte {
 	const logicalClockType = 2
 	pending := &e.pending
 	var scratch [maxGTIDEventSize + 8]byte
 	event := append(startEvent(scratch[:0], e.buildHeader(EventGTID, 0)), 0)
-	if hasStatement {
+	if pending.hasStatement {
 		event[HeaderSize] = 1
 	}
-	event = append(appendUint(append(event, pending.GTID.UUID[:]...), pending.GTID.Number, 8), logicalClockType)
-	event = appendUint(appendUint(event, pending.LastCommitted, 8), pending.SequenceNumber, 8)
-	event = appendUint(event, uint64(pending.CommitTime.UnixMicro()), 7)
+	event = append(appendUint(append(event, pending.id.UUID[:]...), pending.id.Number, 8), logicalClockType)
+	event = appendUint(appendUint(event, clock.LastCommitted, 8), clock.SequenceNumber, 8)
+	event = appendUint(event, uint64(pending.commitTime.UnixMicro()), 7)
 
 	// The length includes its own encoding.
 	otherSize := uint64(len(pending.buffer) - maxGTIDEventSize + len(event) + 4 + ChecksumSize)
@@ -139,7 +140,6 @@ func (e *Encoder) finishTransaction(hasStatement bool, position int64) []byte {
 
 	events := pending.buffer[maxGTIDEventSize-len(event):]
 	copy(events, event)
-	sealEvents(events, position)
 	return events
 }
 

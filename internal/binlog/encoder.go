@@ -73,9 +73,10 @@ func NewEncoder(serverID uint32) *Encoder {
 }
 
 // EncodeFileHeader returns the start of a file: the magic number, the format
-// description, and the GTIDs of all earlier files.
-func (e *Encoder) EncodeFileHeader(createTime time.Time, previous gtid.Set) []byte {
-	header := Header{Timestamp: uint32(createTime.Unix()), Type: EventFormatDescription, ServerID: e.serverID}
+// description, and the GTIDs of all earlier files. It has no timestamp, because
+// nodes create the same file at different times.
+func (e *Encoder) EncodeFileHeader(previous gtid.Set) []byte {
+	header := Header{Type: EventFormatDescription, ServerID: e.serverID}
 	dst := appendUint(startEvent([]byte(FileMagic), header), formatVersion, 2)
 	dst = append(append(dst, serverVersion...), make([]byte, serverVersionSize-len(serverVersion))...)
 	// The creation time is 0: any other value tells a replica that the source restarted.

@@ -1,0 +1,151 @@
+package binlogserver
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+var _ statemachine.Observer = (*Log)(nil)
+
+// rowScratch is memory that is reused between transactions.
+type rowScratch struct {
+	before, after rowcodec.Row
+	writeSet      writeSet
+}
+
+// Restore discards the files if state is beyond them, as it is after a snapshot installation.
+func (l *Log) Restore(state *statemachine.State) error {
+	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1)
+}
+
+// continueAt makes number the next transaction unless the files have it or end just before it.
+// A zero serverUUID belongs to a state machine that has yet to replay its first entries.
+func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
+	l.mutex.Lock()
+	isContinuous := number <= l.nextNumber && (len(l.files) == 0 || serverUUID == l.serverUUID || serverUUID == [16]byte{})
+	if isContinuous {
+		l.mutex.Unlock()
+		return nil
+	}
+	if len(l.files) > 0 {
+		l.options.Logger.Warn("discarded the binlog, which does not continue at the applied state",
+			"next_in_binlog", l.nextNumber, "next_in_state", number)
+	}
+	l.dropFiles(len(l.files))
+	l.retireWriter()
+	l.buffer, l.nextNumber = l.buffer[:0], number
+	l.mutex.Unlock()
+	return l.Sync()
+}
+
+// Observe appends a transaction, unless the files have it from before a restart.
+func (l *Log) Observe(t *command.Transaction, before, after *statemachine.State) error {
+	id := after.LastClientGTID()
+	if !canEncode(t, before.Catalog) {
+		l.options.Logger.Error("a transaction has no binlog form, so it and all earlier ones count as purged", "gtid", id)
+		return l.continueAt(id.UUID, id.Number+1)
+	}
+	if err := l.continueAt(id.UUID, id.Number); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.createFirstFile(id.UUID); err != nil || id.Number < l.nextNumber {
+		return err
+	}
+	commitTime, interval := t.CommitTime.UnixMicro(), l.rotationInterval.Microseconds()
+	if active := l.getActiveFile(); active.FirstNumber < id.Number &&
+		(active.Size >= maxFileSize || commitTime/interval > active.LastCommitTime/interval) {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
+	events, err := l.encodeTransaction(t, id, after.Catalog)
+	if err != nil {
+		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
+	}
+	active := l.getActiveFile()
+	active.LastCommitTime = max(active.LastCommitTime, commitTime)
+	l.nextNumber++
+	return l.appendBytes(events)
+}
+
+// canEncode reports whether a replica can repeat t from either its statement or its rows.
+func canEncode(t *command.Transaction, before *catalog.Catalog) bool {
+	if t.Statement == nil {
+		return t.Catalog == nil && len(t.Files)+len(t.Writes)+len(t.DeleteSpans) == 0
+	}
+	return !slices.ContainsFunc(t.Rows, func(row command.RowChange) bool { return before.TableByID(row.TableID) == nil })
+}
+
+func (l *Log) encodeTransaction(t *command.Transaction, id gtid.GTID, schema *catalog.Catalog) ([]byte, error) {
+	active, changed := l.getActiveFile(), &l.scratch.writeSet
+	sequenceNumber := id.Number - active.FirstNumber + 1
+	changed.reset()
+	l.encoder.Begin(id, t.CommitTime)
+	if t.Statement != nil {
+		changed.isBarrier = true
+		l.encoder.AddStatement(convertStatement(t))
+	} else if err := l.encodeRows(t.Rows, schema); err != nil {
+		return nil, err
+	}
+	lastCommitted := l.dependencies.addTransaction(uint32(sequenceNumber), changed)
+	return l.encoder.Commit(binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(lastCommitted)}, active.Size), nil
+}
+
+func convertStatement(t *command.Transaction) *binlog.Statement {
+	return &binlog.Statement{
+		SQL: t.Statement.SQL, Database: t.Statement.Database, Time: t.CommitTime, TimeZone: t.Statement.TimeZone,
+		SQLMode:             binlog.ParseSQLMode(t.Statement.SQLMode),
+		ConnectionCollation: uint16(t.Statement.Collation), ServerCollation: uint16(t.Statement.ServerCollation),
+		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: true,
+	}
+}
+
+func (l *Log) encodeRows(rows []command.RowChange, schema *catalog.Catalog) error {
+	scratch := &l.scratch
+	for i := 0; i < len(rows); i++ {
+		change := rows[i]
+		table := schema.TableByID(change.TableID)
+		if table == nil {
+			return fmt.Errorf("%w: ID %d", statemachine.ErrUnknownTable, change.TableID)
+		}
+		scratch.writeSet.addKey(change.Key)
+		if change.KeyChanged && i+1 < len(rows) {
+			i++
+			change.After = rows[i].After
+			scratch.writeSet.addKey(rows[i].Key)
+		}
+		before, err := scratch.decodeImage(&scratch.before, table, change.Before)
+		if err != nil {
+			return err
+		}
+		after, err := scratch.decodeImage(&scratch.after, table, change.After)
+		if err != nil {
+			return err
+		}
+		if before != nil || after != nil {
+			l.encoder.AddRow(table, before, after)
+		}
+	}
+	return nil
+}
+
+// decodeImage decodes a row into buffer and adds its keys to the write set. An absent row is nil.
+func (s *rowScratch) decodeImage(buffer *rowcodec.Row, table *catalog.Table, encoded []byte) (row rowcodec.Row, err error) {
+	if encoded == nil {
+		return nil, nil
+	}
+	if *buffer, err = rowcodec.DecodeRow(*buffer, table, encoded); err != nil {
+		return nil, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
+	}
+	s.writeSet.addUniqueKeys(table, *buffer)
+	return *buffer, nil
+}

@@ -1,0 +1,48 @@
+package binlogserver
+
+import "time"
+
+func (l *Log) purgePeriodically() {
+	ticker := time.NewTicker(min(l.rotationInterval, time.Minute))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.stopPurge:
+			return
+		case now := <-ticker.C:
+			if err := l.PurgeBefore(now.Add(-l.options.Retention)); err != nil {
+				// The error is permanent, so the next Observe stops the state machine.
+				l.options.Logger.Error("failed to purge the binlog", "cause", err)
+				return
+			}
+		}
+	}
+}
+
+// PurgeBefore removes the leading files whose commits are all before cutoff. A stream may finish
+// the file that it is reading.
+func (l *Log) PurgeBefore(cutoff time.Time) error {
+	if count, err := l.dropExpiredFiles(cutoff.UnixMicro()); err != nil || count == 0 {
+		return err
+	}
+	return l.Sync()
+}
+
+func (l *Log) dropExpiredFiles(cutoff int64) (count int, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for count < len(l.files) && l.files[count].FirstNumber < l.nextNumber && l.files[count].LastCommitTime < cutoff {
+		count++
+	}
+	if l.err != nil || count == 0 {
+		return 0, l.err
+	}
+	// An idle log expires too. It keeps an empty file, at which streams can start.
+	if count == len(l.files) {
+		if err := l.rotate(); err != nil {
+			return 0, err
+		}
+	}
+	l.dropFiles(count)
+	return count, nil
+}
