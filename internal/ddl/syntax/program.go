@@ -1,0 +1,141 @@
+package syntax
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqllexer"
+)
+
+// parseProgram parses CREATE or ALTER of a view, trigger, routine or event. For any other object it
+// leaves Statement.Object empty.
+func (p *parser) parseProgram() {
+	s, program := p.statement, &p.statement.Program
+	if p.Accept("algorithm", "=") {
+		program.Algorithm = p.ExpectAny("UNDEFINED", "MERGE", "TEMPTABLE")
+	}
+	program.DefinerStart, program.DefinerEnd = p.Token.Offset, p.Token.Offset
+	if p.Accept("definer", "=") {
+		p.parseDefiner()
+		program.DefinerEnd = p.Previous.EndOffset()
+	}
+	p.acceptSecurity()
+	if s.Object = catalog.ObjectKind(p.AcceptAny("VIEW", "TRIGGER", "PROCEDURE", "FUNCTION", "EVENT")); s.Object == "" {
+		return
+	}
+	if s.Object != catalog.ObjectView && (program.OrReplace || program.Algorithm != "" || program.Security != "") {
+		p.FailSyntax()
+	}
+	s.IsConditional = s.Action == ActionCreate && p.Accept("if", "not", "exists")
+	s.Names = []Name{p.parseName()}
+	switch {
+	case s.Object == catalog.ObjectView:
+		p.parseView()
+	case s.Object == catalog.ObjectEvent:
+		p.parseRemainder()
+	case s.Object == catalog.ObjectTrigger && s.Action == ActionCreate:
+		p.parseTrigger()
+	case s.Object == catalog.ObjectTrigger:
+		p.FailSyntax()
+	case s.Action == ActionAlter:
+		p.parseCharacteristics()
+	case p.IsAt("returns"):
+		p.parseRemainder()
+		s.Unsupported = "loadable functions"
+	default:
+		p.parseRoutine()
+	}
+}
+
+func (p *parser) parseDefiner() {
+	program := &p.statement.Program
+	if p.Accept("current_user") {
+		p.Accept("(", ")")
+		return
+	}
+	program.HasDefiner, program.DefinerHost = true, "%"
+	program.DefinerUser = p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String)
+	if !p.Accept("@") {
+		return
+	}
+	// An unquoted host name such as db.example.com or 10.0.0.1 is several adjacent tokens.
+	program.DefinerHost = p.Advance().Unquote(p.options.Mode)
+	for p.Token.Offset == p.Previous.EndOffset() && p.Previous.Kind != sqllexer.String &&
+		p.Previous.Kind != sqllexer.QuotedIdentifier && p.Token.Kind != sqllexer.End {
+		program.DefinerHost += p.Advance().Text
+	}
+}
+
+func (p *parser) acceptSecurity() bool {
+	if !p.Accept("sql", "security") {
+		return false
+	}
+	p.statement.Program.Security = p.ExpectAny("DEFINER", "INVOKER")
+	return true
+}
+
+var checkOptionPattern = regexp.MustCompile(`(?i)\s*\bwith\s+(?:(cascaded|local)\s+)?check\s+option$`)
+
+func (p *parser) parseView() {
+	program := &p.statement.Program
+	if p.IsAt("(") {
+		program.ColumnNames = p.parseIdentifierList()
+	}
+	if p.Expect("as"); !p.isAtQuery() {
+		p.FailSyntax()
+	}
+	program.Body = p.parseRemainder()
+	if match := checkOptionPattern.FindStringSubmatch(program.Body); match != nil {
+		program.Body = strings.TrimSuffix(program.Body, match[0])
+		program.CheckOption = cmp.Or(strings.ToUpper(match[1]), "CASCADED")
+	}
+}
+
+func (p *parser) parseTrigger() {
+	program := &p.statement.Program
+	program.Timing, program.Event = p.ExpectAny("BEFORE", "AFTER"), p.ExpectAny("INSERT", "UPDATE", "DELETE")
+	p.Expect("on")
+	program.Table = p.parseOptionalName()
+	program.Table.Database = cmp.Or(program.Table.Database, p.statement.Names[0].Database)
+	p.Expect("for", "each", "row")
+	if p.Accept("follows") {
+		program.Follows = p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String)
+	} else if p.Accept("precedes") {
+		program.Precedes = p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String)
+	}
+	program.Body = p.parseRemainder()
+}
+
+func (p *parser) parseRoutine() {
+	program, start := &p.statement.Program, p.Cursor
+	p.skipParentheses()
+	if p.statement.Object == catalog.ObjectFunction {
+		p.Expect("returns")
+		if p.parseDataType(); p.Accept("collate") {
+			p.parseLowerCaseName()
+		}
+	}
+	program.Signature = p.GetTextSince(start)
+	p.parseCharacteristics()
+	program.Body = p.parseRemainder()
+}
+
+func (p *parser) parseCharacteristics() {
+	start := p.Cursor
+	for {
+		switch {
+		case p.IsAt("comment") && p.Peek().Kind == sqllexer.String, p.IsAt("language") && p.Peek().Kind == sqllexer.Word:
+			if p.Advance().Is("language") && !p.IsAt("sql") {
+				p.statement.Unsupported = "routines in a language other than SQL"
+			}
+			p.Advance()
+		case p.acceptSecurity(), p.Accept("deterministic"), p.Accept("not", "deterministic"), p.Accept("contains", "sql"),
+			p.Accept("no", "sql"), p.Accept("reads", "sql", "data"), p.Accept("modifies", "sql", "data"):
+		default:
+			p.statement.Program.Characteristics = p.GetTextSince(start)
+			return
+		}
+	}
+}
