@@ -47,7 +47,7 @@ func reserve(low, high, portCount int) (*Reservation, error) {
 		if err != nil {
 			return nil, err
 		}
-		if unix.Flock(int(lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil && areFree(first, portCount) {
+		if unix.Flock(int(lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil && CheckFree(first, portCount) == nil {
 			return &Reservation{First: first, lockFile: lockFile}, nil
 		}
 		_ = lockFile.Close()
@@ -55,13 +55,14 @@ func reserve(low, high, portCount int) (*Reservation, error) {
 	return nil, fmt.Errorf("no %d consecutive free ports between %d and %d", portCount, low, high)
 }
 
-func areFree(first, portCount int) bool {
+// CheckFree returns an error if any of the portCount ports from first on is in use.
+func CheckFree(first, portCount int) error {
 	for port := first; port < first+portCount; port++ {
 		listener, err := net.Listen("tcp", FormatAddress(port))
 		if err != nil {
-			return false
+			return err
 		}
 		_ = listener.Close()
 	}
-	return true
+	return nil
 }

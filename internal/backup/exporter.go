@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+const (
+	blockSize = 4 << 20
+	// idleTimeout releases the checkpoint of a client that has gone away; it pins disk space.
+	idleTimeout = 2 * time.Minute
+)
+
+// Export is a checkpoint that a node holds for a client. Its manifest has no checksums.
+type Export struct {
+	ID       string   `json:"id"`
+	Manifest Manifest `json:"manifest"`
+}
+
+// BlockRequest names a part of an exported file.
+type BlockRequest struct {
+	ExportID string `json:"export_id"`
+	Name     string `json:"name"`
+	Offset   int64  `json:"offset"`
+}
+
+// Block is a part of an exported file. Data is empty at its end.
+type Block struct {
+	Data []byte `json:"data"`
+	CRC  uint32 `json:"crc"`
+}
+
+// Exporter is the node's side of a backup.
+type Exporter struct {
+	directory        string
+	createCheckpoint func(directory string) (logIndex uint64, err error)
+
+	mutex      sync.Mutex
+	idleTimers map[string]*time.Timer
+}
+
+// NewExporter keeps checkpoints under directory, and deletes those of an earlier process.
+func NewExporter(directory string, createCheckpoint func(directory string) (logIndex uint64, err error)) (*Exporter, error) {
+	exporter := &Exporter{directory: directory, createCheckpoint: createCheckpoint, idleTimers: map[string]*time.Timer{}}
+	return exporter, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+}
+
+// Begin creates a checkpoint.
+func (e *Exporter) Begin() (Export, error) {
+	export := Export{ID: rand.Text(), Manifest: Manifest{FormatVersion: formatVersion, CreatedAt: time.Now().UTC()}}
+	directory := filepath.Join(e.directory, export.ID)
+	var err error
+	if export.Manifest.LogIndex, err = e.createCheckpoint(directory); err == nil {
+		export.Manifest.Files, err = listFiles(directory)
+	}
+	if err != nil {
+		return export, errors.Join(err, os.RemoveAll(directory))
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.idleTimers[export.ID] = time.AfterFunc(idleTimeout, func() { _ = e.End(export.ID) })
+	return export, nil
+}
+
+func listFiles(directory string) ([]File, error) {
+	entries, err := os.ReadDir(directory)
+	files := make([]File, len(entries))
+	for index, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		files[index] = File{Name: entry.Name(), Size: info.Size()}
+	}
+	return files, err
+}
+
+// ReadBlock returns the next part of a file.
+func (e *Exporter) ReadBlock(request BlockRequest) (Block, error) {
+	e.mutex.Lock()
+	timer := e.idleTimers[request.ExportID]
+	e.mutex.Unlock()
+	if timer == nil {
+		return Block{}, fmt.Errorf("the node restarted, or the backup was idle for %s; start it again", idleTimeout)
+	}
+	timer.Reset(idleTimeout)
+	file, err := os.OpenInRoot(filepath.Join(e.directory, request.ExportID), request.Name)
+	if err != nil {
+		return Block{}, err
+	}
+	defer file.Close()
+	data := make([]byte, blockSize)
+	length, err := file.ReadAt(data, request.Offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return Block{}, err
+	}
+	return Block{data[:length], crc32.ChecksumIEEE(data[:length])}, nil
+}
+
+// End deletes a checkpoint.
+func (e *Exporter) End(exportID string) error {
+	e.mutex.Lock()
+	timer := e.idleTimers[exportID]
+	delete(e.idleTimers, exportID)
+	e.mutex.Unlock()
+	if timer == nil {
+		return nil
+	}
+	timer.Stop()
+	return os.RemoveAll(filepath.Join(e.directory, exportID))
+}
+
+// NewReader returns the content of file, which it fetches through readBlock.
+func (e Export) NewReader(file File, readBlock func(BlockRequest) (Block, error)) io.Reader {
+	return &blockReader{request: BlockRequest{ExportID: e.ID, Name: file.Name}, size: file.Size, readBlock: readBlock}
+}
+
+type blockReader struct {
+	request   BlockRequest
+	size      int64
+	readBlock func(BlockRequest) (Block, error)
+	unread    []byte
+}
+
+func (r *blockReader) Read(destination []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if r.request.Offset >= r.size {
+			return 0, io.EOF
+		}
+		block, err := r.readBlock(r.request)
+		if err != nil {
+			return 0, err
+		}
+		if len(block.Data) == 0 || crc32.ChecksumIEEE(block.Data) != block.CRC {
+			return 0, fmt.Errorf("the block at offset %d was damaged in transit", r.request.Offset)
+		}
+		r.unread = block.Data
+		r.request.Offset += int64(len(block.Data))
+	}
+	length := copy(destination, r.unread)
+	r.unread = r.unread[length:]
+	return length, nil
+}

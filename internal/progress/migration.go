@@ -1,0 +1,57 @@
+package progress
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/transload/transload/internal/migration"
+)
+
+// NewMigrationObserver returns a function that shows successive statuses of a migration on d.
+func (d *Display) NewMigrationObserver() func(migration.Status) {
+	var highestLag uint64
+	return func(status migration.Status) {
+		suffix := ""
+		if status.RetryError != "" {
+			suffix = "; retrying: " + status.RetryError
+		}
+		switch {
+		case status.Phase == migration.PhaseLoading && status.Load != nil:
+			fraction := float64(status.Load.CopiedBytes) / float64(max(status.Load.EstimatedBytes, 1))
+			d.Update("loading", fraction, DescribeLoad(status.Load)+suffix)
+		case status.Phase == migration.PhaseFollowing && status.Stream != nil:
+			highestLag = max(highestLag, status.Stream.LagTransactions, 1)
+			d.Update("catching up", 1-float64(status.Stream.LagTransactions)/float64(highestLag), DescribeStream(status.Stream)+suffix)
+		case suffix != "":
+			d.Update(string(status.Phase), 0, suffix[2:])
+		}
+	}
+}
+
+// DescribeLoad summarizes a load in one line.
+func DescribeLoad(load *migration.LoadStatus) string {
+	return fmt.Sprintf("%s rows, %s of about %s, %s/s%s", humanize.Comma(load.CopiedRows), FormatBytes(load.CopiedBytes),
+		FormatBytes(load.EstimatedBytes), FormatBytes(int64(load.BytesPerSecond)), describeSeconds(", ETA ", load.ETASeconds))
+}
+
+// DescribeStream summarizes a stream in one line.
+func DescribeStream(stream *migration.StreamStatus) string {
+	if !stream.Connected {
+		return fmt.Sprintf("not connected to the source, lag at least %.1f s", stream.LagSeconds)
+	}
+	return fmt.Sprintf("lag %.1f s (%s transactions), %s tx/s%s%s", stream.LagSeconds, humanize.Comma(int64(stream.LagTransactions)),
+		humanize.Comma(int64(stream.TransactionsPerSecond)), describeSeconds(", ETA ", stream.ETASeconds),
+		describeSeconds(", purge margin ", stream.PurgeMarginSeconds))
+}
+
+// FormatBytes returns byteCount in decimal units.
+func FormatBytes(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) }
+
+func describeSeconds(label string, seconds *float64) string {
+	if seconds == nil {
+		return ""
+	}
+	return label + (time.Duration(*seconds) * time.Second).String()
+}
