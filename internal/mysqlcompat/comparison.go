@@ -1,0 +1,228 @@
+package mysqlcompat
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// Operator is a comparison operator.
+type Operator string
+
+// The comparison operators. go-mysql-server represents <> as NOT over =.
+const (
+	Equal          Operator = "="
+	NullSafeEqual  Operator = "<=>"
+	Less           Operator = "<"
+	LessOrEqual    Operator = "<="
+	Greater        Operator = ">"
+	GreaterOrEqual Operator = ">="
+)
+
+// MatchComparison returns the parts of e if it is one of go-mysql-server's comparisons.
+func MatchComparison(e sql.Expression) (operator Operator, left, right sql.Expression, ok bool) {
+	switch e.(type) {
+	case *expression.Equals:
+		operator = Equal
+	case *expression.NullSafeEquals:
+		operator = NullSafeEqual
+	case *expression.LessThan:
+		operator = Less
+	case *expression.LessThanOrEqual:
+		operator = LessOrEqual
+	case *expression.GreaterThan:
+		operator = Greater
+	case *expression.GreaterThanOrEqual:
+		operator = GreaterOrEqual
+	default:
+		return "", nil, nil, false
+	}
+	children := e.Children()
+	return operator, children[0], children[1], true
+}
+
+// Swap returns the operator for exchanged operands.
+func (o Operator) Swap() Operator {
+	if o == NullSafeEqual {
+		return o
+	}
+	return Operator(strings.NewReplacer("<", ">", ">", "<").Replace(string(o)))
+}
+
+// Accepts reports whether operands with the given order satisfy the operator.
+func (o Operator) Accepts(order int) bool {
+	switch o {
+	case Less:
+		return order < 0
+	case LessOrEqual:
+		return order <= 0
+	case Greater:
+		return order > 0
+	case GreaterOrEqual:
+		return order >= 0
+	default:
+		return order == 0
+	}
+}
+
+// predicate holds what all boolean expressions of this package share.
+type predicate struct{ operands []sql.Expression }
+
+func (*predicate) Resolved() bool               { return true }
+func (*predicate) Type(*sql.Context) sql.Type   { return types.Boolean }
+func (*predicate) IsNullable(*sql.Context) bool { return true }
+func (p *predicate) Children() []sql.Expression { return p.operands }
+
+// comparison compares two values or two rows.
+type comparison struct {
+	predicate
+	operator Operator
+	rows     rowComparator
+}
+
+func newComparison(ctx *sql.Context, operator Operator, left, right sql.Expression) (sql.Expression, error) {
+	rows, err := newRowComparator(ctx, string(operator), left, right)
+	return &comparison{predicate: predicate{[]sql.Expression{left, right}}, operator: operator, rows: rows}, err
+}
+
+func (c *comparison) String() string {
+	return fmt.Sprintf("(%s %s %s)", c.operands[0], c.operator, c.operands[1])
+}
+
+func (c *comparison) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return newComparison(ctx, c.operator, children[0], children[1])
+}
+
+func (c *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	left, err := c.operands[0].Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	right, err := c.operands[1].Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return c.rows.evaluate(ctx, c.operator, left, right)
+}
+
+// rowComparator has one comparator for each column of its operands.
+type rowComparator []Comparator
+
+// listColumns returns one expression for each value of a row, nested rows flattened. The expressions of a subquery's
+// columns only carry their types.
+func listColumns(ctx *sql.Context, e sql.Expression) []sql.Expression {
+	var elements []sql.Expression
+	if tuple, ok := e.(expression.Tuple); ok {
+		elements = tuple
+	} else if tupleType, ok := e.Type(ctx).(types.TupleType); ok {
+		for i, t := range tupleType {
+			elements = append(elements, expression.NewGetField(i, t, "", true))
+		}
+	} else {
+		return []sql.Expression{e}
+	}
+	var columns []sql.Expression
+	for _, element := range elements {
+		columns = append(columns, listColumns(ctx, element)...)
+	}
+	return columns
+}
+
+func newRowComparator(ctx *sql.Context, operation string, left, right sql.Expression) (rows rowComparator, err error) {
+	leftColumns, rightColumns := listColumns(ctx, left), listColumns(ctx, right)
+	if len(leftColumns) != len(rightColumns) {
+		return nil, sqlerror.New(1241, "Operand should contain %d column(s)", len(leftColumns))
+	}
+	rows = make(rowComparator, len(leftColumns))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		rows[i], err = NewComparator(ctx, operation, leftColumns[i], rightColumns[i])
+	}
+	return rows, err
+}
+
+// flatten returns the values of a row. A subquery without a result gives NULL for the whole row.
+func (r rowComparator) flatten(dst []any, value any) []any {
+	if value == nil && dst == nil {
+		return make([]any, len(r))
+	}
+	elements, ok := value.([]any)
+	if !ok {
+		return append(dst, value)
+	}
+	dst = slices.Grow(dst, len(r))
+	for _, element := range elements {
+		dst = r.flatten(dst, element)
+	}
+	return dst
+}
+
+// evaluate returns true, false or nil.
+func (r rowComparator) evaluate(ctx *sql.Context, operator Operator, left, right any) (any, error) {
+	if len(r) == 1 && left != nil && right != nil {
+		order, err := r[0].Compare(ctx, left, right)
+		return operator.Accepts(order), err
+	}
+	leftValues, rightValues := r.flatten(nil, left), r.flatten(nil, right)
+	var result any = operator.Accepts(0)
+	for i := range r {
+		switch left, right := leftValues[i], rightValues[i]; {
+		case left != nil && right != nil:
+			if order, err := r[i].Compare(ctx, left, right); order != 0 || err != nil {
+				return operator.Accepts(order), err
+			}
+		case operator == Equal:
+			result = nil
+		case operator != NullSafeEqual:
+			return nil, nil
+		case left != nil || right != nil:
+			return false, nil
+		}
+	}
+	return result, nil
+}
+
+// appendKey appends the key of a left or right operand, and reports whether it contains a NULL.
+func (r rowComparator) appendKey(ctx *sql.Context, dst []byte, value any, isLeft bool) (key []byte, hasNull bool, err error) {
+	values := []any{value}
+	if len(r) > 1 {
+		values = r.flatten(nil, value)
+	}
+	for i := 0; i < len(r) && err == nil; i++ {
+		t := r[i].right
+		if isLeft {
+			t = r[i].left
+		}
+		hasNull = hasNull || values[i] == nil
+		dst, err = r[i].appendKey(ctx, dst, values[i], t)
+	}
+	return dst, hasNull, err
+}
+
+// hashKey evaluates to the key of one side of a hash join.
+type hashKey struct {
+	predicate
+	rows   rowComparator
+	isLeft bool
+}
+
+func (*hashKey) Type(*sql.Context) sql.Type { return types.LongBlob }
+func (h *hashKey) String() string           { return h.operands[0].String() }
+
+func (h *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &hashKey{predicate: predicate{children}, rows: h.rows, isLeft: h.isLeft}, nil
+}
+
+func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := h.operands[0].Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	key, _, err := h.rows.appendKey(ctx, nil, value, h.isLeft)
+	return key, err
+}
