@@ -1,0 +1,33 @@
+package follow
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// Coverage says how much of a table a running load has copied.
+type Coverage int
+
+// The values of Coverage.
+const (
+	// CoverageNone is also the coverage of a table, or of a primary index ID, that the load does not know.
+	CoverageNone Coverage = iota
+	CoveragePartial
+	CoverageComplete
+)
+
+// Filter restricts the stream to the key ranges that a running load has copied. Changes to other
+// keys are discarded, because a later snapshot contains them.
+//
+// One goroutine calls the methods.
+type Filter interface {
+	// Coverage returns CoverageNone or CoverageComplete for a table that has no primary key.
+	Coverage(table *catalog.Table) Coverage
+	// Contains reports whether the storage key of a row lies in a copied range.
+	Contains(table *catalog.Table, key []byte) bool
+	// Invalidate durably marks a range that contains key as not copied, or the whole table if key is
+	// nil. For a nil key it must also delete the table's rows and index entries before it returns.
+	// The stream has no uncommitted change in flight during the call.
+	Invalidate(ctx context.Context, table *catalog.Table, key []byte) error
+}
