@@ -26,8 +26,7 @@ type Filter interface {
 	Coverage(table *catalog.Table) Coverage
 	// Contains reports whether the storage key of a row lies in a copied range.
 	Contains(table *catalog.Table, key []byte) bool
-	// Invalidate durably marks a range that contains key as not copied, or the whole table if key is
-	// nil. For a nil key it must also delete the table's rows and index entries before it returns.
+	// Invalidate deletes the rows and index entries of table and durably marks it as not copied.
 	// The stream has no uncommitted change in flight during the call.
-	Invalidate(ctx context.Context, table *catalog.Table, key []byte) error
+	Invalidate(ctx context.Context, table *catalog.Table) error
 }
