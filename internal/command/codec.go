@@ -30,7 +30,7 @@ const (
 	hasCatalog
 	hasStatement
 	hasGate
-	hasServerUUID
+	hasIdentity
 	hasHashRequest
 )
 
@@ -51,7 +51,7 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.Catalog != nil, hasCatalog) |
 		selectFlag(t.Statement != nil, hasStatement) |
 		selectFlag(t.Gate != nil, hasGate) |
-		selectFlag(t.ServerUUID != nil, hasServerUUID) |
+		selectFlag(t.Identity != nil, hasIdentity) |
 		selectFlag(t.RequestHash, hasHashRequest)
 	dst = binary.AppendUvarint(dst, uint64(t.Origin))
 	dst = binary.AppendUvarint(dst, flags)
@@ -87,8 +87,8 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(t.Gate.Mode))
 		dst = appendList(dst, t.Gate.Databases, appendBytes)
 	}
-	if t.ServerUUID != nil {
-		dst = appendBytes(dst, t.ServerUUID[:])
+	if t.Identity != nil {
+		dst = appendBytes(appendBytes(dst, t.Identity.ClusterID), t.Identity.ServerUUID[:])
 	}
 	dst = appendList(dst, t.Conditions.Records, appendRecord)
 	dst = appendList(dst, t.Records, appendRecord)
@@ -231,9 +231,9 @@ func (d *Decoder) readHeader(t *Transaction) {
 			t.Gate.Databases = append(t.Gate.Databases, string(d.readBytes()))
 		}
 	}
-	if flags&hasServerUUID != 0 {
-		t.ServerUUID = new([16]byte)
-		copy(t.ServerUUID[:], d.readBytes())
+	if flags&hasIdentity != 0 {
+		t.Identity = &Identity{ClusterID: string(d.readBytes())}
+		copy(t.Identity.ServerUUID[:], d.readBytes())
 	}
 	t.Conditions.Records = d.readRecords()
 	t.Records = d.readRecords()

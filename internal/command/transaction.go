@@ -51,10 +51,17 @@ type Transaction struct {
 	Records  []RecordWrite
 	Gate     *Gate
 
-	// ServerUUID sets the UUID of the cluster's own GTIDs, unless it is already set.
-	ServerUUID *[16]byte
+	// Identity takes effect unless the state already has one with the same ClusterID.
+	Identity *Identity
 	// RequestHash makes every member hash its state at the entry of this transaction.
 	RequestHash bool
+}
+
+// Identity is the source of the cluster's own GTIDs. A cluster restored from a backup has a new
+// ClusterID, and so takes a new ServerUUID instead of reusing numbers given out after the backup.
+type Identity struct {
+	ClusterID  string
+	ServerUUID [16]byte
 }
 
 // RowChange is an insert, update or delete of the row at one primary key. A change of the key is a

@@ -54,6 +54,7 @@ type baseLog interface {
 	WaitForLeadership(ctx context.Context) (term uint64, leadership context.Context, err error)
 	ReadIndex(ctx context.Context) error
 	ConfirmCaughtUp(ctx context.Context) error
+	ClusterID() string
 	NewFilePath() string
 	ReplicateFile(ctx context.Context, term uint64, path string) (command.FileReference, error)
 	DiscardFile(file command.FileReference)
@@ -107,7 +108,7 @@ func (p *Pipeline) runEpochs(ctx context.Context) {
 		stopEnding := context.AfterFunc(ctx, epoch.end)
 		decided := make(chan bool)
 		go func() { decided <- epoch.run(ctx) }()
-		if err := epoch.ensureServerUUID(); err != nil {
+		if err := epoch.ensureIdentity(); err != nil {
 			epoch.end()
 		} else {
 			close(p.current.Swap(&epochSlot{epoch: epoch, superseded: make(chan struct{})}).superseded)
@@ -123,12 +124,13 @@ func (p *Pipeline) runEpochs(ctx context.Context) {
 	}
 }
 
-// ensureServerUUID commits the cluster's UUID before the first client transaction needs it.
-func (e *Epoch) ensureServerUUID() error {
-	if e.State().ServerUUID != [16]byte{} {
+// ensureIdentity commits the cluster's UUID before the first client transaction needs it.
+func (e *Epoch) ensureIdentity() error {
+	clusterID := e.pipeline.log.ClusterID()
+	if e.State().ClusterID == clusterID {
 		return nil
 	}
-	return e.Commit(e.ctx, &command.Transaction{ServerUUID: new([16]byte(uuid.New()))})
+	return e.Commit(e.ctx, &command.Transaction{Identity: &command.Identity{ClusterID: clusterID, ServerUUID: uuid.New()}})
 }
 
 // Machine returns the state machine.

@@ -128,11 +128,20 @@ func (a *applier) addEntry(entry command.Entry) (acceptedCount int, err error) {
 	return acceptedCount, decoder.Err()
 }
 
+func (a *applier) notifyObserver(t *command.Transaction, after *State) error {
+	switch observer := a.machine.options.Observer; {
+	case observer == nil:
+	case after.Identity != a.state.Identity:
+		return observer.Restore(after)
+	case t.Origin == command.OriginClient:
+		return observer.Observe(t, a.state, after)
+	}
+	return nil
+}
+
 func (a *applier) addTransaction(t *command.Transaction, after *State) error {
-	if observer := a.machine.options.Observer; observer != nil && t.Origin == command.OriginClient {
-		if err := observer.Observe(t, a.state, after); err != nil {
-			return err
-		}
+	if err := a.notifyObserver(t, after); err != nil {
+		return err
 	}
 	var retiredIDs []uint32
 	if t.Catalog != nil {

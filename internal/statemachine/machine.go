@@ -30,9 +30,9 @@ var ErrClosed = errors.New("the state machine is closed")
 // Observer derives other durable data, the binlog, from applied client transactions. An error of
 // any method stops the Machine.
 type Observer interface {
-	// Restore is called by Open and after the installation of a snapshot. The next transaction
-	// observed follows state.ClientTransactionCount. After a restart the observer may already have
-	// it; after an installation the observer has missed those before it.
+	// Restore is called by Open, after the installation of a snapshot, and when the Identity
+	// changes. The next transaction observed follows state.LastClientGTID(). After a restart the
+	// observer may already have it; after an installation the observer has missed those before it.
 	Restore(state *State) error
 	// Observe is called in log order for each committed transaction of OriginClient, with the
 	// states around it. Its GTID is after.LastClientGTID(). t is valid only during the call.

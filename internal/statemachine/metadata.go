@@ -25,6 +25,7 @@ const (
 	configurationKey = "\x01configuration"
 	catalogKey       = "\x01catalog"
 	gateKey          = "\x01gate"
+	identityKey      = "\x01identity"
 	upstreamKey      = "\x01upstream"
 	recordPrefix     = "\x02"
 	counterPrefix    = "\x03"
@@ -36,7 +37,12 @@ type position struct {
 	Index, Term            uint64
 	ClientTransactionCount uint64
 	HashRequestCount       uint64
-	ServerUUID             [16]byte
+}
+
+// storedIdentity is the value of identityKey.
+type storedIdentity struct {
+	command.Identity
+	FormerGTIDs gtid.Set
 }
 
 // decodePosition returns the zero position for an empty value.
@@ -75,6 +81,11 @@ func (m metadataChanges) addTransaction(t *command.Transaction, after *State, re
 			return err
 		}
 	}
+	if t.Identity != nil {
+		if m[identityKey], err = json.Marshal(storedIdentity{after.Identity, after.formerGTIDs}); err != nil {
+			return err
+		}
+	}
 	if t.Catalog != nil {
 		m[catalogKey], err = after.Catalog.AppendBinary(nil)
 	}
@@ -86,7 +97,6 @@ func (m metadataChanges) drain(writer storage.Writer, state *State) (err error) 
 	m[positionKey], err = binary.Append(nil, binary.BigEndian, position{
 		FormatVersion: formatVersion, Index: state.AppliedIndex, Term: state.AppliedTerm,
 		ClientTransactionCount: state.ClientTransactionCount, HashRequestCount: state.HashRequestCount,
-		ServerUUID: state.ServerUUID,
 	})
 	if err != nil {
 		return err
@@ -128,7 +138,7 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 	case positionKey:
 		var stored position
 		stored, err = decodePosition(value)
-		s.AppliedIndex, s.AppliedTerm, s.ServerUUID = stored.Index, stored.Term, stored.ServerUUID
+		s.AppliedIndex, s.AppliedTerm = stored.Index, stored.Term
 		s.ClientTransactionCount, s.HashRequestCount = stored.ClientTransactionCount, stored.HashRequestCount
 	case configurationKey:
 		s.Configuration = value
@@ -136,6 +146,10 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		s.Catalog, err = catalog.DecodeCatalog(value)
 	case gateKey:
 		err = json.Unmarshal(value, &s.Gate)
+	case identityKey:
+		var stored storedIdentity
+		err = json.Unmarshal(value, &stored)
+		s.Identity, s.formerGTIDs = stored.Identity, stored.FormerGTIDs
 	case upstreamKey:
 		s.upstream, err = gtid.DecodeBinary(value)
 	default:

@@ -41,8 +41,8 @@ type State struct {
 	Configuration []byte
 	Catalog       *catalog.Catalog
 	Gate          command.Gate
-	// ServerUUID is the source of the cluster's own GTIDs. The first leader sets it.
-	ServerUUID [16]byte
+	// Identity is set by the first leader of a cluster, before any client transaction.
+	command.Identity
 	// ClientTransactionCount is the number of the cluster's last own GTID.
 	ClientTransactionCount uint64
 	// HashRequestCount is the number of the last request for a state hash.
@@ -51,6 +51,8 @@ type State struct {
 	RecordsIndex uint64
 
 	upstream gtid.Set
+	// formerGTIDs are the own GTIDs of earlier identities.
+	formerGTIDs gtid.Set
 	// records are sorted by name.
 	records []command.RecordWrite
 }
@@ -67,12 +69,15 @@ func (s *State) AppliedGTIDSet() gtid.Set {
 }
 
 // ExecutedGTIDSet returns AppliedGTIDSet together with the cluster's own GTIDs.
-func (s *State) ExecutedGTIDSet() gtid.Set {
-	executed := s.AppliedGTIDSet()
+func (s *State) ExecutedGTIDSet() gtid.Set { return s.AppliedGTIDSet().Union(s.OwnGTIDSet()) }
+
+// OwnGTIDSet returns the GTIDs of all client transactions, under this and earlier identities.
+func (s *State) OwnGTIDSet() gtid.Set {
+	own := s.formerGTIDs.Clone()
 	if s.ClientTransactionCount > 0 {
-		executed.AddInterval(gtid.Source{UUID: s.ServerUUID}, gtid.Interval{First: 1, Last: s.ClientTransactionCount})
+		own.AddInterval(gtid.Source{UUID: s.ServerUUID}, gtid.Interval{First: 1, Last: s.ClientTransactionCount})
 	}
-	return executed
+	return own
 }
 
 // LastClientGTID returns the GTID of the last transaction of OriginClient.
@@ -141,8 +146,8 @@ func (s *State) Advance(t *command.Transaction) (*State, error) {
 	if t.Gate != nil {
 		next.Gate = command.Gate{Mode: t.Gate.Mode, Databases: slices.Clone(t.Gate.Databases)}
 	}
-	if t.ServerUUID != nil && s.ServerUUID == [16]byte{} {
-		next.ServerUUID = *t.ServerUUID
+	if t.Identity != nil && t.Identity.ClusterID != s.ClusterID {
+		next.Identity, next.formerGTIDs, next.ClientTransactionCount = *t.Identity, next.OwnGTIDSet(), 0
 	}
 	if t.RequestHash {
 		next.HashRequestCount++

@@ -3,11 +3,14 @@ package statemachine
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/transload/transload/internal/storage"
 )
+
+var errViewClosed = errors.New("the view is closed")
 
 // View is the whole state at one applied index. It is safe for concurrent use, and stays valid
 // across the installation of a snapshot. While it is open, overwritten rows stay on disk.
@@ -32,6 +35,7 @@ func (v *View) Counter(id uint32) (uint64, error) {
 // Close releases the view. Its iterators must be closed first. Further calls do nothing.
 func (v *View) Close() {
 	if held := v.version.Swap(nil); held != nil {
+		v.Reader = failedReader{errViewClosed}
 		held.release()
 	}
 }

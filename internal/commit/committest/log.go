@@ -199,6 +199,9 @@ func (l *Log) ReadIndex(context.Context) error {
 // ConfirmCaughtUp implements commit.Log.
 func (l *Log) ConfirmCaughtUp(context.Context) error { return nil }
 
+// ClusterID implements commit.Log.
+func (l *Log) ClusterID() string { return l.fileDirectory }
+
 // NewFilePath implements commit.Log.
 func (l *Log) NewFilePath() string {
 	return filepath.Join(l.fileDirectory, strconv.FormatInt(l.fileCount.Add(1), 10)+".sst")

@@ -1,0 +1,212 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/storage"
+)
+
+// ScanOptions configure a scan. The zero value reads the whole index in the snapshot.
+type ScanOptions struct {
+	ReadOptions
+	// Lower and Upper are storage keys of the index, and bound the range [Lower, Upper). nil is the
+	// index's own bound. The cursor retains both.
+	Lower, Upper []byte
+	Reverse      bool
+	// IsCandidate, if set, gives InnoDB's semi-consistent read to an UPDATE in ReadCommitted: the
+	// scan waits for a locked row only if IsCandidate accepts its last committed version.
+	IsCandidate func(row []byte) (bool, error)
+}
+
+// Cursor yields rows in index order. The transaction may write while it is open: the cursor follows
+// the index as it was at Scan, so it meets no row twice and no row inserted since. A locking cursor
+// returns the last version of each row, and skips rows deleted since.
+type Cursor struct {
+	transaction *Transaction
+	table       *catalog.Table
+	index       *catalog.Index
+	options     ScanOptions
+	isPrimary   bool
+	// changes holds the transaction's changes at Scan. It is nil if there are none in the table.
+	changes  *changeTree
+	reader   storage.Reader
+	iterator storage.Iterator
+	// locking is nil for a snapshot read.
+	locking *lockingScan
+
+	// row is nil until it is read.
+	primaryKey, row      []byte
+	keyBuffer, rowBuffer []byte
+	stepCount            int
+	isDone               bool
+	err                  error
+}
+
+// Scan opens a cursor on index, which is table.Primary or one of table.Indexes. The caller must
+// Close it before EndStatement.
+func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *catalog.Index, options ScanOptions) (*Cursor, error) {
+	if options.Lock = t.getLockMode(options.ReadOptions); options.Lock != LockNone {
+		state, err := t.openTable(ctx, table, options.Lock)
+		if err != nil {
+			return nil, t.handleError(err)
+		}
+		return t.newLockingCursor(state, index, options, t.options.Isolation != ReadCommitted), nil
+	}
+	snapshot, err := t.openSnapshot(ctx, table, index)
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	c := t.newCursor(table, index, options)
+	if err := c.openIterator(snapshot); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (t *Transaction) newCursor(table *catalog.Table, index *catalog.Index, options ScanOptions) *Cursor {
+	if options.Lower == nil || options.Upper == nil {
+		lower, upper := rowcodec.IndexBounds(index.ID)
+		if options.Lower == nil {
+			options.Lower = lower
+		}
+		if options.Upper == nil {
+			options.Upper = upper
+		}
+	}
+	c := &Cursor{transaction: t, table: table, index: index, options: options, isPrimary: index.ID == table.Primary.ID}
+	if state := t.findTable(table.ID); state != nil && state.hasChanges {
+		c.changes = t.changes.freeze(state.table, index)
+	}
+	return c
+}
+
+func (c *Cursor) openIterator(reader storage.Reader) error {
+	iterator, err := storage.OpenIterator(reader, c.options.Lower, c.options.Upper, c.options.Reverse)
+	if err != nil {
+		return err
+	}
+	if c.changes != nil {
+		changes := &treeCursor{iterator: c.changes.Iter(), lower: c.options.Lower, upper: c.options.Upper, reverse: c.options.Reverse}
+		iterator = storage.MergeChanges(iterator, changes, c.options.Reverse)
+	}
+	c.reader, c.iterator = reader, iterator
+	return nil
+}
+
+// Next moves to the next row. After false, the caller must check Err.
+func (c *Cursor) Next(ctx context.Context) bool {
+	if c.isDone {
+		return false
+	}
+	found, err := false, c.transaction.err
+	switch {
+	case err != nil:
+	case c.locking != nil:
+		found, err = c.locking.lockNextRow(ctx)
+		if err == nil && !c.options.ForWrite {
+			err = c.transaction.confirmReads(ctx)
+		}
+		err = c.transaction.handleError(err)
+	default:
+		c.row = nil
+		found, err = c.skipHiddenEntries(ctx, c.iterator.Next())
+	}
+	c.err, c.isDone = err, !found || err != nil
+	return !c.isDone
+}
+
+// skipHiddenEntries moves the iterator, if it is valid, to the first entry that is not a stored
+// entry of a row that the transaction has changed, and sets c.primaryKey.
+func (c *Cursor) skipHiddenEntries(ctx context.Context, isValid bool) (found bool, err error) {
+	for ; isValid; isValid = c.iterator.Next() {
+		if c.stepCount++; c.stepCount%256 == 0 && ctx.Err() != nil {
+			return false, context.Cause(ctx)
+		}
+		if c.isPrimary {
+			c.primaryKey = c.iterator.Key()
+			return true, nil
+		}
+		c.keyBuffer, err = rowcodec.PrimaryKeyFromIndexEntry(c.keyBuffer[:0], c.table, c.iterator.Key(), c.iterator.Value())
+		if err != nil {
+			return false, cmp.Or(c.iterator.Err(), err)
+		}
+		c.primaryKey = c.keyBuffer
+		if _, isChanged := getChangedRow(c.changes, c.primaryKey); !isChanged {
+			return true, nil
+		}
+		if _, isOwnEntry := getChangedRow(c.changes, c.iterator.Key()); isOwnEntry {
+			return true, nil
+		}
+	}
+	return false, c.iterator.Err()
+}
+
+// PrimaryKey returns the storage key of the row. It is valid until the next call of Next or Close,
+// and for a locking cursor also afterward.
+func (c *Cursor) PrimaryKey() []byte { return c.primaryKey }
+
+// Row returns the encoded row, which is valid as long as PrimaryKey. A snapshot cursor on a
+// secondary index reads the row only if Row is called.
+func (c *Cursor) Row() (row []byte, err error) {
+	if c.row == nil {
+		c.row, err = c.readRow()
+	}
+	return c.row, err
+}
+
+// readRow returns the row of the entry at which the iterator is.
+func (c *Cursor) readRow() (row []byte, err error) {
+	if c.isPrimary {
+		row = c.iterator.Value()
+		return row, c.iterator.Err()
+	}
+	if row, isChanged := getChangedRow(c.changes, c.primaryKey); isChanged {
+		return row, nil
+	}
+	var found bool
+	if c.rowBuffer, found, err = c.reader.Get(c.rowBuffer[:0], c.primaryKey); err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, fmt.Errorf("index %s of table %s has an entry for the missing row %x", c.index.Name, c.table.QualifiedName(), c.primaryKey)
+	}
+	return c.rowBuffer, nil
+}
+
+// UnlockRow releases the lock that the cursor took on its current row, which the statement's
+// condition has rejected. It does so only in ReadCommitted, and only if the row is unchanged.
+func (c *Cursor) UnlockRow() {
+	t := c.transaction
+	if c.locking == nil || t.options.Isolation != ReadCommitted {
+		return
+	}
+	if _, isChanged := getChangedRow(t.changes.tree, c.primaryKey); !isChanged {
+		t.unlockRow(c.locking.state, c.locking.returned)
+	}
+	c.locking.returned = grant{}
+}
+
+// Err returns the error that ended Next, if any.
+func (c *Cursor) Err() error { return c.err }
+
+// Close releases the cursor, but not its locks, and returns Err. Further calls do nothing more.
+func (c *Cursor) Close() error {
+	c.isDone = true
+	c.err = cmp.Or(c.err, c.closeIterator())
+	return c.err
+}
+
+func (c *Cursor) closeIterator() (err error) {
+	if c.iterator != nil {
+		err = c.iterator.Close()
+		c.iterator = nil
+	}
+	if c.locking != nil {
+		c.locking.closeReader()
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// Errors that a client receives as they are. ErrDeadlock and ErrLeaderChanged roll the transaction
+// back; the others fail only the statement.
+var (
+	ErrDeadlock         = sqlerror.New(sqlerror.Deadlock, "Deadlock found when trying to get lock; try restarting transaction")
+	ErrLeaderChanged    = sqlerror.New(sqlerror.Deadlock, "The leader changed and the transaction was rolled back; try restarting transaction")
+	ErrLockWaitTimeout  = sqlerror.New(sqlerror.LockWaitTimeout, "Lock wait timeout exceeded; try restarting transaction")
+	ErrLockNotAvailable = sqlerror.New(sqlerror.LockNoWait, "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.")
+	ErrSnapshotTooOld   = sqlerror.New(sqlerror.TableDefinitionStale, "Table definition has changed, please retry transaction")
+	ErrReadOnly         = sqlerror.New(1792, "Cannot execute statement in a READ ONLY transaction.")
+	ErrGlobalReadLock   = sqlerror.New(1223, "Can't execute the query because you have a conflicting read lock")
+	ErrTooLarge         = sqlerror.New(1197, "The transaction's row images and index entries exceed the limit of %d MiB; split it into smaller transactions", MaxSize>>20)
+	// ErrNamedLockDeadlock leaves the transaction open.
+	ErrNamedLockDeadlock = sqlerror.New(3058, "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition.")
+	// ErrSessionLocksLost is the error of Session.Err.
+	ErrSessionLocksLost = sqlerror.New(sqlerror.Deadlock, "The leader changed and the session lost its named, table and global locks; acquire them again")
+	// ErrOutcomeUnknown is the error of a Commit that may or may not take effect.
+	ErrOutcomeUnknown = &sqlerror.Error{Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
+		Message: "The outcome of the commit is unknown because the leader changed or lost its quorum; check before retrying"}
+	// ErrSchemaChanged means that the statement was planned on an outdated catalog. The caller rolls
+	// the statement back and plans it again.
+	ErrSchemaChanged = sqlerror.New(sqlerror.TableDefinitionStale, "Table definition has changed, please retry the statement")
+)
+
+var (
+	// ErrRowNotFound means that Update or Delete was given the key of no row.
+	ErrRowNotFound = errors.New("the row does not exist")
+	// ErrFinished means that the transaction has already committed or rolled back.
+	ErrFinished = errors.New("the transaction has ended")
+)
+
+// DuplicateKeyError means that a row equals an existing one in a unique index. The existing row is
+// locked.
+type DuplicateKeyError struct {
+	Table *catalog.Table
+	Index *catalog.Index
+	// Row is the refused row.
+	Row rowcodec.Row
+	// PrimaryKey and ExistingRow are the key and the encoding of the existing row.
+	PrimaryKey, ExistingRow []byte
+}
+
+func (e *DuplicateKeyError) Error() string {
+	return fmt.Sprintf("duplicate entry for key %s of table %s", e.Index.Name, e.Table.QualifiedName())
+}
+
+// ConvertError returns the error that a client receives for an error of the commit package. It wraps
+// both a *sqlerror.Error and err. Any other err is returned unchanged.
+func ConvertError(err error) error {
+	if _, isConverted := sqlerror.As(err); isConverted || err == nil {
+		return err
+	}
+	var gate statemachine.GateError
+	var converted error
+	switch {
+	case errors.Is(err, commit.ErrOutcomeUnknown):
+		converted = ErrOutcomeUnknown
+	case errors.Is(err, commit.ErrNotCommitted):
+		converted = ErrLeaderChanged
+	case errors.Is(err, commit.ErrTooLarge):
+		converted = ErrTooLarge
+	case errors.Is(err, commit.ErrNoQuorum), errors.Is(err, commit.ErrNotLeader):
+		converted = sqlerror.New(sqlerror.OptionPrevents, "The statement was not executed: %s", err)
+	case errors.As(err, &gate):
+		converted = sqlerror.New(sqlerror.OptionPrevents, "%s", describeGate(gate.Mode))
+	default:
+		return err
+	}
+	return fmt.Errorf("%w: %w", converted, err)
+}
+
+func describeGate(mode command.GateMode) string {
+	switch mode {
+	case command.GateLoading:
+		return "The database is being loaded from its source, so it cannot be read or written yet"
+	case command.GateReadOnly:
+		return "The MySQL server is running with the --super-read-only option so it cannot execute this statement"
+	default:
+		return "The database follows its source and is read-only until cutover, so it cannot execute this statement"
+	}
+}

@@ -1,0 +1,160 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+)
+
+// tableLocks prevents phantoms in the indexes of one table. Uncommitted rows are private to their
+// transaction, so an insert publishes an intent for each new index entry, and a locking scan
+// publishes the gaps that it has passed. Both happen under the lock table's mutex, so of a scan and
+// an insert into its range, the later one sees the earlier one and waits.
+type tableLocks struct {
+	// commitCount increases after a transaction that changed the table is submitted, and before its
+	// locks are released. A reader opened at the current count has every unlocked row's last version.
+	commitCount atomic.Uint64
+	intents     btree.Map[string, intent]
+	gaps        []*gapSet
+}
+
+// intent is an uncommitted index entry. Its scope holds an exclusive lock on primaryKey.
+type intent struct {
+	scope      *lockScope
+	primaryKey []byte
+}
+
+type intentReference struct {
+	table *tableLocks
+	key   string
+}
+
+// gapSet is the key ranges that one scope protects from inserts. Gap locks never conflict with each
+// other.
+type gapSet struct {
+	scope *lockScope
+	// ends maps the start of each range to its exclusive end. The ranges are disjoint.
+	ends btree.Map[string, string]
+}
+
+func (g *gapSet) findLastStart(key string) (start, end string, found bool) {
+	g.ends.Descend(key, func(s, e string) bool {
+		start, end, found = s, e, true
+		return false
+	})
+	return start, end, found
+}
+
+func (g *gapSet) addRange(start, end string) {
+	for {
+		otherStart, otherEnd, found := g.findLastStart(end)
+		if !found || otherEnd < start {
+			break
+		}
+		end = max(end, otherEnd)
+		if otherStart <= start {
+			start = otherStart
+			break
+		}
+		g.ends.Delete(otherStart)
+	}
+	g.ends.Set(start, end)
+}
+
+func (t *lockTable) getTableLocks(tableID uint32) *tableLocks {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	table := t.tables[tableID]
+	if table == nil {
+		table = &tableLocks{}
+		t.tables[tableID] = table
+	}
+	return table
+}
+
+// addGap protects [start, end) from the inserts of other scopes. The caller holds the mutex.
+func (s *lockScope) addGap(table *tableLocks, start, end string) {
+	if start >= end {
+		return
+	}
+	position := slices.IndexFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
+	if position < 0 {
+		position = len(table.gaps)
+		table.gaps = append(table.gaps, &gapSet{scope: s})
+		s.gapTables = append(s.gapTables, table)
+	}
+	if s.completion == nil {
+		s.completion = &lock{}
+		s.completion.addHolder(s, modeExclusive)
+	}
+	table.gaps[position].addRange(start, end)
+}
+
+// lockAbsentKey protects one key from inserts. The scope holds its row lock, so it has no intent.
+func (s *lockScope) lockAbsentKey(table *tableLocks, key []byte) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	s.addGap(table, string(key), string(key)+"\x00")
+}
+
+// passRange moves a scan across [start, end), in which its reader has no entry, and stops before
+// the first intent of another scope, which it returns. Unless gapOrigin is empty, it locks the gap
+// from there to where it stopped.
+func (s *lockScope) passRange(table *tableLocks, start, end string, reverse bool, gapOrigin string) (key string, blocker intent) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	visit := func(candidateKey string, candidate intent) bool {
+		if candidate.scope != s && candidateKey >= start && candidateKey < end {
+			key, blocker = candidateKey, candidate
+			return false
+		}
+		return candidateKey >= start && candidateKey <= end
+	}
+	if reverse {
+		if table.intents.Descend(end, visit); blocker.scope != nil {
+			start = key + "\x00"
+		}
+	} else if table.intents.Ascend(start, visit); blocker.scope != nil {
+		end = key
+	}
+	if gapOrigin != "" && reverse {
+		s.addGap(table, start, gapOrigin)
+	} else if gapOrigin != "" {
+		s.addGap(table, gapOrigin, end)
+	}
+	return key, blocker
+}
+
+// addIntents publishes the new index entries of the row at primaryKey, unless another scope has
+// locked a gap that one of them falls into. It then returns the lock to pass to waitForScope.
+func (s *lockScope) addIntents(table *tableLocks, keys []string, primaryKey []byte) (completion *lock) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	for _, gaps := range table.gaps {
+		if gaps.scope == s {
+			continue
+		}
+		for _, key := range keys {
+			if _, end, found := gaps.findLastStart(key); found && key < end {
+				return gaps.scope.completion
+			}
+		}
+	}
+	for _, key := range keys {
+		if _, replaced := table.intents.Set(key, intent{s, primaryKey}); !replaced {
+			s.intents = append(s.intents, intentReference{table, key})
+		}
+	}
+	return nil
+}
+
+// waitForScope waits until the scope that holds completion has released its locks.
+func (s *lockScope) waitForScope(ctx context.Context, completion *lock, timeout time.Duration) error {
+	s.table.mutex.Lock()
+	granted, err := s.acquireAndUnlock(ctx, completion, modeShared, timeout)
+	s.revert(granted, 0)
+	return err
+}

@@ -1,0 +1,286 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/commit"
+)
+
+// modeSet is a set of lock modes. Rows and names use only the last two.
+type modeSet uint8
+
+const (
+	modeIntentShared modeSet = 1 << iota
+	modeIntentExclusive
+	modeShared
+	modeExclusive
+	allModes = modeExclusive<<1 - 1
+)
+
+// getConflicts returns the modes that another session cannot hold together with any mode of s.
+func (s modeSet) getConflicts() (conflicts modeSet) {
+	switch {
+	case s&modeExclusive != 0:
+		return allModes
+	case s == 0:
+		return 0
+	}
+	if s&modeShared != 0 {
+		conflicts |= modeIntentExclusive
+	}
+	if s&modeIntentExclusive != 0 {
+		conflicts |= modeShared
+	}
+	return conflicts | modeExclusive
+}
+
+// covers reports whether holding s already excludes everything that mode excludes.
+func (s modeSet) covers(mode modeSet) bool { return mode.getConflicts()&^s.getConflicts() == 0 }
+
+// The first bytes of lock keys other than storage keys.
+const (
+	globalLockKey    = "\x00"
+	tableLockPrefix  = "\x01"
+	namedLockPrefix  = "\x02"
+	uniqueLockPrefix = "\x03"
+)
+
+// lockTable holds all locks of one epoch. They vanish with it, and so does every transaction that
+// relied on them.
+type lockTable struct {
+	epoch *commit.Epoch
+	// mutex also protects every lock, lockScope and tableLocks.
+	mutex  sync.Mutex
+	locks  map[string]*lock
+	tables map[uint32]*tableLocks
+	// waiting holds the request that each blocked session waits for.
+	waiting map[*Session]*waiter
+}
+
+// lock grants requests in arrival order, except that a session that holds it already goes first.
+type lock struct {
+	// key is empty for a lockScope.completion, which is not in the table.
+	key         string
+	holders     []holder
+	waiters     []*waiter
+	firstHolder [1]holder
+}
+
+type holder struct {
+	scope *lockScope
+	modes modeSet
+}
+
+type waiter struct {
+	lock      *lock
+	scope     *lockScope
+	mode      modeSet
+	isUpgrade bool
+	// result has capacity 1. It receives nil when the lock is granted, or ErrDeadlock.
+	result chan error
+}
+
+// lockScope is a set of locks that are released together. Scopes of one session never conflict.
+type lockScope struct {
+	table   *lockTable
+	session *Session
+	held    []*lock
+	// changeCount is the work that a rollback loses; a deadlock aborts the scope with the least.
+	changeCount atomic.Int64
+	// completion is held until the scope is released. Inserts wait on it for the scope's gap locks.
+	completion *lock
+	gapTables  []*tableLocks
+	intents    []intentReference
+}
+
+func (l *lock) findHolder(scope *lockScope) int {
+	return slices.IndexFunc(l.holders, func(h holder) bool { return h.scope == scope })
+}
+
+// getHeldModes returns the modes that session holds, and those that other sessions hold.
+func (l *lock) getHeldModes(session *Session) (own, others modeSet) {
+	for _, h := range l.holders {
+		if h.scope.session == session {
+			own |= h.modes
+		} else {
+			others |= h.modes
+		}
+	}
+	return own, others
+}
+
+func (l *lock) addHolder(scope *lockScope, mode modeSet) {
+	if position := l.findHolder(scope); position >= 0 {
+		l.holders[position].modes |= mode
+		return
+	}
+	if l.holders == nil {
+		l.holders = l.firstHolder[:0]
+	}
+	l.holders = append(l.holders, holder{scope, mode})
+	scope.held = append(scope.held, l)
+}
+
+// grant identifies an acquisition, so that it can be undone. The zero value changed nothing.
+type grant struct {
+	lock     *lock
+	previous modeSet
+}
+
+// acquire locks key for the scope. A timeout of 0 returns ErrLockNotAvailable instead of waiting.
+func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeout time.Duration) (grant, error) {
+	s.table.mutex.Lock()
+	l := s.table.locks[string(key)]
+	if l == nil {
+		l = &lock{key: string(key)}
+		s.table.locks[l.key] = l
+	}
+	return s.acquireAndUnlock(ctx, l, mode, timeout)
+}
+
+// acquireAndUnlock is entered with the table's mutex held, and returns without it.
+func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet, timeout time.Duration) (grant, error) {
+	table, result := s.table, grant{lock: l}
+	if position := l.findHolder(s); position >= 0 {
+		if result.previous = l.holders[position].modes; result.previous.covers(mode) {
+			table.mutex.Unlock()
+			return grant{}, nil
+		}
+	}
+	own, others := l.getHeldModes(s.session)
+	conflicts := mode.getConflicts()
+	if others&conflicts == 0 && (own != 0 || !slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.mode&conflicts != 0 })) {
+		l.addHolder(s, mode)
+		table.mutex.Unlock()
+		return result, nil
+	}
+	if timeout <= 0 {
+		table.mutex.Unlock()
+		return grant{}, ErrLockNotAvailable
+	}
+	w := &waiter{lock: l, scope: s, mode: mode, isUpgrade: own != 0, result: make(chan error, 1)}
+	l.waiters = append(l.waiters, w)
+	table.waiting[s.session] = w
+	table.resolveDeadlocks(w)
+	table.mutex.Unlock()
+	if err := table.waitForGrant(ctx, w, timeout); err != nil {
+		return grant{}, err
+	}
+	return result, nil
+}
+
+func (t *lockTable) waitForGrant(ctx context.Context, w *waiter, timeout time.Duration) (err error) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case err := <-w.result:
+		return err
+	case <-timer.C:
+		err = ErrLockWaitTimeout
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-t.epoch.Context().Done():
+		err = commit.ErrNotLeader
+	}
+	t.mutex.Lock()
+	if t.waiting[w.scope.session] == w {
+		t.cancelWait(w, err)
+	}
+	t.mutex.Unlock()
+	return <-w.result
+}
+
+func (t *lockTable) cancelWait(w *waiter, err error) {
+	w.lock.waiters = slices.DeleteFunc(w.lock.waiters, func(other *waiter) bool { return other == w })
+	delete(t.waiting, w.scope.session)
+	w.result <- err
+	t.grantWaiters(w.lock)
+}
+
+// grantWaiters grants every request that has become possible, and forgets an unused lock.
+func (t *lockTable) grantWaiters(l *lock) {
+	// queued holds the modes of the earlier requests that still wait.
+	var queued modeSet
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		conflicts := w.mode.getConflicts()
+		if w.isUpgrade || queued&conflicts == 0 {
+			if _, others := l.getHeldModes(w.scope.session); others&conflicts == 0 {
+				l.addHolder(w.scope, w.mode)
+				delete(t.waiting, w.scope.session)
+				w.result <- nil
+				return true
+			}
+		}
+		queued |= w.mode
+		return false
+	})
+	if len(l.holders)+len(l.waiters) == 0 {
+		delete(t.locks, l.key)
+	}
+}
+
+// setModes replaces the modes that the scope holds on l; 0 releases it. The caller holds the mutex
+// and maintains s.held.
+func (s *lockScope) setModes(l *lock, modes modeSet) {
+	position := l.findHolder(s)
+	if l.holders[position].modes = modes; modes == 0 {
+		last := len(l.holders) - 1
+		l.holders[position], l.holders[last] = l.holders[last], holder{}
+		l.holders = l.holders[:last]
+	}
+	s.table.grantWaiters(l)
+}
+
+// revert undoes an acquisition, but keeps the modes of retained.
+func (s *lockScope) revert(g grant, retained modeSet) {
+	if g.lock == nil {
+		return
+	}
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	if g.lock.findHolder(s) < 0 {
+		return
+	}
+	modes := g.previous | retained
+	for i := len(s.held) - 1; modes == 0 && i >= 0; i-- {
+		if s.held[i] == g.lock {
+			s.held = slices.Delete(s.held, i, i+1)
+			break
+		}
+	}
+	s.setModes(g.lock, modes)
+}
+
+// releaseBatchSize bounds the time for which a large release blocks other sessions.
+const releaseBatchSize = 1024
+
+// release releases all locks of the scope, which can then be used again.
+func (s *lockScope) release() {
+	mutex := &s.table.mutex
+	yieldPeriodically := func(count int) {
+		if count%releaseBatchSize == releaseBatchSize-1 {
+			mutex.Unlock()
+			mutex.Lock() //nolint:staticcheck // Unlocking lets waiting goroutines run.
+		}
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	// Intents go before the row locks: a scan that meets an intent waits for its row's lock.
+	for i, reference := range s.intents {
+		reference.table.intents.Delete(reference.key)
+		yieldPeriodically(i)
+	}
+	for _, table := range s.gapTables {
+		table.gaps = slices.DeleteFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
+	}
+	// Releasing in reverse order keeps each table's lock until its rows are released.
+	for i, l := range slices.Backward(s.held) {
+		s.setModes(l, 0)
+		yieldPeriodically(i)
+	}
+	s.held, s.intents, s.gapTables, s.completion = nil, nil, nil, nil
+}

@@ -1,0 +1,169 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// LockMode selects between a snapshot read and a current read under a row lock.
+type LockMode uint8
+
+const (
+	// LockNone reads the snapshot, together with the transaction's own changes.
+	LockNone LockMode = iota
+	// LockShared is FOR SHARE, and the read of a foreign key check.
+	LockShared
+	// LockExclusive is FOR UPDATE, and the read that feeds an UPDATE or DELETE.
+	LockExclusive
+)
+
+func (m LockMode) toModeSet() modeSet {
+	if m == LockShared {
+		return modeShared
+	}
+	return modeExclusive
+}
+
+// WaitPolicy says what a locking read does about a row that another transaction has locked.
+type WaitPolicy uint8
+
+const (
+	// WaitForLock waits until Options.LockWaitTimeout.
+	WaitForLock WaitPolicy = iota
+	// NoWait fails with ErrLockNotAvailable.
+	NoWait
+	// SkipLocked omits the row.
+	SkipLocked
+)
+
+// ReadOptions configure a read. The zero value is a snapshot read.
+type ReadOptions struct {
+	Lock LockMode
+	Wait WaitPolicy
+	// ForWrite promises that the row does not reach the client before EndStatement. Without it, a
+	// locking read confirms leadership and waits for the commit of each row that it returns.
+	ForWrite bool
+}
+
+// getLockMode returns the mode that a read really uses.
+func (t *Transaction) getLockMode(options ReadOptions) LockMode {
+	if options.Lock == LockNone && t.hasImplicitLocks() {
+		return LockShared
+	}
+	return options.Lock
+}
+
+func (t *Transaction) getTimeout(policy WaitPolicy) time.Duration {
+	if policy == WaitForLock {
+		return t.options.LockWaitTimeout
+	}
+	return 0
+}
+
+// Get returns the encoded row at primaryKey, or nil. The row stays valid and must not be modified.
+func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey []byte, options ReadOptions) ([]byte, error) {
+	if options.Lock = t.getLockMode(options); options.Lock != LockNone {
+		row, err := t.getLocked(ctx, table, primaryKey, options)
+		if err == nil && !options.ForWrite {
+			err = t.confirmReads(ctx)
+		}
+		if err != nil {
+			return nil, t.handleError(err)
+		}
+		return row, nil
+	}
+	snapshot, err := t.openSnapshot(ctx, table, table.Primary)
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	if row, isChanged := getChangedRow(t.changes.tree, primaryKey); isChanged {
+		return row, nil
+	}
+	row, _, err := snapshot.Get(nil, primaryKey)
+	return row, err
+}
+
+func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key []byte, options ReadOptions) ([]byte, error) {
+	state, err := t.openTable(ctx, table, options.Lock)
+	if err != nil {
+		return nil, err
+	}
+	granted, err := t.lockRow(ctx, state, key, options.Lock.toModeSet(), t.getTimeout(options.Wait))
+	if options.Wait == SkipLocked && errors.Is(err, ErrLockNotAvailable) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	row, err := t.readCurrentRow(ctx, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case row == nil:
+		// As in InnoDB, a missing row has a gap lock, which blocks inserts but no other reader.
+		if t.options.Isolation != ReadCommitted && granted.lock != nil {
+			t.scope.lockAbsentKey(state.locks, key)
+			state.rowLockCount++
+		}
+		t.unlockRow(state, granted)
+	case options.Lock == LockExclusive:
+		t.lastRead.key, t.lastRead.row = bytes.Clone(key), row
+	}
+	return row, nil
+}
+
+// readCurrentRow returns the last version of a row that the transaction has locked, or nil.
+func (t *Transaction) readCurrentRow(ctx context.Context, key []byte) ([]byte, error) {
+	if row, isChanged := getChangedRow(t.changes.tree, key); isChanged {
+		return row, nil
+	}
+	if bytes.Equal(key, t.lastRead.key) {
+		return t.lastRead.row, nil
+	}
+	reader, err := t.scope.table.epoch.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	row, _, err := reader.Get(nil, key)
+	t.dependency = commit.SelectLater(t.dependency, reader.Dependency())
+	return row, err
+}
+
+// FindRow returns the primary key of a row that equals row, for Update and Delete. In a table with
+// hidden row IDs it locks one of the equal rows, and returns ErrRowNotFound if there is none.
+func (t *Transaction) FindRow(ctx context.Context, table *catalog.Table, row rowcodec.Row) ([]byte, error) {
+	if !table.HasRowID() {
+		return rowcodec.AppendPrimaryKey(nil, table, row), nil
+	}
+	isEqual := func(encoded []byte) bool {
+		candidate, err := rowcodec.DecodeRow(nil, table, encoded)
+		return err == nil && rowcodec.EqualRows(table, row, candidate)
+	}
+	if id, _ := rowcodec.DecodeIndexID(t.lastRead.key); id == table.Primary.ID && isEqual(t.lastRead.row) {
+		return t.lastRead.key, nil
+	}
+	prefix := rowcodec.AppendRowPrefix(nil, table, table.RowHashIndex(), row)
+	cursor, err := t.Scan(ctx, table, table.RowHashIndex(), ScanOptions{
+		ReadOptions: ReadOptions{Lock: LockExclusive, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer cursor.Close()
+	for cursor.Next(ctx) {
+		if isEqual(cursor.row) {
+			return cursor.primaryKey, nil
+		}
+	}
+	if err := cursor.Err(); err != nil {
+		return nil, err
+	}
+	return nil, ErrRowNotFound
+}

@@ -1,0 +1,230 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// maxNamedLockCount bounds the named locks of one session.
+const maxNamedLockCount = 10000
+
+// Session owns the locks of one connection that outlive transactions. Its locks never block its own
+// transactions. All of them exist on the leader only.
+type Session struct {
+	manager *Manager
+	id      uint64
+	// named, tables and global are nil until they are first used in an epoch.
+	named, tables, global *lockScope
+	namedLocks            map[string]*namedLock
+}
+
+type namedLock struct {
+	grant grant
+	count int
+}
+
+// NewSession returns a session without locks. FindNamedLockOwner reports id.
+func (m *Manager) NewSession(id uint64) *Session { return &Session{manager: m, id: id} }
+
+// Close releases the session's named, table and global locks.
+func (s *Session) Close() {
+	s.ReleaseNamedLocks()
+	s.UnlockTables()
+}
+
+// HasLocks reports whether the session holds a named, table or global lock.
+func (s *Session) HasLocks() bool { return len(s.namedLocks) > 0 || s.tables != nil || s.global != nil }
+
+// Err returns ErrSessionLocksLost, once, if the session held locks when the leader changed.
+func (s *Session) Err() error {
+	if len(s.namedLocks) == 0 {
+		s.named = nil
+	}
+	for _, scope := range [...]*lockScope{s.named, s.tables, s.global} {
+		if scope != nil && scope.table.epoch.Context().Err() != nil {
+			s.Close()
+			return ErrSessionLocksLost
+		}
+	}
+	return nil
+}
+
+func (s *Session) newScope() (*lockScope, error) {
+	table, err := s.manager.getLockTable()
+	if err != nil {
+		return nil, err
+	}
+	// Checking after the lookup ensures that the session's other scopes belong to the same epoch.
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	return &lockScope{table: table, session: s}, nil
+}
+
+func getNamedLockKey(name string) string { return namedLockPrefix + strings.ToLower(name) }
+
+// AcquireNamedLock is GET_LOCK. It reports false after timeout; a negative timeout is unlimited.
+func (s *Session) AcquireNamedLock(ctx context.Context, name string, timeout time.Duration) (bool, error) {
+	scope, err := s.newScope()
+	if err != nil {
+		return false, ConvertError(err)
+	}
+	s.named = cmp.Or(s.named, scope)
+	key := getNamedLockKey(name)
+	held := s.namedLocks[key]
+	if held == nil && len(s.namedLocks) >= maxNamedLockCount {
+		return false, sqlerror.New(1206, "A session cannot hold more than %d named locks", maxNamedLockCount)
+	}
+	if timeout < 0 {
+		timeout = math.MaxInt64
+	}
+	granted, err := s.named.acquire(ctx, []byte(key), modeExclusive, timeout)
+	isBusy := errors.Is(err, ErrLockWaitTimeout) || errors.Is(err, ErrLockNotAvailable)
+	if errors.Is(err, ErrDeadlock) {
+		return false, ErrNamedLockDeadlock
+	}
+	if err == nil || isBusy {
+		err = s.named.table.epoch.ConfirmLeadership(ctx)
+	}
+	if err != nil || isBusy {
+		s.named.revert(granted, 0)
+		return false, ConvertError(err)
+	}
+	if held == nil {
+		if s.namedLocks == nil {
+			s.namedLocks = map[string]*namedLock{}
+		}
+		held = &namedLock{grant: granted}
+		s.namedLocks[key] = held
+	}
+	held.count++
+	return true, nil
+}
+
+// ReleaseNamedLock undoes one AcquireNamedLock, and reports whether the session held the lock.
+func (s *Session) ReleaseNamedLock(name string) bool {
+	key := getNamedLockKey(name)
+	held := s.namedLocks[key]
+	if held == nil {
+		return false
+	}
+	if held.count--; held.count == 0 {
+		s.named.revert(held.grant, 0)
+		delete(s.namedLocks, key)
+	}
+	return true
+}
+
+// ReleaseNamedLocks is RELEASE_ALL_LOCKS. It returns the number of acquisitions undone.
+func (s *Session) ReleaseNamedLocks() (count int) {
+	for _, held := range s.namedLocks {
+		count += held.count
+	}
+	if s.named != nil {
+		s.named.release()
+	}
+	s.named, s.namedLocks = nil, nil
+	return count
+}
+
+// TableLock names a table, which need not exist. A shared lock blocks writers, and an exclusive one
+// blocks locking reads too. Neither blocks snapshot reads.
+type TableLock struct {
+	Database, Name string
+	Exclusive      bool
+}
+
+func appendTableLockKey(dst []byte, database, name string) []byte {
+	return append(append(append(append(dst, tableLockPrefix...), database...), 0), name...)
+}
+
+// acquireScope takes the global lock in globalMode, unless that is 0, and the given tables. It
+// returns once every transaction that held a conflicting lock is applied.
+func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables []TableLock, timeout time.Duration) (*lockScope, error) {
+	scope, err := s.newScope()
+	if err == nil && globalMode == modeIntentExclusive && s.global != nil {
+		err = ErrGlobalReadLock
+	}
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	// As in MySQL, a deadlock aborts a transaction rather than a statement that locks tables.
+	scope.changeCount.Store(math.MaxInt32)
+	timeout = max(timeout, time.Nanosecond)
+	if globalMode != 0 {
+		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
+	}
+	// A fixed order prevents deadlocks between two such statements.
+	tables = slices.SortedFunc(slices.Values(tables), func(a, b TableLock) int {
+		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
+	})
+	for i := 0; i < len(tables) && err == nil; i++ {
+		mode := modeShared
+		if tables[i].Exclusive {
+			mode = modeExclusive
+		}
+		_, err = scope.acquire(ctx, appendTableLockKey(nil, tables[i].Database, tables[i].Name), mode, timeout)
+	}
+	if err == nil {
+		err = scope.table.epoch.Barrier(ctx)
+	}
+	if err != nil {
+		scope.release()
+		return nil, ConvertError(err)
+	}
+	return scope, nil
+}
+
+// LockForSchemaChange waits for the transactions that wrote or locked tables and for the global read
+// lock, and excludes both until release. tables may be empty.
+func (s *Session) LockForSchemaChange(ctx context.Context, tables []TableLock, timeout time.Duration) (release func(), err error) {
+	scope, err := s.acquireScope(ctx, modeIntentExclusive, tables, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return scope.release, nil
+}
+
+// LockTables is LOCK TABLES. It first releases the tables that the session has locked.
+func (s *Session) LockTables(ctx context.Context, tables []TableLock, timeout time.Duration) (err error) {
+	releaseScope(&s.tables)
+	var globalMode modeSet
+	if slices.ContainsFunc(tables, func(table TableLock) bool { return table.Exclusive }) {
+		globalMode = modeIntentExclusive
+	}
+	s.tables, err = s.acquireScope(ctx, globalMode, tables, timeout)
+	return err
+}
+
+// AcquireGlobalReadLock is FLUSH TABLES WITH READ LOCK. From its return until UnlockTables, no
+// client transaction is pending or commits.
+func (s *Session) AcquireGlobalReadLock(ctx context.Context, timeout time.Duration) (err error) {
+	if err := s.Err(); err != nil || s.global != nil {
+		return err
+	}
+	s.global, err = s.acquireScope(ctx, modeShared, nil, timeout)
+	return err
+}
+
+// ReleaseTableLocks undoes LockTables, as BEGIN does, and keeps the global read lock.
+func (s *Session) ReleaseTableLocks() { releaseScope(&s.tables) }
+
+// UnlockTables is UNLOCK TABLES. It also releases the global read lock.
+func (s *Session) UnlockTables() {
+	releaseScope(&s.tables)
+	releaseScope(&s.global)
+}
+
+func releaseScope(scope **lockScope) {
+	if *scope != nil {
+		(*scope).release()
+		*scope = nil
+	}
+}

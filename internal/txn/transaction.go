@@ -1,0 +1,281 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// MaxSize bounds the keys, row images and index entries that one transaction changes, in bytes.
+const MaxSize = 63 << 20
+
+// DefaultLockWaitTimeout is the default of innodb_lock_wait_timeout.
+const DefaultLockWaitTimeout = 50 * time.Second
+
+// Isolation is an isolation level. READ UNCOMMITTED runs as ReadCommitted.
+type Isolation uint8
+
+const (
+	// RepeatableRead has one snapshot, from the first snapshot read. Locking reads lock gaps.
+	RepeatableRead Isolation = iota
+	// ReadCommitted has a snapshot for each statement. Locking reads lock only rows.
+	ReadCommitted
+	// Serializable is RepeatableRead with shared locks for plain reads, unless the transaction is
+	// ReadOnly or Autocommit, for which one snapshot is serializable.
+	Serializable
+)
+
+// Options configure a transaction.
+type Options struct {
+	// Session may be nil for a transaction that belongs to no connection.
+	Session   *Session
+	Isolation Isolation
+	ReadOnly  bool
+	// Autocommit promises that Commit directly follows the first successful statement.
+	Autocommit bool
+	// LocalReads takes snapshots without asking the leader. They show a committed prefix.
+	LocalReads bool
+	// LockWaitTimeout bounds each wait for a lock or for the end of a write freeze.
+	LockWaitTimeout time.Duration
+}
+
+// Transaction is a sequence of statements, each between BeginStatement and EndStatement. It must end
+// with Commit or Rollback. Its errors are ready for the client; see ConvertError.
+type Transaction struct {
+	manager *Manager
+	options Options
+	// err is set once the transaction has ended.
+	err error
+
+	// snapshot is nil until the first snapshot read of the transaction or statement.
+	snapshot *statemachine.View
+	// scope is nil until the first write or locking read.
+	scope   *lockScope
+	tables  []*tableState
+	changes changeSet
+	// lastRead is the last row that a read locked exclusively, which spares its writer a second read.
+	lastRead struct{ key, row []byte }
+	// dependency is the last pending transaction whose rows were read.
+	dependency *commit.Ticket
+	savepoints []savepoint
+	statement  statementState
+}
+
+type statementState struct {
+	start Mark
+	// catalog is the result of CatalogForWrite, or nil.
+	catalog *catalog.Catalog
+	// hasFreshSnapshot is true if the snapshot was taken during this statement.
+	hasFreshSnapshot bool
+	// hasCurrentRead is true if the answer depends on the leader's state, and isConfirmed if
+	// leadership was confirmed during the statement.
+	hasCurrentRead, isConfirmed bool
+	hasPassedGlobalLock         bool
+}
+
+type savepoint struct {
+	name string
+	mark Mark
+}
+
+// Begin starts a transaction. It takes no snapshot and no lock yet.
+func (m *Manager) Begin(options Options) *Transaction {
+	options.LockWaitTimeout = cmp.Or(options.LockWaitTimeout, DefaultLockWaitTimeout)
+	return &Transaction{manager: m, options: options}
+}
+
+// SetLockWaitTimeout changes Options.LockWaitTimeout.
+func (t *Transaction) SetLockWaitTimeout(timeout time.Duration) {
+	t.options.LockWaitTimeout = cmp.Or(timeout, DefaultLockWaitTimeout)
+}
+
+// IsActive is false after Commit, Rollback, ErrDeadlock and ErrLeaderChanged.
+func (t *Transaction) IsActive() bool { return t.err == nil }
+
+// ChangeCount returns the number of row changes that Commit would write.
+func (t *Transaction) ChangeCount() int { return len(t.changes.log) }
+
+// BeginStatement starts a top-level statement. A nested one uses Mark and RollbackTo.
+func (t *Transaction) BeginStatement() error {
+	t.statement = statementState{start: t.Mark()}
+	if t.options.Isolation == ReadCommitted {
+		t.closeSnapshot()
+	}
+	if t.err != nil {
+		return t.err
+	}
+	if t.options.Session != nil {
+		if err := t.options.Session.Err(); err != nil {
+			t.finish(err)
+			return err
+		}
+	}
+	if t.scope != nil && t.scope.table.epoch.Context().Err() != nil {
+		return t.handleError(commit.ErrNotLeader)
+	}
+	return nil
+}
+
+// EndStatement ends the statement, after its cursors are closed, and returns the error to report.
+// If statementErr is not nil, it undoes the statement's changes and keeps its locks. It returns once
+// the answer is safe to send: the rows read are committed, and an answer that changes nothing comes
+// from a confirmed leader.
+func (t *Transaction) EndStatement(ctx context.Context, statementErr error) error {
+	if t.err != nil {
+		return cmp.Or(statementErr, t.err)
+	}
+	if statementErr != nil {
+		t.RollbackTo(t.statement.start)
+	}
+	var err error
+	switch {
+	case statementErr != nil && (ctx.Err() != nil || errors.Is(statementErr, ErrSchemaChanged) || errors.Is(statementErr, commit.ErrNoQuorum)):
+		// Such an error tells nothing about the rows.
+	case t.Mark() == t.statement.start:
+		err = t.confirmReads(ctx)
+	case !t.options.Autocommit:
+		err = t.waitForDependency(ctx)
+	}
+	if err != nil {
+		t.RollbackTo(t.statement.start)
+	}
+	if t.options.Isolation == ReadCommitted {
+		t.closeSnapshot()
+	}
+	return cmp.Or(t.handleError(err), statementErr)
+}
+
+func (t *Transaction) waitForDependency(ctx context.Context) error {
+	err := t.dependency.WaitAsDependency(ctx)
+	if err == nil {
+		t.dependency = nil
+	}
+	return err
+}
+
+// confirmReads returns once the current reads of the statement may reach the client.
+func (t *Transaction) confirmReads(ctx context.Context) error {
+	if err := t.waitForDependency(ctx); err != nil || !t.statement.hasCurrentRead || t.statement.isConfirmed {
+		return err
+	}
+	err := t.scope.table.epoch.ConfirmLeadership(ctx)
+	t.statement.isConfirmed = err == nil
+	return err
+}
+
+// handleError converts err for the client, and rolls the transaction back if err requires it.
+func (t *Transaction) handleError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if t.scope != nil && errors.Is(err, commit.ErrNotLeader) {
+		err = ErrLeaderChanged
+	}
+	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) {
+		t.finish(err)
+	}
+	return ConvertError(err)
+}
+
+// Commit ends the transaction, and returns nil once its changes are durable on a quorum. After any
+// error other than ErrOutcomeUnknown, nothing was changed.
+func (t *Transaction) Commit(ctx context.Context) error {
+	if t.err != nil {
+		return t.err
+	}
+	defer t.finish(ErrFinished)
+	if len(t.changes.log) == 0 {
+		return nil
+	}
+	if err := t.lockGlobally(ctx, true); err != nil {
+		return t.handleError(err)
+	}
+	ticket, err := t.scope.table.epoch.Submit(ctx, &command.Transaction{Origin: command.OriginClient, Rows: t.changes.log})
+	if err != nil {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return ConvertError(err)
+	}
+	for _, table := range t.tables {
+		if table.hasChanges {
+			table.locks.commitCount.Add(1)
+		}
+	}
+	t.finish(ErrFinished)
+	// The log decides every entry within a bounded time, so a KILL need not make the outcome unknown.
+	return ConvertError(ticket.Wait(context.WithoutCancel(ctx)))
+}
+
+// Rollback ends the transaction without a change. It does nothing if the transaction has ended.
+func (t *Transaction) Rollback() { t.finish(ErrFinished) }
+
+func (t *Transaction) finish(reason error) {
+	if t.err != nil {
+		return
+	}
+	t.err = reason
+	t.closeSnapshot()
+	if t.scope != nil {
+		t.scope.release()
+	}
+	t.changes, t.tables, t.savepoints = changeSet{}, nil, nil
+}
+
+// Mark is a position in the changes of a transaction.
+type Mark int
+
+// Mark returns the current position.
+func (t *Transaction) Mark() Mark { return Mark(len(t.changes.log)) }
+
+// RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
+func (t *Transaction) RollbackTo(mark Mark) {
+	if mark < t.Mark() {
+		t.changes.truncate(int(mark))
+		t.scope.changeCount.Store(int64(mark))
+		t.statement.start = min(t.statement.start, mark)
+		t.lastRead.key = nil
+	}
+}
+
+func (t *Transaction) findSavepoint(name string) (int, error) {
+	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	if position < 0 {
+		return 0, sqlerror.New(1305, "SAVEPOINT %s does not exist", name)
+	}
+	return position, nil
+}
+
+// SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
+func (t *Transaction) SetSavepoint(name string) {
+	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	t.savepoints = append(t.savepoints, savepoint{name, t.Mark()})
+}
+
+// RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints.
+func (t *Transaction) RollbackToSavepoint(name string) error {
+	position, err := t.findSavepoint(name)
+	if err == nil {
+		t.RollbackTo(t.savepoints[position].mark)
+		t.savepoints = t.savepoints[:position+1]
+	}
+	return err
+}
+
+// ReleaseSavepoint is RELEASE SAVEPOINT. It also removes the later savepoints.
+func (t *Transaction) ReleaseSavepoint(name string) error {
+	position, err := t.findSavepoint(name)
+	if err == nil {
+		t.savepoints = t.savepoints[:position]
+	}
+	return err
+}

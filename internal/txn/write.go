@@ -1,0 +1,261 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// changeOverhead is charged to each row change and index entry, on top of its bytes.
+const changeOverhead = 16
+
+// Insert adds row, or returns a *DuplicateKeyError. duplicateLock is the lock that it then keeps on
+// the existing row: LockExclusive for REPLACE and ON DUPLICATE KEY UPDATE, else LockShared.
+func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode) (primaryKey []byte, err error) {
+	state, err := t.openTable(ctx, table, LockExclusive)
+	if err != nil {
+		return nil, t.handleError(err)
+	}
+	write := rowWrite{transaction: t, state: state, after: row, duplicateLock: max(duplicateLock, LockShared)}
+	if table.HasRowID() {
+		rowID, err := t.scope.table.epoch.AllocateCounter(table.Primary.ID, 1)
+		if err != nil {
+			return nil, err
+		}
+		write.newKey = rowcodec.AppendRowIDKey(nil, table, rowID)
+	} else {
+		write.newKey = rowcodec.AppendPrimaryKey(nil, table, row)
+	}
+	return write.newKey, t.handleError(write.execute(ctx))
+}
+
+// Update replaces the row at primaryKey with after, whose key may differ, or returns a
+// *DuplicateKeyError. The caller has read the row with LockExclusive. If no byte differs, it
+// changes nothing.
+func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryKey []byte, after rowcodec.Row) error {
+	write, err := t.lockExistingRow(ctx, table, primaryKey)
+	if err != nil {
+		return t.handleError(err)
+	}
+	isEqual := true
+	for i := 0; i < len(after) && isEqual; i++ {
+		isEqual = (after[i] == nil) == (write.before[i] == nil) && bytes.Equal(after[i], write.before[i])
+	}
+	if isEqual {
+		return nil
+	}
+	write.after, write.newKey, write.duplicateLock = after, write.oldKey, LockShared
+	if !table.HasRowID() && !rowcodec.EqualParts(table.Primary, write.before, after) {
+		write.newKey = rowcodec.AppendPrimaryKey(nil, table, after)
+	}
+	return t.handleError(write.execute(ctx))
+}
+
+// Delete removes the row at primaryKey. The caller has read the row with LockExclusive.
+func (t *Transaction) Delete(ctx context.Context, table *catalog.Table, primaryKey []byte) error {
+	write, err := t.lockExistingRow(ctx, table, primaryKey)
+	if err == nil {
+		err = write.execute(ctx)
+	}
+	return t.handleError(err)
+}
+
+// rowWrite is one insert, update or delete. Fields of an absent image are nil.
+type rowWrite struct {
+	transaction    *Transaction
+	state          *tableState
+	oldKey, newKey []byte
+	encodedBefore  []byte
+	before, after  rowcodec.Row
+	duplicateLock  LockMode
+	// provisional holds the locks to release if the write has to wait for a gap, or fails.
+	provisional []grant
+}
+
+func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table, key []byte) (write rowWrite, err error) {
+	write.transaction = t
+	if write.state, err = t.openTable(ctx, table, LockExclusive); err != nil {
+		return write, err
+	}
+	if write.oldKey = t.lastRead.key; !bytes.Equal(key, write.oldKey) {
+		write.oldKey = bytes.Clone(key)
+		if _, err := t.lockRow(ctx, write.state, key, modeExclusive, t.options.LockWaitTimeout); err != nil {
+			return write, err
+		}
+	}
+	if write.encodedBefore, err = t.readCurrentRow(ctx, key); err != nil {
+		return write, err
+	}
+	if write.encodedBefore == nil {
+		return write, ErrRowNotFound
+	}
+	write.before, err = rowcodec.DecodeRow(nil, table, write.encodedBefore)
+	return write, err
+}
+
+func (w *rowWrite) execute(ctx context.Context) error {
+	t, table := w.transaction, w.state.table
+	var encodedAfter []byte
+	if w.after != nil {
+		encodedAfter = rowcodec.AppendRow(make([]byte, 0, estimateRowSize(w.after)), table, w.after)
+	}
+	newEntries, entrySize := w.listNewEntries()
+	size := len(w.oldKey) + len(w.newKey) + len(w.encodedBefore) + len(encodedAfter) + entrySize + changeOverhead
+	if t.changes.size+size > MaxSize {
+		return ErrTooLarge
+	}
+	if err := w.advanceAutoIncrement(); err != nil {
+		return err
+	}
+	for len(newEntries) > 0 {
+		var completion *lock
+		err := w.checkUniqueness(ctx)
+		if err == nil {
+			if completion = t.scope.addIntents(w.state.locks, newEntries, w.newKey); completion == nil {
+				break
+			}
+		}
+		// The owner of the gap may insert the same key, so its lock is not held during the wait.
+		for _, granted := range w.provisional {
+			t.unlockRow(w.state, granted)
+		}
+		w.provisional = w.provisional[:0]
+		if err == nil {
+			err = t.scope.waitForScope(ctx, completion, t.options.LockWaitTimeout)
+		}
+		if err != nil {
+			return err
+		}
+	}
+
+	change := command.RowChange{TableID: table.ID, Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
+	if w.after != nil && !bytes.Equal(w.oldKey, w.newKey) {
+		if w.before != nil {
+			t.changes.add(command.RowChange{TableID: table.ID, Key: w.oldKey, Before: w.encodedBefore, KeyChanged: true}, 0)
+		}
+		change.Key, change.Before = w.newKey, nil
+	}
+	t.changes.add(change, size)
+	t.scope.changeCount.Store(int64(len(t.changes.log)))
+	w.state.hasChanges, t.lastRead.key = true, nil
+	return nil
+}
+
+func estimateRowSize(row rowcodec.Row) int {
+	size := 8
+	for _, value := range row {
+		size += len(value) + 2
+	}
+	return size
+}
+
+func (w *rowWrite) advanceAutoIncrement() error {
+	table := w.state.table
+	column := table.FindAutoIncrementColumn()
+	if column < 0 || w.after == nil || w.before != nil && bytes.Equal(w.before[column], w.after[column]) {
+		return nil
+	}
+	value := commit.GetAutoIncrementValue(&table.Columns[column].Type, w.after[column])
+	return w.transaction.scope.table.epoch.AdvanceCounter(table.AutoIncrementCounterID, value)
+}
+
+// listNewEntries returns the keys that the write adds to the table's indexes, the primary too, and
+// the approximate size of its changes of secondary indexes.
+func (w *rowWrite) listNewEntries() (keys []string, size int) {
+	table := w.state.table
+	hasNewKey := !bytes.Equal(w.oldKey, w.newKey)
+	if hasNewKey && w.after != nil {
+		keys = append(make([]string, 0, 1+len(table.Indexes)), string(w.newKey))
+	}
+	buffer := make([]byte, 0, 128)
+	for _, index := range table.Indexes {
+		if !hasNewKey && rowcodec.EqualParts(index, w.before, w.after) {
+			continue
+		}
+		if w.before != nil {
+			buffer, _ = rowcodec.AppendIndexEntry(buffer[:0], table, index, w.before, w.oldKey)
+			size += len(buffer) + changeOverhead
+		}
+		if w.after != nil {
+			buffer, _ = rowcodec.AppendIndexEntry(buffer[:0], table, index, w.after, w.newKey)
+			size += len(buffer) + changeOverhead
+			keys = append(keys, string(buffer))
+		}
+	}
+	return keys, size
+}
+
+// checkUniqueness locks the new primary key and the new values of unique indexes, and checks that no
+// other row has them.
+func (w *rowWrite) checkUniqueness(ctx context.Context) error {
+	if !bytes.Equal(w.oldKey, w.newKey) {
+		if err := w.lockNewKey(ctx); err != nil {
+			return err
+		}
+	}
+	for _, index := range w.state.table.Indexes {
+		if index.Unique && !rowcodec.HasNullPart(index, w.after) && (w.before == nil || !rowcodec.EqualParts(index, w.before, w.after)) {
+			if err := w.lockUniqueValue(ctx, index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lockNewKey locks w.newKey exclusively if it has no row. It waits in the mode of duplicateLock, so
+// that a shared lock on an existing row does not delay the error.
+func (w *rowWrite) lockNewKey(ctx context.Context) error {
+	t, table, duplicateMode := w.transaction, w.state.table, w.duplicateLock.toModeSet()
+	granted, err := t.lockRow(ctx, w.state, w.newKey, modeExclusive, 0)
+	isContended := errors.Is(err, ErrLockNotAvailable)
+	if isContended {
+		granted, err = t.lockRow(ctx, w.state, w.newKey, duplicateMode, t.options.LockWaitTimeout)
+	}
+	var existing []byte
+	if err == nil && !table.HasRowID() {
+		existing, err = t.readCurrentRow(ctx, w.newKey)
+	}
+	if existing != nil {
+		t.scope.revert(granted, duplicateMode)
+		return &DuplicateKeyError{Table: table, Index: table.Primary, Row: w.after, PrimaryKey: w.newKey, ExistingRow: existing}
+	}
+	if err == nil && isContended {
+		var upgraded grant
+		if upgraded, err = t.lockRow(ctx, w.state, w.newKey, modeExclusive, t.options.LockWaitTimeout); granted.lock == nil {
+			granted = upgraded
+		}
+	}
+	w.provisional = append(w.provisional, granted)
+	return err
+}
+
+// lockUniqueValue excludes other writers of the row's value in index, and then looks for a row that
+// has it. The scan waits for a transaction that is removing such a row.
+func (w *rowWrite) lockUniqueValue(ctx context.Context, index *catalog.Index) error {
+	t, table := w.transaction, w.state.table
+	lockKey := rowcodec.AppendRowPrefix([]byte(uniqueLockPrefix), table, index, w.after)
+	granted, err := t.lockRow(ctx, w.state, lockKey, modeExclusive, t.options.LockWaitTimeout)
+	if err != nil {
+		return err
+	}
+	w.provisional = append(w.provisional, granted)
+	prefix := lockKey[len(uniqueLockPrefix):]
+	cursor := t.newLockingCursor(w.state, index, ScanOptions{
+		ReadOptions: ReadOptions{Lock: w.duplicateLock, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
+	}, false)
+	defer cursor.Close()
+	for {
+		if found, err := cursor.locking.lockNextRow(ctx); !found {
+			return err
+		}
+		if !bytes.Equal(cursor.primaryKey, w.oldKey) {
+			return &DuplicateKeyError{Table: table, Index: index, Row: w.after, PrimaryKey: cursor.primaryKey, ExistingRow: cursor.row}
+		}
+	}
+}
