@@ -211,7 +211,7 @@ type hashKey struct {
 	isLeft bool
 }
 
-func (*hashKey) Type(*sql.Context) sql.Type { return types.LongBlob }
+func (*hashKey) Type(*sql.Context) sql.Type { return types.LongText }
 func (h *hashKey) String() string           { return h.operands[0].String() }
 
 func (h *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -223,6 +223,7 @@ func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, _, err := h.rows.appendKey(ctx, nil, value, h.isLeft)
-	return key, err
+	var buffer [64]byte
+	key, _, err := h.rows.appendKey(ctx, buffer[:0], value, h.isLeft)
+	return string(key), err
 }

@@ -7,12 +7,18 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/txn"
 )
 
 // ServerVersion is the version in the handshake and in @@version.
@@ -22,7 +28,15 @@ var errNotImplemented = errors.New("sqlengine: not implemented yet")
 
 // Config holds the dependencies of an Engine. Pipeline, Transactions and PurgedGTIDSet follow when their packages exist.
 type Config struct {
-	Logger *slog.Logger
+	Pipeline     *commit.Pipeline
+	Transactions *txn.Manager
+	// Accounts is nil to allow every statement.
+	Accounts        *accounts.Registry
+	PurgedGTIDSet   func() gtid.Set
+	BinlogRetention time.Duration
+	// MemoryLimit bounds the bytes that all running statements buffer. Zero selects 1 GiB.
+	MemoryLimit int64
+	Logger      *slog.Logger
 }
 
 // Engine is shared by all sessions of a node.
@@ -37,6 +51,7 @@ func (e *Engine) Catalog() *analyzer.Catalog { return nil }
 // SessionOptions describe the connection of a session.
 type SessionOptions struct {
 	ConnectionID uint32
+	Account      accounts.Name
 	// Client holds the account's user and host, and the capability flags (CLIENT_FOUND_ROWS).
 	Client sql.Client
 	// Processes serves SHOW PROCESSLIST and information_schema.processlist. The engine only calls Processes on it. May be nil.
@@ -104,3 +119,21 @@ func (s *Session) NewContext(ctx context.Context) *sql.Context { return nil }
 
 // Close rolls back the open transaction and releases all locks.
 func (s *Session) Close() {}
+
+// HoldsLocks reports whether the session holds a lock that outlives its transactions.
+func (s *Session) HoldsLocks() bool { return false }
+
+// ImplicitCommit commits the open transaction, as account statements do before they run.
+func (s *Session) ImplicitCommit(ctx context.Context) error { return errNotImplemented }
+
+// SQLMode returns the session's sql_mode.
+func (s *Session) SQLMode() string { return "" }
+
+// ClientCharacterSet returns character_set_client.
+func (s *Session) ClientCharacterSet() string { return "utf8mb4" }
+
+// MayCommit reports whether the statement can commit the open transaction.
+func (s *Statement) MayCommit() bool { return true }
+
+// Close releases the engine's resources.
+func (e *Engine) Close() {}

@@ -12,6 +12,8 @@ type ResultWriter interface {
 	WriteFields(fields []*querypb.Field) error
 	// WriteRow receives one row in MySQL's text form. The slice and its bytes are reused after the call.
 	WriteRow(row []sqltypes.Value) error
+	// IsBinary reports whether the client receives the binary protocol, for which FLOAT text must identify the value.
+	IsBinary() bool
 }
 
 // Result is the content of the OK packet that ends a statement.

@@ -1,0 +1,103 @@
+package mysqlcompat
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/memo"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// droppedRules are the analyzer rules that never run. journal/sql-engine.md has an example for each wrong one.
+var droppedRules = []string{
+	// Wrong results: these fold constants, hash and order values by go-mysql-server's comparison, or remove needed sorts.
+	"simplifyFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",
+	// Replaced by the access planner, whose ranges can depend on parameters.
+	"applyIndexesFromOuterScope", "insertTopNNodes", "validateOffsetAndLimit",
+	// Replaced by the executors of INSERT, UPDATE and DELETE.
+	"resolveInsertRows", "modifyUpdateExprsForJoin", "processTruncate", "applyForeignKeys", "applyTriggers", "loadTriggers",
+	"validateDeleteFrom", "validateReadOnlyTransaction", "validateReadOnlyDatabase",
+	// The session applies sql_select_limit, and the server keeps the process list.
+	"applyDefaultSelectLimit", "trackProcess",
+	// These concern only DDL and stored programs, which never reach the analyzer.
+	"validateCreateTable", "validateAlterTable", "resolveDropConstraint", "ResolveAlterColumn", "validateDropTables",
+	"resolveCreateSelect", "validateDropConstraint", "validateCreateTrigger", "validateColumnDefaults", "validateCheckConstraints",
+	"stripTableNamesFromColumnDefaults", "quoteDefaultColumnValueNames", "validateIndexCreation", "applyProcedures", "interpreter",
+	"engineOverrides", "replaceIdxOrderByDistance",
+}
+
+// AccessPlanner chooses how tables are read.
+type AccessPlanner interface {
+	// EstimateFilters lowers the row counts that filtered tables report, before joins are ordered. It handles one query
+	// block: the analyzer calls it again for each subquery.
+	EstimateFilters(ctx *sql.Context, node sql.Node) (sql.Node, error)
+	// ChoosePaths picks the index ranges of all tables of a plan, and removes the sorts that they make redundant.
+	ChoosePaths(ctx *sql.Context, node sql.Node) (sql.Node, error)
+}
+
+// Analyzer is go-mysql-server's analyzer with the corrected set of rules.
+type Analyzer struct {
+	*analyzer.Analyzer
+	isDropped map[analyzer.RuleId]bool
+}
+
+// NewAnalyzer returns an analyzer for the tables of provider.
+func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, planner AccessPlanner) *Analyzer {
+	a := &Analyzer{Analyzer: analyzer.NewBuilder(provider).AddOverrides(overrides).Build(), isDropped: map[analyzer.RuleId]bool{}}
+	a.Coster = coster{a.Coster}
+	for _, batch := range a.Batches {
+		var rules []analyzer.Rule
+		for _, rule := range batch.Rules {
+			switch name := rule.Id.String(); {
+			case slices.Contains(droppedRules, name):
+				a.isDropped[rule.Id] = true
+				continue
+			case name == "optimizeJoins":
+				rule.Apply = prependStep(planner.EstimateFilters, rule.Apply)
+			case name == "assignExecIndexes":
+				rule.Apply = prependStep(planner.ChoosePaths, rule.Apply)
+			}
+			rules = append(rules, rule)
+		}
+		batch.Rules = rules
+	}
+	return a
+}
+
+func prependStep(step func(*sql.Context, sql.Node) (sql.Node, error), apply analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, node sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		node, err := step(ctx, node)
+		if err == nil {
+			node, _, err = apply(ctx, a, node, scope, selector, flags)
+		}
+		return node, transform.NewTree, err
+	}
+}
+
+// Analyze turns a bound plan into an executable one. It runs the batches itself, because the stock entry point switches to
+// fixed lists of rules for simple statements. The selector keeps dropped rules out of those lists in nested analyses.
+func (a *Analyzer) Analyze(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags) (sql.Node, error) {
+	node, err := BoundRewriter.RewritePlan(ctx, node)
+	for i := 0; i < len(a.Batches) && err == nil; i++ {
+		node, _, err = a.Batches[i].Eval(ctx, a.Analyzer, node, nil, func(id analyzer.RuleId) bool { return !a.isDropped[id] }, flags)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ExactRewriter.RewritePlan(ctx, node)
+}
+
+// coster rules out the join algorithms that order or deduplicate values by go-mysql-server's comparison.
+type coster struct{ memo.Coster }
+
+func (c coster) EstimateCost(ctx *sql.Context, relation memo.RelExpr, statistics sql.StatsProvider) (float64, error) {
+	switch relation.(type) {
+	case *memo.MergeJoin, *memo.RangeHeapJoin, *memo.ConcatJoin:
+		return math.MaxFloat32, nil
+	}
+	return c.Coster.EstimateCost(ctx, relation, statistics)
+}

@@ -1,0 +1,57 @@
+package mysqlcompat
+
+import (
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	goerrors "gopkg.in/src-d/go-errors.v1"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// errorNumbers holds the kinds that go-mysql-server reports as 1105 or with another number than MySQL.
+var errorNumbers = []struct {
+	kind   *goerrors.Kind
+	number uint16
+}{
+	{sql.ErrColumnNotFound, 1054}, {sql.ErrTableColumnNotFound, 1054}, {sql.ErrUnknownColumn, 1054},
+	{sql.ErrTableNotFound, 1146}, {sql.ErrDatabaseNotFound, 1049}, {sql.ErrNoDatabaseSelected, 1046},
+	{sql.ErrAmbiguousColumnName, 1052}, {sql.ErrAmbiguousColumnOrAliasName, 1052}, {sql.ErrAmbiguousColumnInOrderBy, 1052},
+	{sql.ErrDuplicateAliasOrTable, 1066}, {sql.ErrMisusedAlias, 1054},
+	{sql.ErrSyntaxError, 1064}, {sql.ErrUnsupportedSyntax, 1235}, {sql.ErrUnsupportedFeature, 1235},
+	{sql.ErrFunctionNotFound, 1305}, {sql.ErrInvalidArgumentNumber, 1582}, {sql.ErrInvalidArgument, 1210},
+	{sql.ErrInsertIntoMismatchValueCount, 1136}, {sql.ErrColValCountMismatch, 1136}, {sql.ErrColumnSpecifiedTwice, 1110},
+	{sql.ErrColumnCountMismatch, 1353}, {sql.ErrInvalidOperandColumns, 1241}, {analyzererrors.ErrSubqueryMultipleColumns, 1241},
+	{sql.ErrExpectedSingleRow, 1242}, {sql.ErrUnknownSystemVariable, 1193}, {sql.ErrSystemVariableReadOnly, 1238},
+	{sql.ErrSystemVariableGlobalOnly, 1229}, {sql.ErrSystemVariableSessionOnly, 1228}, {sql.ErrInvalidSystemVariableValue, 1231},
+	{sql.ErrCteRecursionLimitExceeded, 3636}, {sql.ErrInvalidRefInView, 1356}, {sql.ErrUnresolvedTableLock, 3568},
+	{sql.ErrNonAggregatedColumnWithoutGroupBy, 1140}, {analyzererrors.ErrValidationGroupBy, 1055},
+	{analyzererrors.ErrValidationGroupByOrderBy, 1055}, {sql.ErrAggregationUnsupported, 1111}, {sql.ErrWindowUnsupported, 3593},
+	{analyzererrors.ErrValidationOrderBy, 1111}, {analyzererrors.ErrUnionSchemasMatch, 1222},
+	{analyzererrors.ErrOrderByColumnIndex, 1054}, {sql.ErrUnknownWindowName, 3579},
+	{sql.ErrCollationUnknown, 1273}, {sql.ErrCharSetUnknown, 1115}, {sql.ErrCollationInvalidForCharSet, 1253},
+	{sql.ErrInvalidTimeZone, 1298}, {plan.ErrInsertIntoNotSupported, 1288}, {plan.ErrUpdateForTableNotSupported, 1288},
+}
+
+// ConvertError returns err with MySQL's number and SQLSTATE.
+func ConvertError(err error) *sqlerror.Error {
+	for cause := err; cause != nil; {
+		if converted, ok := sqlerror.As(cause); ok {
+			return converted
+		}
+		wrapper, ok := errors.AsType[*goerrors.Error](cause)
+		if !ok {
+			break
+		}
+		cause = wrapper.Cause()
+	}
+	for _, entry := range errorNumbers {
+		if entry.kind.Is(err) {
+			return sqlerror.New(entry.number, "%w", err)
+		}
+	}
+	converted := sql.CastSQLError(err)
+	return sqlerror.New(uint16(converted.Num), "%s", converted.Message)
+}

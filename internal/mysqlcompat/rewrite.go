@@ -1,0 +1,188 @@
+package mysqlcompat
+
+import (
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// PlanRewriter replaces nodes and expressions bottom-up, in derived tables and subqueries too. Each function returns its
+// argument to keep it, and may be nil.
+type PlanRewriter struct {
+	Node       func(ctx *sql.Context, node sql.Node) (sql.Node, error)
+	Expression func(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
+}
+
+// RewritePlan returns the rewritten plan.
+func (r PlanRewriter) RewritePlan(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	root, _, err := transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, original sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		node, same, err := transform.OneNodeExpressions(ctx, original, r.rewriteOneExpression)
+		if err != nil || r.Node == nil {
+			return node, same, err
+		}
+		rewritten, err := r.Node(ctx, node)
+		return rewritten, same && transform.TreeIdentity(isSameNode(rewritten, node)), err
+	})
+	return root, err
+}
+
+// isSameNode avoids == on nodes that are not comparable.
+func isSameNode(a, b sql.Node) bool {
+	_, isSlice := a.(plan.ShowWarnings)
+	return isSlice || a == b
+}
+
+// RewriteExpression returns the rewritten expression.
+func (r PlanRewriter) RewriteExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	e, _, err := transform.Expr(ctx, e, r.rewriteOneExpression)
+	return e, err
+}
+
+func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *plan.Subquery:
+		query, err := r.RewritePlan(ctx, e.Query)
+		return e.WithQuery(query), transform.TreeIdentity(query == e.Query), err
+	case expression.Tuple:
+		return e, transform.SameTree, nil
+	}
+	if r.Expression == nil {
+		return e, transform.SameTree, nil
+	}
+	rewritten, err := r.Expression(ctx, e)
+	return rewritten, transform.TreeIdentity(rewritten == e), err
+}
+
+// BoundRewriter prepares a plan for the analyzer.
+var BoundRewriter = PlanRewriter{Expression: rewriteBoundExpression}
+
+// ExactRewriter replaces the expressions that the analyzer had to recognize by ones that follow MySQL.
+var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: rewriteAnalyzedExpression}
+
+// GetParameterName returns the bind variable that the parser gives to the placeholder with the given index.
+func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
+
+func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	switch e := e.(type) {
+	case *expression.BindVar:
+		number, err := strconv.Atoi(e.Name[1:])
+		return &Parameter{Index: number - 1, ValueType: e.Typ}, err
+	case *expression.SystemVar:
+		definition, _, _ := sql.SystemVariables.GetGlobal(e.Name)
+		scope, _ := e.Scope.(*sql.MysqlScope)
+		isGlobal := scope != nil && scope.Type == sql.SystemVariableScope_Global
+		return &systemVariable{name: definition.GetName(), text: e.String(), isGlobal: isGlobal, valueType: GetVariableType(definition)}, nil
+	case *expression.Literal:
+		// The binder makes integer literals unsigned if that is narrower, such as 200.
+		if t := e.Type(ctx); t == types.Uint8 || t == types.Uint16 || t == types.Uint32 {
+			return expression.NewLiteral(int64(toInteger(nil, e.Value(), t).bits), types.Int64), nil
+		} else if _, isBytes := e.Value().([]byte); isBytes && t == types.LongBlob {
+			return expression.NewLiteral(e.Value(), hexLiteralType), nil
+		}
+	case *expression.Not:
+		// The analyzer's anti join for NOT IN mishandles NULL, so hide the predicate from it.
+		if in, ok := e.Child.(*plan.InSubquery); ok {
+			exact, err := newInSubquery(ctx, in.LeftChild, in.RightChild)
+			return expression.NewNot(exact), err
+		}
+	case *expression.Wrapper:
+		// The wrapper of a literal has served its purpose (see protectFraction). Any other one is the keyword DEFAULT.
+		if literal, ok := e.Unwrap().(*expression.Literal); ok {
+			return literal, nil
+		}
+	case *expression.DefaultColumn:
+		return nil, sqlerror.NewUnsupported("DEFAULT inside an expression")
+	}
+	return e, nil
+}
+
+func rewriteAnalyzedExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	if operator, left, right, ok := MatchComparison(e); ok {
+		return newComparison(ctx, operator, left, right)
+	}
+	switch e := e.(type) {
+	case *expression.Between:
+		lower, err := newComparison(ctx, GreaterOrEqual, e.Val, e.Lower)
+		if err != nil {
+			return nil, err
+		}
+		upper, err := newComparison(ctx, LessOrEqual, e.Val, e.Upper)
+		return expression.NewAnd(lower, upper), err
+	case *expression.InTuple:
+		return newInList(ctx, append([]sql.Expression{e.Left()}, e.Right().(expression.Tuple)...))
+	case *plan.InSubquery:
+		return newInSubquery(ctx, e.LeftChild, e.RightChild)
+	case *expression.Like:
+		if e.Escape != nil {
+			return newLike(ctx, []sql.Expression{e.LeftChild, e.RightChild, e.Escape})
+		}
+		return newLike(ctx, []sql.Expression{e.LeftChild, e.RightChild})
+	case *expression.Arithmetic:
+		if isPlainInteger(ctx, e.LeftChild) && isPlainInteger(ctx, e.RightChild) {
+			return newIntegerArithmetic(ctx, e.Op[0], e.LeftChild, e.RightChild), nil
+		}
+	}
+	return e, nil
+}
+
+func isPlainInteger(ctx *sql.Context, e sql.Expression) bool {
+	_, isInterval := e.(*expression.Interval)
+	return !isInterval && classify(e.Type(ctx)) == classInteger && e.Type(ctx).Type() != sqltypes.Null
+}
+
+func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	switch node := node.(type) {
+	case *plan.Limit:
+		return node.WithExpressions(ctx, NewRowCount(node.Limit))
+	case *plan.Offset:
+		return node.WithExpressions(ctx, NewRowCount(node.Offset))
+	case *plan.HashLookup:
+		rows, err := newRowComparator(ctx, "=", node.LeftProbeKey, node.RightEntryKey)
+		lookup := *node
+		lookup.Child = newBuffered(node.Child)
+		lookup.LeftProbeKey = &hashKey{predicate: predicate{[]sql.Expression{node.LeftProbeKey}}, rows: rows, isLeft: true}
+		lookup.RightEntryKey = &hashKey{predicate: predicate{[]sql.Expression{node.RightEntryKey}}, rows: rows}
+		return &lookup, err
+	case *plan.Window, *plan.CachedResults:
+		return node.WithChildren(ctx, newBuffered(node.Children()[0]))
+	case *plan.RecursiveCte:
+		return node.WithChildren(ctx, newBuffered(node.Left()), newBuffered(node.Right()))
+	}
+	return node, nil
+}
+
+// IsReusable reports whether an analyzed plan keeps nothing from one execution to the next.
+func IsReusable(ctx *sql.Context, root sql.Node) bool {
+	isReusable := true
+	transform.InspectWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) bool {
+		switch node.(type) {
+		case *plan.HashLookup, *plan.CachedResults, *plan.Max1Row, *plan.RecursiveCte, *plan.Window, *plan.JSONTable:
+			isReusable = false
+		}
+		if holder, ok := node.(sql.Expressioner); ok {
+			for _, e := range holder.Expressions() {
+				isReusable = isReusable && IsReusableExpression(ctx, e)
+			}
+		}
+		return isReusable
+	})
+	return isReusable
+}
+
+// IsReusableExpression reports whether e keeps nothing from one execution to the next.
+func IsReusableExpression(ctx *sql.Context, e sql.Expression) bool {
+	return e == nil || !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
+		switch e.(type) {
+		case *plan.Subquery, *expression.UserVar, *expression.DistinctExpression, sql.Disposable, sql.Closer:
+			return true
+		}
+		return false
+	})
+}

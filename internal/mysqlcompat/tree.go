@@ -1,0 +1,245 @@
+package mysqlcompat
+
+import (
+	"context"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// TableOptions are the clauses about one table reference that go-mysql-server's binder drops. They reach
+// sql.VersionedDatabase as its AS OF value, the only per-reference value that the binder passes on.
+type TableOptions struct {
+	Shared, Exclusive  bool
+	NoWait, SkipLocked bool
+	// IsTarget is true for a table that UPDATE or DELETE may change.
+	IsTarget bool
+	// OnlyIndexes comes from USE INDEX and FORCE INDEX, and IgnoredIndexes from IGNORE INDEX.
+	OnlyIndexes, IgnoredIndexes []string
+}
+
+// WithResolvedChildren implements sqlparser.Injectable.
+func (o *TableOptions) WithResolvedChildren(context.Context, []any) (any, error) {
+	encoded, err := json.Marshal(o)
+	return expression.NewLiteral(string(encoded), types.LongText), err
+}
+
+// DecodeTableOptions returns the options in an AS OF value, which the binder requires to be a string.
+func DecodeTableOptions(asOf any) (options TableOptions, err error) {
+	encoded, _ := asOf.(string)
+	err = json.Unmarshal([]byte(encoded), &options)
+	return options, err
+}
+
+// TreePreparer corrects a syntax tree before go-mysql-server binds it.
+type TreePreparer struct {
+	// ResolveVariable returns the parameter index of a stored program's variable. It may be nil.
+	ResolveVariable func(qualifier, name string) (index int, ok bool)
+	err             error
+}
+
+// Prepare modifies tree in place.
+func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
+	p.walk(reflect.ValueOf(tree))
+	return p.err
+}
+
+var (
+	expressionType = reflect.TypeFor[sqlparser.Expr]()
+	leafTypes      = []reflect.Type{
+		reflect.TypeFor[sqlparser.SQLVal](), reflect.TypeFor[sqlparser.ColName](), reflect.TypeFor[sqlparser.AuthInformation](),
+		reflect.TypeFor[sqlparser.TableName](), reflect.TypeFor[sqlparser.ColIdent](), reflect.TypeFor[sqlparser.AsOf](),
+	}
+)
+
+// walk uses reflection, because the parser's own Walk can neither replace nodes nor reach all of them.
+func (p *TreePreparer) walk(value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Interface:
+		if p.walk(value.Elem()); value.Type() == expressionType && !value.IsNil() && value.CanSet() {
+			if replacement := p.replaceExpression(value.Interface().(sqlparser.Expr)); replacement != nil {
+				value.Set(reflect.ValueOf(replacement))
+			}
+		}
+	case reflect.Pointer:
+		if !value.IsNil() {
+			p.walk(value.Elem())
+			p.prepareNode(value.Interface())
+		}
+	case reflect.Struct:
+		if slices.Contains(leafTypes, value.Type()) {
+			return
+		}
+		for i := range value.NumField() {
+			if field := value.Field(i); field.CanInterface() {
+				p.walk(field)
+			}
+		}
+	case reflect.Slice:
+		for i := 0; i < value.Len() && value.Type().Elem().Kind() != reflect.Uint8; i++ {
+			p.walk(value.Index(i))
+		}
+	default:
+	}
+}
+
+// replaceExpression returns nil to keep e.
+func (p *TreePreparer) replaceExpression(e sqlparser.Expr) sqlparser.Expr {
+	if column, ok := e.(*sqlparser.ColName); ok && p.ResolveVariable != nil && column.Qualifier.DbQualifier.IsEmpty() {
+		if index, ok := p.ResolveVariable(strings.ToLower(column.Qualifier.Name.String()), column.Name.Lowered()); ok {
+			return sqlparser.NewValArg([]byte(":" + GetParameterName(index)))
+		}
+	}
+	return nil
+}
+
+func (p *TreePreparer) refuseIf(condition bool, feature string) {
+	if condition && p.err == nil {
+		p.err = sqlerror.NewUnsupported("%s", feature)
+	}
+}
+
+func (p *TreePreparer) prepareNode(node any) {
+	switch node := node.(type) {
+	case *sqlparser.Select:
+		p.refuseIf(node.Into != nil, "INTO in this position")
+		// The comments hold go-mysql-server's join hints, which could force an algorithm that coster rules out.
+		node.Comments = nil
+		p.applyLock(node.From, node.Lock)
+	case *sqlparser.SetOp:
+		if last, ok := node.Right.(*sqlparser.Select); ok {
+			p.applyLock(last.From, node.Lock)
+		}
+	case *sqlparser.Insert:
+		p.refuseIf(node.Returning != nil, "RETURNING")
+		p.refuseIf(node.Partitions != nil, "PARTITION selection")
+	case *sqlparser.Update:
+		p.refuseIf(node.Returning != nil, "RETURNING")
+		p.markTargets(node.TableExprs, func(name string) bool {
+			return slices.ContainsFunc(node.Exprs, func(assignment *sqlparser.AssignmentExpr) bool {
+				return assignment.Name.Qualifier.IsEmpty() || strings.EqualFold(assignment.Name.Qualifier.Name.String(), name)
+			})
+		})
+	case *sqlparser.Delete:
+		p.refuseIf(node.Returning != nil, "RETURNING")
+		p.refuseIf(node.Partitions != nil, "PARTITION selection")
+		p.markDeleteTargets(node)
+	case *sqlparser.AliasedTableExpr:
+		p.refuseIf(node.AsOf != nil, "AS OF")
+		p.refuseIf(node.Partitions != nil, "PARTITION selection")
+		p.applyIndexHints(node)
+	case *sqlparser.ParenTableExpr:
+		for ; len(node.Exprs) > 1; node.Exprs = node.Exprs[1:] {
+			node.Exprs[1] = &sqlparser.JoinTableExpr{LeftExpr: node.Exprs[0], Join: sqlparser.JoinStr, RightExpr: node.Exprs[1]}
+		}
+	case *sqlparser.JoinTableExpr:
+		p.refuseIf(node.Join == sqlparser.FullOuterJoinStr || node.Join == sqlparser.NaturalFullJoinStr, "FULL OUTER JOIN")
+	case *sqlparser.ComparisonExpr:
+		node.Left, node.Right = protectFraction(node.Left), protectFraction(node.Right)
+	case *sqlparser.MatchExpr:
+		p.refuseIf(true, "MATCH ... AGAINST")
+	case *sqlparser.TableFuncExpr:
+		p.refuseIf(true, "table functions")
+	}
+}
+
+// protectFraction keeps the binder from rounding a literal to the type of the column that it is compared with.
+func protectFraction(e sqlparser.Expr) sqlparser.Expr {
+	if literal, ok := e.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.FloatVal {
+		return sqlparser.InjectedExpr{Expression: opaqueLiteral{}, Children: sqlparser.Exprs{e}}
+	}
+	return e
+}
+
+type opaqueLiteral struct{}
+
+func (opaqueLiteral) WithResolvedChildren(_ context.Context, children []any) (any, error) {
+	return expression.WrapExpression(children[0].(sql.Expression)), nil
+}
+
+// visitTables calls visit with the alias or name of each named table of a FROM clause.
+func (p *TreePreparer) visitTables(tables sqlparser.TableExprs, visit func(name string, options *TableOptions)) {
+	for _, table := range tables {
+		switch table := table.(type) {
+		case *sqlparser.JoinTableExpr:
+			p.visitTables(sqlparser.TableExprs{table.LeftExpr, table.RightExpr}, visit)
+		case *sqlparser.ParenTableExpr:
+			p.visitTables(table.Exprs, visit)
+		case *sqlparser.AliasedTableExpr:
+			name, ok := table.Expr.(sqlparser.TableName)
+			if !ok {
+				continue
+			}
+			if table.AsOf == nil {
+				table.AsOf = &sqlparser.AsOf{Time: sqlparser.InjectedExpr{Expression: &TableOptions{}}}
+			}
+			if injected, ok := table.AsOf.Time.(sqlparser.InjectedExpr); ok {
+				alias := table.As
+				if alias.IsEmpty() {
+					alias = name.Name
+				}
+				visit(alias.String(), injected.Expression.(*TableOptions))
+			}
+		}
+	}
+}
+
+func (p *TreePreparer) applyLock(tables sqlparser.TableExprs, lock *sqlparser.Lock) {
+	if lock == nil || lock.Type == "" {
+		return
+	}
+	isShared := lock.Type == sqlparser.ShareModeStr
+	if len(lock.Tables) > 0 && lock.Tables[0].Name.String() == syntax.ShareLockMarker {
+		isShared, lock.Tables = true, lock.Tables[1:]
+	}
+	p.visitTables(tables, func(name string, options *TableOptions) {
+		if len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(table sqlparser.TableName) bool { return table.Name.String() == name }) {
+			options.Shared, options.Exclusive = isShared, !isShared
+			options.NoWait, options.SkipLocked = strings.HasSuffix(lock.Type, " nowait"), strings.HasSuffix(lock.Type, " skip locked")
+		}
+	})
+}
+
+func (p *TreePreparer) markTargets(tables sqlparser.TableExprs, isTarget func(name string) bool) {
+	p.visitTables(tables, func(name string, options *TableOptions) {
+		options.IsTarget = isTarget(name)
+		options.Exclusive, options.Shared = options.IsTarget, !options.IsTarget
+	})
+}
+
+func (p *TreePreparer) markDeleteTargets(node *sqlparser.Delete) {
+	unmatched := slices.Clone(node.Targets)
+	p.markTargets(node.TableExprs, func(name string) bool {
+		count := len(unmatched)
+		unmatched = slices.DeleteFunc(unmatched, func(target sqlparser.TableName) bool { return target.Name.String() == name })
+		return len(node.Targets) == 0 || len(unmatched) < count
+	})
+	if len(unmatched) > 0 && p.err == nil {
+		p.err = sqlerror.New(1109, "Unknown table '%s' in MULTI DELETE", unmatched[0].Name.String())
+	}
+	node.Targets = nil
+}
+
+func (p *TreePreparer) applyIndexHints(table *sqlparser.AliasedTableExpr) {
+	if table.Hints == nil {
+		return
+	}
+	p.visitTables(sqlparser.TableExprs{table}, func(_ string, options *TableOptions) {
+		for _, index := range table.Hints.Indexes {
+			if table.Hints.Type == sqlparser.IgnoreStr {
+				options.IgnoredIndexes = append(options.IgnoredIndexes, index.String())
+			} else {
+				options.OnlyIndexes = append(options.OnlyIndexes, index.String())
+			}
+		}
+	})
+}
