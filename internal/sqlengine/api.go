@@ -137,3 +137,6 @@ func (s *Statement) MayCommit() bool { return true }
 
 // Close releases the engine's resources.
 func (e *Engine) Close() {}
+
+// SettingRecordPrefix, followed by a lowercase variable name, names the record of a replicated global setting.
+const SettingRecordPrefix = "setting/"
