@@ -1,0 +1,210 @@
+package sqlvalue
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"unsafe"
+
+	"vitess.io/vitess/go/mysql/collations/charset"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// ViewBytes returns the bytes of text without a copy. They must not be modified.
+func ViewBytes(text string) []byte {
+	if text == "" {
+		return []byte{}
+	}
+	return unsafe.Slice(unsafe.StringData(text), len(text))
+}
+
+// IsASCII reports whether every byte of text is below 0x80.
+func IsASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] >= 0x80 {
+			return false
+		}
+	}
+	return true
+}
+
+// IsWide reports whether ASCII characters take more than one byte in the collation's character set.
+func IsWide(collation catalog.Collation) bool {
+	switch collation.Charset().(type) {
+	case charset.Charset_ucs2, charset.Charset_utf16, charset.Charset_utf16le, charset.Charset_utf32:
+		return true
+	default:
+		return false
+	}
+}
+
+// Transcode converts text between the character sets of two collations. A character without an
+// equivalent becomes '?', and isExact is then false. Binary strings keep their bytes.
+func Transcode(text string, to, from catalog.Collation) (converted string, isExact bool) {
+	if to == from || to == catalog.CollationBinary || from == catalog.CollationBinary ||
+		IsASCII(text) && !IsWide(to) && !IsWide(from) || to.Charset().Name() == from.Charset().Name() {
+		return text, true
+	}
+	result, isExact := rowcodec.Transcode(nil, to, from, ViewBytes(text))
+	return string(result), isExact
+}
+
+// GetValidLength returns the size of the longest prefix of text that is well-formed in the collation's character set.
+func GetValidLength(text string, collation catalog.Collation) int {
+	characterSet, data := collation.Charset(), ViewBytes(text)
+	if characterSet.MaxWidth() == 1 || IsASCII(text) && !IsWide(collation) {
+		return len(text)
+	}
+	for len(data) > 0 {
+		_, size, isValid := characterSet.DecodeRune(data)
+		if !isValid {
+			break
+		}
+		data = data[size:]
+	}
+	return len(text) - len(data)
+}
+
+// CountCharacters returns the length of text in characters.
+func CountCharacters(text string, collation catalog.Collation) int {
+	return charset.Length(collation.Charset(), ViewBytes(text))
+}
+
+// CompareStrings compares two strings that are in the collation's character set.
+func CompareStrings(a, b string, collation catalog.Collation) int {
+	switch {
+	case a == b:
+		return 0
+	case collation == catalog.CollationBinary:
+		return strings.Compare(a, b)
+	case !collation.PadsSpace():
+		return collation.Implementation().Collate(ViewBytes(a), ViewBytes(b), false)
+	}
+	// Index keys implement PAD SPACE, so comparing them keeps scans and index lookups in agreement.
+	var bufferA, bufferB [64]byte
+	return bytes.Compare(appendStringKey(bufferA[:0], a, collation), appendStringKey(bufferB[:0], b, collation))
+}
+
+func appendStringKey(dst []byte, text string, collation catalog.Collation) []byte {
+	keyType := catalog.Type{Kind: catalog.KindVarChar, Collation: collation}
+	if collation == catalog.CollationBinary {
+		keyType.Kind = catalog.KindVarBinary
+	}
+	return rowcodec.AppendSortKey(dst, &keyType, ViewBytes(text))
+}
+
+// TextRule is the part of a Type that decides the collation of an operation on strings.
+type TextRule struct {
+	Collation    catalog.Collation
+	Coercibility Coercibility
+	IsASCII      bool
+}
+
+// NewString returns the type of a string with this collation.
+func (r TextRule) NewString(length int) *Type {
+	t := NewString(r.Collation, r.Coercibility, length)
+	t.IsASCII = r.IsASCII
+	return t
+}
+
+func (r TextRule) String() string {
+	names := [...]string{"EXPLICIT", "NONE", "IMPLICIT", "SYSCONST", "COERCIBLE", "NUMERIC", "IGNORABLE"}
+	return fmt.Sprintf("(%s,%s)", r.Collation.Name(), names[r.Coercibility])
+}
+
+// MergeCollations returns the collation in which the operation takes the text of all types. An
+// operation that compares needs a definite one. Numbers alone take connection.
+func MergeCollations(connection catalog.Collation, operation string, isComparison bool, types ...*Type) (TextRule, error) {
+	const latin1 = 8
+	var result TextRule
+	var descriptions []string
+	isValid := true
+	for i, t := range types {
+		rule := TextRule{t.Collation, t.Coercibility, t.IsASCII}
+		if rule.Collation == 0 {
+			rule.Collation = latin1
+		}
+		if descriptions = append(descriptions, rule.String()); i == 0 {
+			result = rule
+		} else if merged, canMerge := mergeTextRules(result, rule); canMerge {
+			result = merged
+		} else {
+			isValid = false
+		}
+	}
+	switch {
+	case isValid && (!isComparison || result.Coercibility != CoercibilityNone):
+		if result.Coercibility == CoercibilityNumeric {
+			result = TextRule{connection, CoercibilityLiteral, true}
+		}
+		return result, nil
+	case len(types) == 2:
+		return result, sqlerror.New(1267, "Illegal mix of collations %s for operation '%s'", strings.Join(descriptions, " and "), operation)
+	case len(types) == 3:
+		return result, sqlerror.New(1270, "Illegal mix of collations %s for operation '%s'", strings.Join(descriptions, ", "), operation)
+	default:
+		return result, sqlerror.New(1271, "Illegal mix of collations for operation '%s'", operation)
+	}
+}
+
+func mergeTextRules(a, b TextRule) (result TextRule, canMerge bool) {
+	if b.Coercibility < a.Coercibility {
+		a, b = b, a
+	}
+	isTie := a.Coercibility == b.Coercibility
+	isBinarySorted := func(r TextRule) bool { return r.Collation.Implementation().IsBinary() }
+	result, canMerge = a, true
+	switch {
+	case a.Collation == b.Collation:
+	case a.Collation.CharsetName() == b.Collation.CharsetName():
+		switch {
+		case !isTie:
+		case a.Coercibility == CoercibilityExplicit || isBinarySorted(a) && isBinarySorted(b):
+			canMerge = false
+		case isBinarySorted(b):
+			result = b
+		case !isBinarySorted(a):
+			result.Collation, canMerge = catalog.LookupCollation(a.Collation.CharsetName() + "_bin")
+			result.Coercibility = CoercibilityNone
+		}
+	case a.Collation == catalog.CollationBinary:
+	case b.Collation == catalog.CollationBinary:
+		if isTie {
+			result = b
+		}
+	case isSuperset(a, b):
+	case isTie && isSuperset(b, a):
+		result = b
+	default:
+		canMerge = !isTie && b.Coercibility >= CoercibilitySystem
+	}
+	result.IsASCII = a.IsASCII && b.IsASCII
+	return result, canMerge
+}
+
+// isSuperset reports whether b converts to a without loss. a must not be more coercible than b.
+func isSuperset(a, b TextRule) bool {
+	setA, setB := a.Collation.Charset(), b.Collation.Charset()
+	isStronger := a.Coercibility < b.Coercibility
+	isWider := setA.SupportsSupplementaryChars() && !setB.SupportsSupplementaryChars() && !IsWide(a.Collation) && !IsWide(b.Collation)
+	return charset.IsUnicode(setA) && (isStronger || !charset.IsUnicode(setB) || isWider) || b.IsASCII && (isStronger || !a.IsASCII)
+}
+
+// FormatBytes shows text as MySQL's messages do, with hexadecimal escapes for all but printable ASCII.
+func FormatBytes(text string, maxCount int) string {
+	var result strings.Builder
+	for i := range min(len(text), maxCount) {
+		if text[i] >= ' ' && text[i] < 0x7f {
+			result.WriteByte(text[i])
+		} else {
+			fmt.Fprintf(&result, `\x%02X`, text[i])
+		}
+	}
+	if len(text) > maxCount {
+		result.WriteString("...")
+	}
+	return result.String()
+}

@@ -1,0 +1,161 @@
+package sqlvalue
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// Compare orders two data of type t as ORDER BY does: NULL is first, and ENUM and SET go by number.
+func (c *Context) Compare(t *Type, a, b Datum) int {
+	if a == nil || b == nil {
+		return cmp.Compare(NewBoolean(a != nil).(int64), NewBoolean(b != nil).(int64))
+	}
+	left, right := Value{t, a}, Value{t, b}
+	switch datum := a.(type) {
+	case string:
+		return CompareStrings(datum, c.ToString(right, t.Collation), t.Collation)
+	case int64, uint64:
+		return CompareIntegers(c.ToInteger(left), c.ToInteger(right))
+	case float64:
+		return cmp.Compare(datum, c.ToDouble(right))
+	case DateTime:
+		return cmp.Compare(datum, b.(DateTime))
+	case Time:
+		return cmp.Compare(datum, b.(Time))
+	case *JSON:
+		return c.CompareJSON(datum.GetRoot(c), b.(*JSON).GetRoot(c))
+	default:
+		return c.ToDecimal(left).Cmp(c.ToDecimal(right))
+	}
+}
+
+// CompareIntegers compares by value, whatever the signedness.
+func CompareIntegers(a, b Integer) int {
+	switch {
+	case a.IsNegative() == b.IsNegative():
+		return cmp.Compare(a.Bits, b.Bits)
+	case a.IsNegative():
+		return -1
+	default:
+		return 1
+	}
+}
+
+// AppendKey appends a key for GROUP BY, DISTINCT and hash joins. Two data of one type have the same
+// key exactly if they are equal or both NULL. No key is a prefix of another.
+func (c *Context) AppendKey(dst []byte, v Value) []byte {
+	if v.IsNull() {
+		return append(dst, 0)
+	}
+	dst = append(dst, 1)
+	switch datum := v.Datum.(type) {
+	case string:
+		return appendStringKey(dst, datum, v.Type.Collation)
+	case int64, uint64:
+		integer := c.ToInteger(v)
+		return append(binary.BigEndian.AppendUint64(dst, integer.Bits), byte(NewBoolean(integer.IsNegative()).(int64)))
+	case float64:
+		return binary.BigEndian.AppendUint64(dst, math.Float64bits(datum+0)) // adding 0 turns -0 into 0
+	case DateTime:
+		return binary.BigEndian.AppendUint64(dst, uint64(datum))
+	case Time:
+		return binary.BigEndian.AppendUint64(dst, uint64(datum))
+	case *JSON:
+		return c.appendJSONKey(dst, datum.GetRoot(c))
+	default:
+		return appendSizedBytes(dst, []byte(c.ToDecimal(v).Round(int32(v.Type.Scale)).String()))
+	}
+}
+
+// Comparison is the type to which MySQL converts both operands of a comparison operator.
+type Comparison struct {
+	Type *Type
+	// tolerance is the difference below which two floating-point numbers with fixed digits are equal.
+	tolerance float64
+}
+
+var (
+	typeComparedDecimal  = NewDecimal(MaxPrecision, MaxScale)
+	typeComparedDateTime = NewTemporal(catalog.KindDateTime, MaxTemporalScale)
+	typeComparedTime     = NewTemporal(catalog.KindTime, MaxTemporalScale)
+)
+
+// NewComparison returns the comparison of values of the given types by the named operation.
+func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, error) {
+	var counts [ClassJSON + 1]int
+	scale := 0
+	for _, t := range types {
+		counts[t.Class()]++
+		scale = max(scale, t.Scale)
+	}
+	count, numberCount := len(types)-counts[ClassNull], counts[ClassInteger]+counts[ClassDecimal]+counts[ClassDouble]
+	switch {
+	case counts[ClassJSON] > 0:
+		return Comparison{Type: TypeJSON}, nil
+	case counts[ClassDateTime] > 0 && numberCount == 0:
+		return Comparison{Type: typeComparedDateTime}, nil
+	case counts[ClassTime] > 0 && counts[ClassTime] == count:
+		return Comparison{Type: typeComparedTime}, nil
+	case numberCount == 0:
+		rule, err := MergeCollations(s.Collation, operation, true, types...)
+		return Comparison{Type: rule.NewString(0)}, err
+	case counts[ClassInteger] == count:
+		return Comparison{Type: TypeSigned}, nil
+	case counts[ClassInteger]+counts[ClassDecimal] == count:
+		return Comparison{Type: typeComparedDecimal}, nil
+	case len(types) == 2 && scale < VariableScale && numberCount == 2:
+		return Comparison{Type: TypeDouble, tolerance: 5 / math.Pow10(scale+1)}, nil
+	default:
+		return Comparison{Type: TypeDouble}, nil
+	}
+}
+
+// IsExact reports whether equality is transitive, so that keys can stand for values.
+func (m Comparison) IsExact() bool { return m.tolerance == 0 }
+
+// Convert returns v as a datum of m.Type. Only NULL gives NULL.
+func (m Comparison) Convert(c *Context, v Value) Datum {
+	if v.IsNull() {
+		return nil
+	}
+	switch class := m.Type.Class(); {
+	case class == ClassString:
+		if _, isString := v.Datum.(string); isString && v.Type.Collation == m.Type.Collation {
+			return v.Datum
+		}
+		return c.ToString(v, m.Type.Collation)
+	case class == v.Type.Class():
+		return v.Datum
+	case class == ClassInteger:
+		return c.ToInteger(v).Datum()
+	case class == ClassDecimal:
+		return c.ToDecimal(v)
+	case class == ClassDouble:
+		return c.ToDouble(v)
+	case class == ClassJSON:
+		return NewJSON(c.ToJSONNode(v))
+	case class == ClassTime:
+		duration, _ := c.ToTime(v)
+		return duration
+	}
+	parsed := c.readTemporal(v, false, DateRules{c.Mode.NoZeroDate, c.Mode.NoZeroInDate, true})
+	if parsed.problem != problemNone {
+		c.Warn(1292, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
+	}
+	if !parsed.isValid {
+		return DateTime(0)
+	}
+	c.addToday(&parsed.Temporal)
+	return NewDateTime(parsed.Fields)
+}
+
+// Compare orders two results of Convert that are not NULL.
+func (m Comparison) Compare(c *Context, a, b Datum) int {
+	if m.tolerance > 0 && math.Abs(a.(float64)-b.(float64)) < m.tolerance {
+		return 0
+	}
+	return c.Compare(m.Type, a, b)
+}

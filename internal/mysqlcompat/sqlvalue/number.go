@@ -1,0 +1,352 @@
+package sqlvalue
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"vitess.io/vitess/go/mysql/decimal"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// maxDecimalDigits is the digit count of MySQL's intermediate DECIMAL results.
+const maxDecimalDigits = 81
+
+// Integer is a 64-bit integer of either signedness.
+type Integer struct {
+	Bits       uint64
+	IsUnsigned bool
+}
+
+// NewSigned returns number as an Integer.
+func NewSigned(number int64) Integer { return Integer{Bits: uint64(number)} }
+
+// IsNegative reports whether i is below zero.
+func (i Integer) IsNegative() bool { return !i.IsUnsigned && int64(i.Bits) < 0 }
+
+// GetMagnitude returns the absolute value of i.
+func (i Integer) GetMagnitude() uint64 {
+	if i.IsNegative() {
+		return -i.Bits
+	}
+	return i.Bits
+}
+
+// Saturate returns i, or math.MaxInt64 if i is larger.
+func (i Integer) Saturate() int64 {
+	if i.IsUnsigned {
+		return int64(min(i.Bits, math.MaxInt64))
+	}
+	return int64(i.Bits)
+}
+
+// Datum returns i as an int64 or a uint64.
+func (i Integer) Datum() Datum {
+	if i.IsUnsigned {
+		return i.Bits
+	}
+	return int64(i.Bits)
+}
+
+// numberText is the longest prefix of a string that is a number.
+type numberText struct {
+	// mantissa has the sign, the digits and the point. It is empty if there is no digit.
+	mantissa, exponent string
+	// hasTrailer says that something other than white space follows.
+	hasTrailer bool
+}
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }
+
+const whiteSpace = " \t\n\v\f\r"
+
+func countDigits(text string) (count int) {
+	for count < len(text) && isDigit(text[count]) {
+		count++
+	}
+	return count
+}
+
+func countSign(text string) int {
+	if text != "" && (text[0] == '+' || text[0] == '-') {
+		return 1
+	}
+	return 0
+}
+
+func scanNumber(text string, isInteger bool) numberText {
+	text = strings.TrimLeft(text, " \t")
+	end := countSign(text)
+	digitCount := countDigits(text[end:])
+	if end += digitCount; !isInteger && strings.HasPrefix(text[end:], ".") {
+		fractionLength := countDigits(text[end+1:])
+		end, digitCount = end+1+fractionLength, digitCount+fractionLength
+	}
+	if digitCount == 0 {
+		return numberText{hasTrailer: strings.TrimLeft(text, " ") != ""}
+	}
+	number, rest := numberText{mantissa: text[:end]}, text[end:]
+	if !isInteger && len(rest) > 1 && rest[0]|0x20 == 'e' {
+		signLength := countSign(rest[1:])
+		if length := countDigits(rest[1+signLength:]); length > 0 {
+			number.exponent, rest = rest[1:1+signLength+length], rest[1+signLength+length:]
+		}
+	}
+	number.hasTrailer = strings.TrimLeft(rest, whiteSpace) != ""
+	return number
+}
+
+func (n numberText) toDouble() (number float64, isInRange bool) {
+	text := n.mantissa
+	if n.exponent != "" {
+		text += "e" + n.exponent
+	}
+	number, _ = strconv.ParseFloat(text, 64) // 0 without digits
+	if math.IsInf(number, 0) {
+		return math.Copysign(math.MaxFloat64, number), false
+	}
+	return number, true
+}
+
+func (n numberText) toDecimal() (number Decimal, isInRange bool) {
+	isNegative := strings.HasPrefix(n.mantissa, "-")
+	whole, fraction, _ := strings.Cut(n.mantissa[countSign(n.mantissa):], ".")
+	exponent, _ := strconv.Atoi(n.exponent) // saturates
+	digits := strings.TrimLeft(whole+fraction, "0")
+	scale := len(fraction) - min(max(exponent, -1<<30), 1<<30)
+	switch {
+	case digits == "":
+		return decimal.New(0, -int32(min(max(scale, 0), MaxScale))), true
+	case len(digits)-scale > maxDecimalDigits:
+		return GetLargestDecimal(MaxPrecision, 0, isNegative), false
+	case scale < 0:
+		digits, scale = digits+strings.Repeat("0", -scale), 0
+	}
+	if excess := scale - (maxDecimalDigits-max(len(digits)-scale, 1))/9*9; excess > 0 {
+		digits, scale = digits[:max(len(digits)-excess, 0)], scale-excess
+	}
+	digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
+	number, _ = decimal.NewFromMySQL([]byte(digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]))
+	if isNegative {
+		number = number.Neg()
+	}
+	return number, true
+}
+
+// ParseDecimal returns the value of a numeric literal.
+func ParseDecimal(text string) (number Decimal, isInRange bool) {
+	return scanNumber(text, false).toDecimal()
+}
+
+// GetLargestDecimal returns the DECIMAL(precision, scale) that is furthest from zero.
+func GetLargestDecimal(precision, scale int, isNegative bool) Decimal {
+	largest := decimal.New(1, int32(precision-scale)).Sub(decimal.New(1, int32(-scale)))
+	if isNegative {
+		return largest.Neg()
+	}
+	return largest
+}
+
+// FitsDecimal reports whether number has at most digitCount digits before the point.
+func FitsDecimal(number Decimal, digitCount int) bool {
+	return number.CmpAbs(decimal.New(1, int32(digitCount))) < 0
+}
+
+// RoundToInteger rounds half away from zero, and saturates.
+func RoundToInteger(number Decimal, isUnsigned bool) (result Integer, isInRange bool) {
+	number, result.IsUnsigned = number.Round(0), isUnsigned
+	switch signed, fitsSigned := number.Int64(); {
+	case fitsSigned && (signed >= 0 || !isUnsigned):
+		result.Bits = uint64(signed)
+		return result, true
+	case number.Sign() < 0 && !isUnsigned:
+		result.Bits = 1 << 63
+	case number.Sign() < 0:
+	case !isUnsigned:
+		result.Bits = math.MaxInt64
+	default:
+		if result.Bits, isInRange = number.Uint64(); !isInRange {
+			result.Bits = math.MaxUint64
+		}
+	}
+	return result, isInRange
+}
+
+// getNumberText returns a string in a form that the number and date parsers read.
+func getNumberText(v Value) string {
+	text := v.Datum.(string)
+	if v.Type.Collation != 0 && IsWide(v.Type.Collation) {
+		text, _ = Transcode(text, catalog.CollationDefault, v.Type.Collation)
+	}
+	return text
+}
+
+func decodeBitLiteral(text string) (number uint64) {
+	for i := range len(text) {
+		number = number<<8 | uint64(text[i])
+	}
+	return number
+}
+
+// formatDigits returns a temporal value as YYYYMMDD, YYYYMMDDhhmmss or hhmmss, and its microseconds.
+func formatDigits(v Value) (whole, microseconds int64) {
+	if duration, isTime := v.Datum.(Time); isTime {
+		return int64(duration/time.Hour*10000 + duration/time.Minute%60*100 + duration/time.Second%60), (duration % time.Second).Microseconds()
+	}
+	f := v.Datum.(DateTime).Fields()
+	whole = int64(f.Year*10000 + f.Month*100 + f.Day)
+	if v.Type.Kind == catalog.KindDate {
+		return whole, 0
+	}
+	return whole*1000000 + int64(f.Hour*10000+f.Minute*100+f.Second), int64(f.Microsecond)
+}
+
+// ToDouble converts v as MySQL does where it expects a floating-point number. NULL gives 0.
+func (c *Context) ToDouble(v Value) float64 {
+	switch datum := v.Datum.(type) {
+	case float64:
+		return datum
+	case int64:
+		return float64(datum)
+	case uint64:
+		return float64(datum)
+	case Decimal:
+		number, _ := datum.Float64()
+		return number
+	case string:
+		if v.Type.IsBitLiteral {
+			return float64(decodeBitLiteral(datum))
+		}
+		scanned := scanNumber(getNumberText(v), false)
+		number, isInRange := scanned.toDouble()
+		if !isInRange || scanned.hasTrailer {
+			c.WarnTruncated("DOUBLE", c.ToUTF8(v))
+		}
+		return number
+	case DateTime, Time:
+		whole, microseconds := formatDigits(v)
+		return float64(whole) + float64(microseconds)/1e6
+	case *JSON:
+		return c.ToDouble(c.getJSONNumber(datum, "DOUBLE"))
+	default:
+		return 0
+	}
+}
+
+// ToDecimal converts v as MySQL does where it expects a DECIMAL. NULL gives 0.
+func (c *Context) ToDecimal(v Value) Decimal {
+	switch datum := v.Datum.(type) {
+	case Decimal:
+		return datum
+	case int64:
+		return decimal.NewFromInt(datum)
+	case uint64:
+		return decimal.NewFromUint(datum)
+	case float64:
+		text := strconv.FormatFloat(datum, 'e', -1, 64)
+		number, isInRange := ParseDecimal(text)
+		if !isInRange {
+			c.WarnTruncated("DECIMAL", text)
+		}
+		return number
+	case string:
+		if v.Type.IsBitLiteral {
+			return decimal.NewFromUint(decodeBitLiteral(datum))
+		}
+		scanned := scanNumber(strings.TrimLeft(getNumberText(v), whiteSpace), false)
+		number, isInRange := scanned.toDecimal()
+		if !isInRange || scanned.hasTrailer || scanned.mantissa == "" {
+			c.WarnTruncated("DECIMAL", c.ToUTF8(v))
+		}
+		return number
+	case DateTime, Time:
+		whole, microseconds := formatDigits(v)
+		if microseconds == 0 {
+			return decimal.NewFromInt(whole)
+		}
+		return decimal.NewFromInt(whole).Add(decimal.New(microseconds, -6))
+	case *JSON:
+		return c.ToDecimal(c.getJSONNumber(datum, "DECIMAL"))
+	default:
+		return decimal.NewFromInt(0)
+	}
+}
+
+// ToInteger converts v as MySQL does where it expects an integer: numbers are rounded, and a string
+// ends at its decimal point. NULL gives 0.
+func (c *Context) ToInteger(v Value) Integer {
+	switch datum := v.Datum.(type) {
+	case int64:
+		return NewSigned(datum)
+	case uint64:
+		return Integer{datum, true}
+	case float64:
+		return NewSigned(roundDouble(datum))
+	case Decimal:
+		result, isInRange := RoundToInteger(datum, v.Type.Unsigned)
+		if !isInRange {
+			c.WarnTruncated("DECIMAL", datum.String())
+		}
+		return result
+	case string:
+		if v.Type.IsBitLiteral {
+			return Integer{decodeBitLiteral(datum), true}
+		}
+		return c.parseInteger(v)
+	case DateTime:
+		rounded, _ := c.RoundDateTime(datum.Fields(), 0)
+		whole, _ := formatDigits(Value{v.Type, NewDateTime(rounded)})
+		return NewSigned(whole)
+	case Time:
+		whole, _ := formatDigits(Value{v.Type, datum.Round(time.Second)})
+		return NewSigned(whole)
+	case *JSON:
+		return c.ToInteger(c.getJSONNumber(datum, "INTEGER"))
+	default:
+		return Integer{}
+	}
+}
+
+func roundDouble(number float64) int64 {
+	switch number = math.RoundToEven(number); {
+	case number >= math.MaxInt64:
+		return math.MaxInt64
+	case number <= math.MinInt64:
+		return math.MinInt64
+	default:
+		return int64(number)
+	}
+}
+
+// parseInteger reads numbers up to 2^64-1, and like MySQL returns their bits as a signed number.
+func (c *Context) parseInteger(v Value) Integer {
+	scanned := scanNumber(getNumberText(v), true)
+	var result Integer
+	var err error
+	if strings.HasPrefix(scanned.mantissa, "-") {
+		var number int64
+		number, err = strconv.ParseInt(scanned.mantissa, 10, 64)
+		result = NewSigned(number)
+	} else {
+		result.Bits, err = strconv.ParseUint(strings.TrimPrefix(scanned.mantissa, "+"), 10, 64)
+	}
+	if err != nil || scanned.hasTrailer {
+		c.Warn(sqlerror.IncorrectValue, "Truncated incorrect INTEGER value: '%.128s'", c.ToUTF8(v))
+	}
+	return result
+}
+
+// ToBoolean reports whether v is neither zero nor NULL.
+func (c *Context) ToBoolean(v Value) bool {
+	switch datum := v.Datum.(type) {
+	case int64:
+		return datum != 0
+	case Decimal:
+		return datum.Sign() != 0
+	default:
+		return c.ToDouble(v) != 0
+	}
+}

@@ -1,0 +1,234 @@
+package sqlvalue
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+func (s storer) warnTooLong() {
+	s.Warn(sqlerror.DataTooLong, "Data too long for column '%s' at row %d", s.column.Name, s.RowNumber)
+}
+
+func (s storer) convertString(v Value) string {
+	t := &s.column.Type
+	if v.Type.Kind == catalog.KindBit && !v.Type.IsColumn {
+		v.Type = TypeUnsigned
+	}
+	original, from := s.GetText(v)
+	text, isExact := Transcode(original, t.Collation, from)
+	invalidOffset := -1
+	if validLength := GetValidLength(text, t.Collation); validLength < len(text) {
+		text, invalidOffset = text[:validLength], validLength
+	} else if !isExact {
+		invalidOffset = findInconvertible(original, t.Collation, from)
+	}
+	kept := text
+	switch {
+	case len(text) <= t.Length:
+	case t.Kind == catalog.KindText:
+		kept = text[:GetValidLength(text[:t.Length], t.Collation)]
+	default:
+		kept = text[:len(rowcodec.TruncateCharacters(t.Collation, ViewBytes(text), t.Length))]
+	}
+	switch excess := text[len(kept):]; {
+	case invalidOffset >= 0 && CountCharacters(original[:invalidOffset], from) < t.Length:
+		s.warnIncorrect(sqlerror.IncorrectColumnValue, "string", FormatBytes(original[invalidOffset:], 6))
+	case excess == "" && invalidOffset < 0:
+	case v.Type.Class() == ClassDouble && !v.Type.IsColumn:
+		// MySQL drops digits until the number fits.
+		s.Refuse("storing a floating-point number in the shorter string column '%s'", s.column.Name)
+	case invalidOffset < 0 && t.Kind.IsText() && len(rowcodec.TrimTrailingSpaces(t.Collation, ViewBytes(excess))) == 0:
+		if t.Kind != catalog.KindChar {
+			s.noteDataTruncated()
+		}
+	case s.IsStrict:
+		s.warnTooLong()
+	default:
+		s.warnDataTruncated()
+	}
+	return kept
+}
+
+// findInconvertible returns the offset of the first character of text that Transcode cannot convert.
+func findInconvertible(text string, to, from catalog.Collation) (offset int) {
+	for offset < len(text) {
+		_, size, isValid := from.Charset().DecodeRune(ViewBytes(text[offset:]))
+		if _, isExact := Transcode(text[offset:offset+size], to, from); !isValid || !isExact {
+			break
+		}
+		offset += size
+	}
+	return offset
+}
+
+// getLabelText returns v in UTF-8, the character set of the catalog's labels.
+func (s storer) getLabelText(v Value) string {
+	text, from := s.GetText(v)
+	text, _ = Transcode(text, s.column.Type.Collation, from)
+	text, _ = Transcode(text, catalog.CollationDefault, s.column.Type.Collation)
+	return text
+}
+
+// findLabel returns the index of the label that equals text, or -1.
+func (s storer) findLabel(text string) int {
+	t := &s.column.Type
+	if t.Collation != catalog.CollationBinary {
+		text = strings.TrimRight(text, " ")
+	}
+	for i, label := range t.Labels {
+		if label == text {
+			return i
+		}
+	}
+	text, _ = Transcode(text, t.Collation, catalog.CollationDefault)
+	for i, label := range t.Labels {
+		if label, _ = Transcode(label, t.Collation, catalog.CollationDefault); CompareStrings(label, text, t.Collation) == 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// truncateToUnsigned converts a number that selects members of an ENUM or SET.
+func (s storer) truncateToUnsigned(v Value) uint64 {
+	if v.Type.Class() == ClassInteger {
+		return s.ToInteger(v).Bits
+	}
+	return uint64(roundDouble(math.Trunc(s.ToDouble(v))))
+}
+
+func (s storer) convertEnum(v Value) uint64 {
+	labelCount := uint64(len(s.column.Type.Labels))
+	if v.Type.IsNumber() {
+		if index := s.truncateToUnsigned(v); index > 0 && index <= labelCount {
+			return index
+		}
+	} else if v.Type.Kind == catalog.KindEnum && v.Datum == uint64(0) {
+		return 0
+	} else if text := s.getLabelText(v); s.findLabel(text) >= 0 {
+		return uint64(s.findLabel(text) + 1)
+	} else if index, err := strconv.ParseUint(strings.Trim(text, " "), 10, 64); err == nil && index <= labelCount && len(text) < 6 {
+		return index
+	}
+	s.warnDataTruncated()
+	return 0
+}
+
+func (s storer) convertSet(v Value) (members uint64) {
+	all := uint64(math.MaxUint64) >> (64 - len(s.column.Type.Labels))
+	if v.Type.IsNumber() {
+		if members = s.truncateToUnsigned(v); members > all {
+			s.warnDataTruncated()
+		}
+		return members & all
+	}
+	text, hasUnknown := s.getLabelText(v), false
+	if strings.TrimRight(text, " ") == "" {
+		return 0
+	}
+	for label := range strings.SplitSeq(text, ",") {
+		if index := s.findLabel(label); index >= 0 {
+			members |= 1 << index
+		} else {
+			hasUnknown = true
+		}
+	}
+	if number, err := strconv.ParseUint(strings.TrimLeft(text, " "), 10, 64); members == 0 && err == nil && number <= all {
+		return number
+	}
+	if hasUnknown {
+		s.warnDataTruncated()
+	}
+	return members
+}
+
+func (s storer) convertJSON(v Value) *JSON {
+	const message = `Invalid JSON text: "%s" at position %d in value for column '%s'.`
+	if document, isJSON := v.Datum.(*JSON); isJSON {
+		return document
+	}
+	if v.Type.Class() != ClassString {
+		s.Fail(sqlerror.InvalidJSONText, message, "not a JSON text, may need CAST", 0, s.column.Name)
+		return &JSON{}
+	}
+	document, syntaxError := s.ParseJSON(v)
+	if syntaxError != nil {
+		s.Fail(sqlerror.InvalidJSONText, message, syntaxError.Cause, syntaxError.Offset, s.column.Name)
+	}
+	return document
+}
+
+// convertOpaque checks a geometry or a VECTOR, which arrive in their stored form.
+func (s storer) convertOpaque(v Value) string {
+	const sridSize = 4
+	content, isString := v.Datum.(string)
+	t := &s.column.Type
+	if t.Kind == catalog.KindVector {
+		if !isString || !v.Type.IsBinaryString() || len(content)%4 != 0 || content == "" || len(content) > t.MaxSize() {
+			s.Refuse("a value for the VECTOR column '%s' other than its binary form", s.column.Name)
+		}
+		return content
+	}
+	name, rest, isValid := scanGeometry(ViewBytes(content[min(len(content), sridSize):]), 0)
+	isCollection := t.Name() == "geomcollection" && strings.HasPrefix(name, "multi")
+	if !isValid || len(rest) > 0 || t.Name() != "geometry" && t.Name() != name && !isCollection {
+		s.Fail(1416, "Cannot get geometry object from data you send to the GEOMETRY field")
+	} else if srid := binary.LittleEndian.Uint32(ViewBytes(content)); s.column.SRID != nil && *s.column.SRID != srid {
+		s.Fail(3643, "The SRID of the geometry does not match the SRID of the column '%s'. The SRID of the geometry is %d, but the SRID of the column is %d.",
+			s.column.Name, srid, *s.column.SRID)
+	}
+	return content
+}
+
+// scanGeometry checks the structure of little-endian well-known binary, and returns its type.
+func scanGeometry(data []byte, depth int) (name string, rest []byte, isValid bool) {
+	const pointSize, maxDepth = 16, 64
+	readCount := func() int {
+		if isValid = isValid && len(data) >= 4; !isValid {
+			return 0
+		}
+		count := binary.LittleEndian.Uint32(data)
+		data = data[4:]
+		return int(count)
+	}
+	skipPoints := func(count, minimum int) {
+		if isValid = isValid && count >= minimum && count <= len(data)/pointSize; isValid {
+			data = data[count*pointSize:]
+		}
+	}
+	if isValid = len(data) > 0 && data[0] == 1 && depth < maxDepth; !isValid {
+		return "", nil, false
+	}
+	data = data[1:]
+	code := readCount()
+	if code < 1 || code >= len(geometryNames) {
+		return "", nil, false
+	}
+	switch name = geometryNames[code]; name {
+	case "point":
+		skipPoints(1, 1)
+	case "linestring":
+		skipPoints(readCount(), 2)
+	default:
+		count := readCount()
+		for isValid = isValid && (count > 0 || name == "geomcollection"); isValid && count > 0; count-- {
+			if name == "polygon" {
+				skipPoints(readCount(), 4)
+				continue
+			}
+			var elementName string
+			elementName, data, isValid = scanGeometry(data, depth+1)
+			isValid = isValid && (name == "geomcollection" || name == "multi"+elementName)
+		}
+	}
+	return name, data, isValid
+}
+
+// geometryNames is indexed by the type code of well-known binary.
+var geometryNames = [...]string{1: "point", "linestring", "polygon", "multipoint", "multilinestring", "multipolygon", "geomcollection"}

@@ -1,0 +1,79 @@
+package sqlvalue
+
+import (
+	"math"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec/scalar"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+func (s storer) getTemporalName() string {
+	if s.column.Type.Kind == catalog.KindTimestamp {
+		return "datetime"
+	}
+	return s.column.Type.Kind.String()
+}
+
+func (s storer) warnTemporal(v Value, cause problem) {
+	switch {
+	case cause == problemNone:
+	case s.IsStrict:
+		s.warnIncorrect(sqlerror.IncorrectValue, s.getTemporalName(), s.ToUTF8(v))
+	case cause == problemTruncated:
+		s.warnDataTruncated()
+	default:
+		s.warnOutOfRange()
+	}
+}
+
+func (s storer) convertTime(v Value) Time {
+	parsed := s.readTemporal(v, true, DateRules{AllowInvalidDates: true})
+	s.warnTemporal(v, parsed.problem)
+	if parsed.HasDate {
+		parsed.Duration = GetTimeOfDay(parsed.Fields)
+	}
+	return min(max(s.RoundTime(parsed.Duration, s.column.Type.Scale), -scalar.MaxTime), scalar.MaxTime)
+}
+
+// convertDateTime returns a TIMESTAMP in UTC.
+func (s storer) convertDateTime(v Value) Fields {
+	t, rules := &s.column.Type, s.GetDateRules()
+	if t.Kind == catalog.KindTimestamp {
+		rules.NoZeroInDate, rules.AllowInvalidDates = true, false
+	}
+	parsed := s.readTemporal(v, false, rules)
+	if !parsed.isValid {
+		s.warnTemporal(v, parsed.problem)
+		return Fields{}
+	}
+	s.addToday(&parsed.Temporal)
+	fields, isValid := s.RoundDateTime(parsed.Fields, t.Scale)
+	if !isValid {
+		s.Warn(1441, "Datetime function: datetime field overflow")
+		return Fields{}
+	}
+	switch {
+	case t.Kind == catalog.KindDate && parsed.problem == problemNone && fields != GetDate(fields):
+		if s.Mode.Strict {
+			s.Note(sqlerror.IncorrectValue, "Incorrect date value: '%.128s' for column '%s' at row %d", s.ToUTF8(v), s.column.Name, s.RowNumber)
+		} else {
+			s.noteDataTruncated()
+		}
+	case t.Kind == catalog.KindTimestamp && !fields.IsZero():
+		instant, isSkipped := ConvertToInstant(fields, s.TimeZone)
+		if instant.Unix() < 1 || instant.Unix() > math.MaxInt32 {
+			s.warnTemporal(v, problemOutOfRange)
+			return Fields{}
+		}
+		if isSkipped && s.IsStrict {
+			s.warnTemporal(v, problemOutOfRange)
+		} else if isSkipped {
+			s.Advise(1299, "Invalid TIMESTAMP value in column '%s' at row %d", s.column.Name, s.RowNumber)
+		}
+		fields = scalar.NewDateTime(instant.In(time.UTC))
+	}
+	s.warnTemporal(v, parsed.problem)
+	return fields
+}

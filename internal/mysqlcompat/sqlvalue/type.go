@@ -1,0 +1,293 @@
+package sqlvalue
+
+import (
+	"math"
+	"math/bits"
+	"unicode/utf8"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// Limits of MySQL's types.
+const (
+	MaxPrecision     = 65
+	MaxScale         = 30
+	MaxTemporalScale = 6
+	// VariableScale is the Scale of strings, and of floating-point numbers without fixed digits.
+	VariableScale = 31
+	// MaxVarCharSize is the size in bytes above which a string is a TEXT or BLOB.
+	MaxVarCharSize = 65535
+)
+
+// KindNull is the Kind of the literal NULL.
+const KindNull catalog.Kind = 0
+
+// Class groups the kinds that hold the same form of Datum and convert alike.
+type Class uint8
+
+// The classes.
+const (
+	ClassNull Class = iota
+	ClassInteger
+	ClassDecimal
+	ClassDouble
+	ClassString
+	ClassDateTime
+	ClassTime
+	ClassJSON
+)
+
+// Coercibility says how readily a collation yields to another. The values are those of COERCIBILITY().
+type Coercibility uint8
+
+// The coercibilities.
+const (
+	CoercibilityExplicit Coercibility = iota
+	CoercibilityNone
+	CoercibilityImplicit
+	CoercibilitySystem
+	CoercibilityLiteral
+	CoercibilityNumeric
+	CoercibilityIgnorable
+)
+
+// Type is the type of a column or expression. It is immutable once it is shared.
+type Type struct {
+	Kind     catalog.Kind
+	Unsigned bool
+	// Precision is the largest digit count of an integer or DECIMAL.
+	Precision int
+	// Scale is the count of fractional digits that are shown, or VariableScale.
+	Scale int
+	// Length is the largest count of characters in the text form; for BIT, the count of bits.
+	Length int
+
+	// Collation is 0 for numbers and temporal values, whose text takes the collation of its context.
+	Collation    catalog.Collation
+	Coercibility Coercibility
+	// IsASCII says that every character is ASCII, so the text converts to any character set.
+	IsASCII bool
+	// Labels are the members of an ENUM or SET, in the type's character set.
+	Labels []string
+
+	// IsColumn marks the type of a stored column, which MySQL compares with constants in its own way.
+	IsColumn bool
+	ZeroFill bool
+	// IsBoolean marks a truth value, which becomes true or false in JSON.
+	IsBoolean bool
+	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
+	IsBitLiteral bool
+}
+
+// Common types.
+var (
+	TypeNull     = &Type{Collation: catalog.CollationBinary, Coercibility: CoercibilityIgnorable, IsASCII: true}
+	TypeBoolean  = NewInteger(1, false).With(func(t *Type) { t.IsBoolean, t.Length = true, 1 })
+	TypeSigned   = NewInteger(20, false)
+	TypeUnsigned = NewInteger(21, true)
+	TypeDouble   = NewDouble(VariableScale)
+	TypeDate     = NewTemporal(catalog.KindDate, 0)
+	TypeYear     = NewInteger(4, true).With(func(t *Type) { t.Kind, t.ZeroFill = catalog.KindYear, true })
+	TypeJSON     = &Type{
+		Kind: catalog.KindJSON, Length: math.MaxUint32 / 4, Scale: VariableScale,
+		Collation: catalog.CollationUTF8MB4Binary, Coercibility: CoercibilityImplicit,
+	}
+)
+
+// With returns a copy of t that modify has changed.
+func (t *Type) With(modify func(*Type)) *Type {
+	modified := *t
+	modify(&modified)
+	return &modified
+}
+
+func newNumeric(kind catalog.Kind, precision, scale int, isUnsigned bool) *Type {
+	length := precision
+	if scale > 0 {
+		length++
+	}
+	if !isUnsigned {
+		length++
+	}
+	return &Type{
+		Kind: kind, Unsigned: isUnsigned, Precision: precision, Scale: scale, Length: length,
+		Coercibility: CoercibilityNumeric, IsASCII: true,
+	}
+}
+
+// NewInteger returns a BIGINT with at most precision digits.
+func NewInteger(precision int, isUnsigned bool) *Type {
+	return newNumeric(catalog.KindBigInt, min(precision, MaxPrecision), 0, isUnsigned)
+}
+
+// NewDecimal returns a DECIMAL, reducing precision and scale to MySQL's limits.
+func NewDecimal(precision, scale int) *Type {
+	scale = min(scale, MaxScale)
+	return newNumeric(catalog.KindDecimal, min(max(precision, scale, 1), MaxPrecision), scale, false)
+}
+
+// NewDouble returns a DOUBLE that shows scale fractional digits.
+func NewDouble(scale int) *Type {
+	const digitCount = 17
+	t := newNumeric(catalog.KindDouble, digitCount, min(scale, VariableScale), false)
+	if t.Length = digitCount + t.Scale; t.Scale == VariableScale {
+		t.Length = digitCount + 6
+	}
+	return t
+}
+
+// NewTemporal returns a DATE, TIME, DATETIME or TIMESTAMP.
+func NewTemporal(kind catalog.Kind, scale int) *Type {
+	precision, length := 14, len("YYYY-MM-DD hh:mm:ss")
+	switch scale = min(scale, MaxTemporalScale); kind {
+	case catalog.KindDate:
+		precision, length, scale = 8, len("YYYY-MM-DD"), 0
+	case catalog.KindTime:
+		precision, length = 7, len("-838:59:59")
+	}
+	t := newNumeric(kind, precision+scale, scale, false)
+	t.Length = length + scale + min(scale, 1)
+	return t
+}
+
+// NewString returns a VARCHAR or VARBINARY of length characters, or a TEXT or BLOB if that is too long.
+func NewString(collation catalog.Collation, coercibility Coercibility, length int) *Type {
+	t := &Type{
+		Kind: catalog.KindVarChar, Length: min(max(length, 0), math.MaxUint32), Scale: VariableScale,
+		Collation: collation, Coercibility: coercibility,
+	}
+	isLong := t.Length*collation.MaxBytesPerCharacter() > MaxVarCharSize
+	switch isBinary := collation == catalog.CollationBinary; {
+	case isBinary && isLong:
+		t.Kind = catalog.KindBlob
+	case isBinary:
+		t.Kind = catalog.KindVarBinary
+	case isLong:
+		t.Kind = catalog.KindText
+	}
+	return t
+}
+
+// NewColumnType returns the type of the values that Context.Load returns for a column.
+func NewColumnType(column *catalog.Type) *Type {
+	var t *Type
+	switch kind := column.Kind; {
+	case kind.IsInteger():
+		precision := [...]int{1: 3, 2: 5, 3: 8, 4: 10, 8: 19}[column.FixedSize()]
+		if kind == catalog.KindBigInt && column.Unsigned {
+			precision++
+		}
+		if t = newNumeric(kind, precision, 0, column.Unsigned); column.Length > 0 {
+			t.Length = column.Length
+		}
+	case kind == catalog.KindDecimal:
+		t = newNumeric(kind, column.Precision, column.Scale, column.Unsigned)
+	case kind.IsNumeric():
+		t = newFloatColumnType(column)
+	case kind == catalog.KindBit:
+		t = newNumeric(kind, int(float64(column.Length)*math.Log10(2))+1, 0, true)
+		t.Length, t.Collation, t.Coercibility = column.Length, catalog.CollationBinary, CoercibilityImplicit
+	case kind == catalog.KindYear:
+		t = TypeYear
+	case kind.IsTemporal():
+		t = NewTemporal(kind, column.Scale)
+	case kind == catalog.KindJSON:
+		t = TypeJSON
+	default:
+		t = newStringColumnType(column)
+	}
+	return t.With(func(t *Type) { t.IsColumn, t.ZeroFill = true, t.ZeroFill || column.ZeroFill })
+}
+
+func newFloatColumnType(column *catalog.Type) *Type {
+	return TypeDouble.With(func(t *Type) {
+		t.Kind, t.Unsigned, t.Length = column.Kind, column.Unsigned, 22
+		if column.Precision > 0 {
+			t.Length, t.Scale = column.Precision, column.Scale
+		} else if column.Kind == catalog.KindFloat {
+			t.Length = 12
+		}
+	})
+}
+
+func newStringColumnType(column *catalog.Type) *Type {
+	t := &Type{Kind: column.Kind, Length: column.Length, Scale: VariableScale, Collation: column.Collation, Coercibility: CoercibilityImplicit}
+	if t.Collation == 0 {
+		t.Collation, t.Length = catalog.CollationBinary, column.MaxSize()
+	}
+	t.IsASCII = t.Collation.CharsetName() == "ascii"
+	for i, label := range column.Labels {
+		converted, _ := Transcode(label, t.Collation, catalog.CollationDefault)
+		t.Labels = append(t.Labels, converted)
+		if length := utf8.RuneCountInString(label); t.Kind == catalog.KindSet {
+			t.Length += length + min(i, 1)
+		} else {
+			t.Length = max(t.Length, length)
+		}
+	}
+	return t
+}
+
+// Class returns the class of t. ENUM, SET and geometry are strings; BIT and YEAR are integers.
+func (t *Type) Class() Class {
+	switch kind := t.Kind; {
+	case kind == KindNull:
+		return ClassNull
+	case kind.IsInteger(), kind == catalog.KindBit, kind == catalog.KindYear:
+		return ClassInteger
+	case kind == catalog.KindDecimal:
+		return ClassDecimal
+	case kind.IsNumeric():
+		return ClassDouble
+	case kind == catalog.KindTime:
+		return ClassTime
+	case kind.IsTemporal():
+		return ClassDateTime
+	case kind == catalog.KindJSON:
+		return ClassJSON
+	default:
+		return ClassString
+	}
+}
+
+// IsNumber reports whether t is an integer, DECIMAL or floating-point type.
+func (t *Type) IsNumber() bool { return t.Class() >= ClassInteger && t.Class() <= ClassDouble }
+
+// IsBinaryString reports whether t is a string without a character set.
+func (t *Type) IsBinaryString() bool {
+	return t.Class() == ClassString && t.Collation == catalog.CollationBinary
+}
+
+// AsNumber returns the type that t has as an operand of arithmetic.
+func (t *Type) AsNumber() *Type {
+	switch {
+	case t.IsNumber():
+		return t
+	case t.IsBitLiteral:
+		return NewInteger(int(float64(min(t.Length*8, bits.UintSize))*math.Log10(2))+1, true)
+	case t.Kind.IsTemporal() && t.Scale > 0:
+		return NewDecimal(t.Precision, t.Scale)
+	case t.Kind.IsTemporal():
+		return NewInteger(t.Precision, false)
+	case t.Kind == KindNull:
+		return NewDouble(0)
+	default:
+		return TypeDouble
+	}
+}
+
+// GetIntegerDigits returns the largest count of digits before the decimal point.
+func (t *Type) GetIntegerDigits() int {
+	if t.Scale == VariableScale || t.Class() == ClassDouble {
+		return min(t.Length, MaxPrecision)
+	}
+	return t.Precision - t.Scale
+}
+
+// GetMaxSize returns the largest count of bytes in the text form.
+func (t *Type) GetMaxSize() int {
+	if t.Collation == 0 || t.Kind == catalog.KindText && t.IsColumn {
+		return t.Length
+	}
+	return min(t.Length*t.Collation.MaxBytesPerCharacter(), math.MaxUint32)
+}

@@ -1,0 +1,94 @@
+// Package sqlvalue implements MySQL's values: their types, their conversions, their order, and the
+// rules by which they are stored in columns. It depends on no SQL engine.
+//
+// A conversion never returns an error. It reports to a Context, which turns warnings into errors in
+// strict mode and keeps the first error; the caller checks Context.Err before it uses a result.
+package sqlvalue
+
+import (
+	"time"
+
+	"vitess.io/vitess/go/mysql/decimal"
+
+	"github.com/transload/transload/internal/rowcodec/binaryjson"
+	"github.com/transload/transload/internal/rowcodec/scalar"
+)
+
+// Datum is the content of a value, as it is held in the SQL engine's rows. It is one of:
+//
+//	nil       NULL
+//	int64     signed integers
+//	uint64    unsigned integers, BIT, YEAR, the index of an ENUM, the bits of a SET
+//	float64   FLOAT and DOUBLE
+//	Decimal   DECIMAL, possibly with more fractional digits than its type shows
+//	string    text in the type's character set, binary strings, geometry
+//	DateTime  DATE, DATETIME, and TIMESTAMP in the session's time zone
+//	Time      TIME
+//	*JSON     JSON
+type Datum = any
+
+// Value is a Datum with the type that gives it meaning.
+type Value struct {
+	Type  *Type
+	Datum Datum
+}
+
+// IsNull reports whether v is NULL.
+func (v Value) IsNull() bool { return v.Datum == nil }
+
+// Decimal is an exact decimal number.
+type Decimal = decimal.Decimal
+
+// Time is the content of a TIME.
+type Time = time.Duration
+
+// DateTime is a date and time in MySQL's packed form, which sorts as the values do. It can hold zero
+// and invalid dates.
+type DateTime int64
+
+// Fields are the parts of a DateTime.
+type Fields = scalar.DateTime
+
+// NewDateTime packs fields.
+func NewDateTime(fields Fields) DateTime { return DateTime(fields.Pack()) }
+
+// Fields unpacks d.
+func (d DateTime) Fields() Fields { return scalar.UnpackDateTime(int64(d)) }
+
+// JSON is an immutable document. A stored one is decoded on first use, so it must not be shared
+// between goroutines before that.
+type JSON struct {
+	encoded []byte
+	root    *binaryjson.Node
+}
+
+// NewJSON returns the document root, which must not be modified afterward.
+func NewJSON(root binaryjson.Node) *JSON { return &JSON{root: &root} }
+
+// GetRoot returns the tree of the document, which must not be modified.
+func (j *JSON) GetRoot(c *Context) *binaryjson.Node {
+	if j.root == nil {
+		root, err := binaryjson.Decode(j.encoded)
+		c.FailWith(err)
+		j.root = &root
+	}
+	return j.root
+}
+
+// AppendBinary appends the binary form of the document.
+func (j *JSON) AppendBinary(c *Context, dst []byte) []byte {
+	if len(j.encoded) > 0 {
+		return append(dst, j.encoded...)
+	}
+	encoded, err := binaryjson.Append(dst, j.GetRoot(c))
+	c.failJSON(err)
+	return encoded
+}
+
+// NewBoolean returns 1 or 0.
+func NewBoolean(isTrue bool) Datum {
+	if isTrue {
+		return int64(1)
+	}
+	return int64(0)
+}
