@@ -76,7 +76,7 @@ func (s *Server) Restart(ctx context.Context) error {
 	command, err := s.buildCommand(context.WithoutCancel(ctx), append([]string{
 		"--bind-address=127.0.0.1", "--port=" + port, "--socket=mysqld.sock", "--mysqlx=OFF", "--skip-name-resolve",
 		"--server-id=" + port, "--gtid-mode=ON", "--enforce-gtid-consistency=ON", "--log-bin=binlog", "--relay-log=relay",
-		"--local-infile=ON", "--max-connections=3000", "--innodb-use-native-aio=OFF",
+		"--character-set-server=utf8mb4", "--local-infile=ON", "--max-connections=3000", "--innodb-use-native-aio=OFF",
 	}, s.options...)...)
 	if err != nil {
 		return err
