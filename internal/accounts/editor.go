@@ -66,27 +66,23 @@ func (e *editor) update(name Name, whenAbsent error, modify func(*Account) error
 	return modify(e.accounts[name])
 }
 
-// replaceRoleReferences renames a role in every grant of it, or removes those grants if replacement is nil.
-func (e *editor) replaceRoleReferences(role Name, replacement *Name) {
+// revokeEverywhere removes every grant of role.
+func (e *editor) revokeEverywhere(role Name) {
 	for name, account := range e.accounts {
-		updated := account.clone()
-		updated.Roles, updated.DefaultRoles = nil, nil
-		for _, grant := range account.Roles {
-			if grant.Role != role {
-				updated.Roles = append(updated.Roles, grant)
-			} else if replacement != nil {
-				updated.Roles = append(updated.Roles, RoleGrant{Role: *replacement, AdminOption: grant.AdminOption})
-			}
+		if account.findRole(role) >= 0 {
+			e.accounts[name] = account.clone()
+			e.accounts[name].revokeRoles(role)
 		}
-		for _, defaultRole := range account.DefaultRoles {
-			if defaultRole != role {
-				updated.DefaultRoles = append(updated.DefaultRoles, defaultRole)
-			} else if replacement != nil {
-				updated.DefaultRoles = append(updated.DefaultRoles, *replacement)
-			}
-		}
-		e.accounts[name] = updated
 	}
+}
+
+func (e *editor) isGrantedAsRole(name Name) bool {
+	for _, account := range e.accounts {
+		if account.findRole(name) >= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // rewriteLoggedText replaces the bytes from start to end of the original statement.

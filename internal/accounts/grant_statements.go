@@ -236,8 +236,7 @@ func (p *parser) parseRevoke() {
 		roles := p.parseNames()
 		authorize = func(e *editor) error { return e.checkRoleAdministration(roles) }
 		revoke = func(account *Account) error {
-			account.Roles = slices.DeleteFunc(account.Roles, func(grant RoleGrant) bool { return slices.Contains(roles, grant.Role) })
-			account.DefaultRoles = account.listActiveRoles()
+			account.revokeRoles(roles...)
 			return nil
 		}
 	}
@@ -257,6 +256,11 @@ func (p *parser) parseRevoke() {
 		}
 		return err
 	}
+}
+
+func (a *Account) revokeRoles(roles ...Name) {
+	a.Roles = slices.DeleteFunc(a.Roles, func(grant RoleGrant) bool { return slices.Contains(roles, grant.Role) })
+	a.DefaultRoles = a.listActiveRoles()
 }
 
 func newNoGrantError(name Name) error {

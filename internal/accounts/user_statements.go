@@ -315,7 +315,7 @@ func (p *parser) parseDrop(operation string, anyOf Privilege) {
 			}
 			if err := e.update(name, whenAbsent, func(*Account) error {
 				delete(e.accounts, name)
-				e.replaceRoleReferences(name, nil)
+				e.revokeEverywhere(name)
 				return nil
 			}); err != nil {
 				return err
@@ -338,10 +338,12 @@ func (p *parser) parseRenameUser() {
 				return err
 			}
 			if err := e.update(from, newOperationError("RENAME USER", from), func(account *Account) error {
+				if e.isGrantedAsRole(from) {
+					return sqlerror.New(3532, "Renaming of a role identifier is forbidden")
+				}
 				delete(e.accounts, from)
 				account.Name = to
 				_, err := e.create("RENAME USER", account, false)
-				e.replaceRoleReferences(from, &to)
 				return err
 			}); err != nil {
 				return err

@@ -103,9 +103,9 @@ func NewWriter(destination io.Writer) *Writer { return &Writer{destination: dest
 // BeginPacket implements PacketWriter.
 func (w *Writer) BeginPacket() []byte { return append(w.buffer, 0, 0, 0, 0) }
 
-// EndPacket implements PacketWriter.
+// EndPacket implements PacketWriter. When it returns, the bytes sent so far end at a packet boundary.
 func (w *Writer) EndPacket(buffer []byte) error {
-	start := len(w.buffer)
+	start, isLarge := len(w.buffer), len(buffer) >= flushThreshold
 	for {
 		size := min(len(buffer)-start-headerSize, maxFragmentSize)
 		buffer[start], buffer[start+1], buffer[start+2], buffer[start+3] = byte(size), byte(size>>8), byte(size>>16), w.Sequence
@@ -118,7 +118,7 @@ func (w *Writer) EndPacket(buffer []byte) error {
 		buffer, start = buffer[start+size:], 0
 	}
 	w.buffer = buffer
-	if len(buffer) >= flushThreshold {
+	if isLarge {
 		return w.Flush()
 	}
 	return w.err

@@ -1,0 +1,181 @@
+package sqlserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/transload/transload/internal/mysqlwire"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// connection is one client. Other goroutines use only close, cancelCommand, socket and the timeouts.
+type connection struct {
+	server  *Server
+	id      uint32
+	address netip.Addr
+	nonce   []byte
+	socket  *watchedSocket
+	tls     *tls.Conn
+	reader  *mysqlwire.Reader
+	writer  *mysqlwire.Writer
+	// ctx ends with the connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// commandCtx serves successive commands until KILL QUERY cancels it, so a command allocates no context.
+	commandCtx    context.Context
+	commandMutex  sync.Mutex
+	cancelCurrent context.CancelFunc
+
+	idleTimeout, writeTimeout atomic.Int64
+
+	login                 mysqlwire.Login
+	usedBootstrapPassword bool
+	passwordExpired       bool
+	process               *process
+	session               *session
+	// isCollationPending is true until the handshake's collation has been applied to the session.
+	isCollationPending bool
+	// remote is the session on the leader, or nil.
+	remote   *remoteSession
+	encoder  mysqlwire.ResultEncoder
+	prepared preparedStatements
+	// localFile is the file that the client is sending, or nil.
+	localFile *localFile
+}
+
+func (s *Server) refuseConnection() *sqlerror.Error {
+	s.refusedConnectionCount.Add(1)
+	return sqlerror.New(1040, "Too many connections")
+}
+
+func (s *Server) serveClient(socket net.Conn) {
+	c := &connection{server: s, id: s.processes.allocateID(), nonce: mysqlwire.NewNonce(), socket: &watchedSocket{Conn: socket}}
+	c.reader, c.writer = mysqlwire.NewReader(socket), mysqlwire.NewWriter(c.socket)
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.address = address.AddrPort().Addr().Unmap()
+	}
+	c.ctx, c.cancel = context.WithCancel(s.ctx)
+	defer c.cancel()
+	defer c.closeSession()
+	defer s.connectionCount.Add(-1)
+	if s.connectionCount.Add(1) > int64(s.config.MaxConnections+reservedConnectionCount) {
+		c.reply(s.refuseConnection())
+		return
+	}
+	if !c.reply(c.runLogin(c.greet)) {
+		return
+	}
+	for c.serveCommand() {
+	}
+}
+
+// runLogin runs a login within loginTimeout. Every failure closes the connection.
+func (c *connection) runLogin(readLogin func() (mysqlwire.Login, error)) error {
+	timer := time.AfterFunc(loginTimeout, c.close)
+	defer timer.Stop()
+	login, err := readLogin()
+	if err == nil {
+		err = c.logIn(login)
+	}
+	if err != nil {
+		return fatalError{err}
+	}
+	return c.writeOK()
+}
+
+func (c *connection) close() {
+	c.cancel()
+	c.socket.Close()
+}
+
+func (c *connection) cancelCommand() {
+	c.commandMutex.Lock()
+	defer c.commandMutex.Unlock()
+	if c.cancelCurrent != nil {
+		c.cancelCurrent()
+	}
+}
+
+// beginCommand returns the command's context. A KILL QUERY that arrived while the connection was idle has no effect.
+func (c *connection) beginCommand() context.Context {
+	if c.commandCtx == nil || c.commandCtx.Err() != nil {
+		c.commandMutex.Lock()
+		c.commandCtx, c.cancelCurrent = context.WithCancel(c.ctx)
+		c.commandMutex.Unlock()
+	}
+	return c.commandCtx
+}
+
+func (c *connection) openSession() {
+	c.session = c.server.newSession(c.process, c.openLocalFile)
+	c.isCollationPending = true
+	c.refreshTimeouts()
+}
+
+// resetSession discards all state of the session, here and on the leader.
+func (c *connection) resetSession() {
+	c.closeRemoteSession()
+	c.prepared.closeAll(c.server)
+	c.session.close()
+}
+
+func (c *connection) closeSession() {
+	if c.process != nil {
+		c.server.processes.remove(c.process)
+		c.process = nil
+		c.resetSession()
+	}
+}
+
+func (c *connection) readPacket(maxSize int) ([]byte, error) {
+	payload, err := c.reader.ReadPacket(maxSize)
+	c.writer.Sequence = c.reader.Sequence + 1
+	if errors.Is(err, mysqlwire.ErrPacketTooLarge) {
+		err = sqlerror.New(1153, "Got a packet bigger than 'max_allowed_packet' bytes")
+	}
+	if err != nil {
+		return nil, fatalError{err}
+	}
+	return payload, nil
+}
+
+// reply completes a response, with an error packet if err is not nil, and reports whether the connection stays open.
+func (c *connection) reply(err error) bool {
+	if err != nil && mysqlwire.WriteError(c.writer, toSQLError(err)) != nil {
+		return false
+	}
+	return c.writer.Flush() == nil && (err == nil || !isFatal(err))
+}
+
+func (c *connection) writeOK() error {
+	return mysqlwire.WriteOK(c.writer, mysqlwire.Completion{Status: c.getStatusFlags()})
+}
+
+func (c *connection) getStatusFlags() uint16 {
+	return getStatusFlags(c.session.engine.Autocommit(), c.inTransaction(), c.session.plans.GetMode())
+}
+
+func (c *connection) inTransaction() bool {
+	return c.session.engine.InTransaction() || c.remote != nil && c.remote.inTransaction
+}
+
+// serveCommand reads and answers one command, and reports whether the connection stays open.
+func (c *connection) serveCommand() bool {
+	payload, err := c.readPacket(maxPacketSize)
+	if err != nil {
+		return c.reply(err)
+	}
+	if len(payload) > 0 && payload[0] == mysql.ComQuit {
+		return false
+	}
+	return c.reply(c.runCommand(c.beginCommand(), payload))
+}

@@ -1,0 +1,59 @@
+package sqlserver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// fatalError is an error after which the connection closes.
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+func isFatal(err error) bool {
+	_, ok := errors.AsType[fatalError](err)
+	return ok
+}
+
+// toSQLError returns err as the client receives it.
+func toSQLError(err error) *sqlerror.Error {
+	if failure, ok := sqlerror.As(err); ok {
+		return failure
+	}
+	if failure, ok := errors.AsType[*mysql.SQLError](err); ok {
+		return &sqlerror.Error{Number: uint16(failure.Num), SQLState: failure.State, Message: failure.Message}
+	}
+	switch {
+	case errors.Is(err, consensus.ErrNotLeader), errors.Is(err, consensus.ErrNoQuorum):
+		return newNoLeaderError()
+	case errors.Is(err, context.Canceled):
+		return sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
+	}
+	return sqlerror.New(sqlerror.UnknownError, "%v", err)
+}
+
+func newNoLeaderError() *sqlerror.Error {
+	return sqlerror.New(sqlerror.OptionPrevents, "No leader with a quorum is reachable from this node; the statement was not executed")
+}
+
+func newRolledBackError() *sqlerror.Error {
+	return sqlerror.New(sqlerror.Deadlock, "The leader changed or became unreachable and the transaction was rolled back; try restarting transaction")
+}
+
+func newOutcomeUnknownError() *sqlerror.Error {
+	return &sqlerror.Error{
+		Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
+		Message: "The leader changed or became unreachable during the commit; the transaction may or may not have been committed",
+	}
+}
+
+// newLocksLostError closes the connection, because that is the only way in which MySQL takes locks from a session,
+// and so the only one that applications handle.
+func newLocksLostError() error {
+	return fatalError{sqlerror.New(1152, "The leader changed or became unreachable and this session's locks were released; the connection is closed")}
+}

@@ -1,0 +1,136 @@
+package sqlserver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/mysqlwire"
+	"github.com/transload/transload/internal/sqlengine"
+)
+
+// forwardedSession is the leader's end of a link. Closing the link rolls back its transaction and releases its locks.
+type forwardedSession struct {
+	link    *link
+	session *session
+	// stateVersion is the version of the session state that the follower has.
+	stateVersion uint64
+	encoder      mysqlwire.ResultEncoder
+	localFile    *localFile
+
+	// requestCtx is set by the link's reader before a request is queued, so a cancellation cannot overtake it.
+	requestMutex  sync.Mutex
+	requestCtx    context.Context
+	cancelRequest context.CancelFunc
+}
+
+func (s *Server) serveForwardedSession(socket net.Conn) {
+	f := &forwardedSession{}
+	f.link = newLink(s.ctx, socket, f.interceptMessage)
+	defer f.link.close()
+	owner := &process{}
+	if body, err := f.receive(messageOpen); err != nil || json.Unmarshal(body, &owner.identity) != nil {
+		return
+	}
+	f.session = s.newSession(owner, f.openLocalFile)
+	defer f.session.close()
+	s.processes.add(owner)
+	defer s.processes.remove(owner)
+	for f.serveRequest() == nil {
+	}
+}
+
+func (f *forwardedSession) interceptMessage(l *link, kind messageKind) bool {
+	f.requestMutex.Lock()
+	defer f.requestMutex.Unlock()
+	switch {
+	case kind == messageRequest && (f.requestCtx == nil || f.requestCtx.Err() != nil):
+		f.requestCtx, f.cancelRequest = context.WithCancel(l.ctx)
+	case kind == messageCancel && f.cancelRequest != nil:
+		f.cancelRequest()
+	}
+	return kind == messageCancel
+}
+
+func (f *forwardedSession) receive(expected messageKind) ([]byte, error) {
+	message, isOpen := <-f.link.messages
+	if !isOpen || messageKind(message[0]) != expected || f.link.ctx.Err() != nil {
+		f.link.close()
+		return nil, errLinkClosed
+	}
+	return message[1:], nil
+}
+
+// serveRequest returns an error if the link must close.
+func (f *forwardedSession) serveRequest() error {
+	body, err := f.receive(messageRequest)
+	if err != nil {
+		return err
+	}
+	received, err := decodeRequest(body)
+	if err != nil {
+		return err
+	}
+	engine := f.session.engine
+	if len(received.state) > 0 {
+		if err := engine.ImportState(received.state); err != nil {
+			return err
+		}
+		f.stateVersion = engine.StateVersion()
+	}
+	var reply response
+	if reply.result, err = f.execute(&received); err != nil {
+		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), errors.Is(err, consensus.ErrNotLeader), isFatal(err)
+	}
+	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks()}
+	if version := engine.StateVersion(); version != f.stateVersion {
+		if reply.state, err = engine.ExportState(); err != nil {
+			return err
+		}
+		f.stateVersion = version
+	}
+	return f.link.sendMessage(reply.append(f.link.beginMessage(messageResponse)))
+}
+
+func (f *forwardedSession) execute(received *request) (sqlengine.Result, error) {
+	parsed, _, err := f.session.parse(received.text, received.isPrepared)
+	if err != nil {
+		return sqlengine.Result{}, err
+	}
+	if parsed.isPrepared {
+		parsed.parameters = received.parameters
+	}
+	f.requestMutex.Lock()
+	ctx := f.requestCtx
+	f.requestMutex.Unlock()
+	engine, owner, mode := f.session.engine, f.session.process, f.session.plans.GetMode()
+	f.encoder = mysqlwire.ResultEncoder{
+		Packets: f, Capabilities: mysqlwire.Capabilities(owner.Capabilities), Binary: parsed.isPrepared,
+		Status: getStatusFlags(engine.Autocommit(), engine.InTransaction(), mode),
+	}
+	owner.begin(sql.ProcessCommandQuery, parsed.getDisplayText(mode))
+	result, err := f.session.execute(ctx, &parsed, &f.encoder)
+	owner.end(engine.GetCurrentDatabase(), statementOutcome{})
+	if f.localFile != nil {
+		_ = f.localFile.Close() // A failure has closed the link.
+		f.localFile = nil
+	}
+	return result, err
+}
+
+// BeginPacket implements mysqlwire.PacketWriter.
+func (f *forwardedSession) BeginPacket() []byte { return f.link.beginMessage(messageResultPacket) }
+
+// EndPacket implements mysqlwire.PacketWriter.
+func (f *forwardedSession) EndPacket(buffer []byte) error { return f.link.queueMessage(buffer) }
+
+func (f *forwardedSession) openLocalFile(name string) (io.ReadCloser, error) {
+	f.localFile = &localFile{readChunk: func() ([]byte, error) { return f.receive(messageFileChunk) }}
+	return f.localFile, f.link.sendMessage(append(f.link.beginMessage(messageFileRequest), name...))
+}

@@ -1,0 +1,251 @@
+package sqlserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rsa"
+	"crypto/sha1"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"net"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/mysqlwire"
+	"github.com/transload/transload/internal/sqlengine"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+const (
+	loginTimeout       = 10 * time.Second
+	maxLoginPacketSize = 128 << 10
+	// accountRefreshTimeout bounds the wait for current accounts. After it, a login uses this node's own copy.
+	accountRefreshTimeout = time.Second
+	accountPollInterval   = 10 * time.Millisecond
+)
+
+// The one-byte messages of caching_sha2_password.
+const (
+	publicKeyRequest = 2
+	fastAuthSuccess  = 3
+	fullAuthRequest  = 4
+)
+
+// bufferedSocket reads through the packet reader, which may hold the start of the TLS handshake.
+type bufferedSocket struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
+
+// greet exchanges the first packets and starts TLS if the client asks for it.
+func (c *connection) greet() (mysqlwire.Login, error) {
+	greeting := mysqlwire.Greeting{
+		ServerVersion: sqlengine.ServerVersion, ConnectionID: c.id, Capabilities: mysqlwire.ServerCapabilities,
+		Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
+	}
+	tlsConfig := c.server.config.TLS
+	if tlsConfig != nil {
+		greeting.Capabilities |= mysql.CapabilityClientSSL
+	}
+	payload, err := c.exchange(greeting.Encode())
+	if err == nil && tlsConfig != nil && mysqlwire.IsTLSRequest(payload) {
+		c.tls = tls.Server(bufferedSocket{Conn: c.socket, reader: c.reader}, tlsConfig)
+		c.reader, c.writer = mysqlwire.NewReader(c.tls), mysqlwire.NewWriter(c.tls)
+		payload, err = c.readPacket(maxLoginPacketSize)
+	}
+	if err != nil {
+		return mysqlwire.Login{}, err
+	}
+	return mysqlwire.DecodeLogin(payload)
+}
+
+func (c *connection) exchange(payload []byte) ([]byte, error) {
+	if err := c.writer.WritePacket(payload); err != nil {
+		return nil, err
+	}
+	if err := c.writer.Flush(); err != nil {
+		return nil, err
+	}
+	return c.readPacket(maxLoginPacketSize)
+}
+
+// refreshAccounts makes the local accounts current if a leader is reachable, so that a login follows every
+// acknowledged account statement. It also waits for the first leader to create root.
+func (s *Server) refreshAccounts(ctx context.Context) {
+	if _, hasLeader := s.config.Cluster.Leader(); !hasLeader {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, accountRefreshTimeout)
+	defer cancel()
+	for s.config.Cluster.ReadIndex(ctx) == nil && ctx.Err() == nil {
+		if set, err := s.config.Accounts.Current(); err != nil || len(set.List()) > 0 {
+			return
+		}
+		time.Sleep(accountPollInterval)
+	}
+}
+
+// logIn authenticates the client and replaces the connection's session.
+func (c *connection) logIn(login mysqlwire.Login) error {
+	c.server.refreshAccounts(c.ctx)
+	set, err := c.server.getAccounts()
+	if err != nil {
+		return err
+	}
+	account, err := c.authenticate(set, login)
+	if err != nil {
+		c.server.failedLoginCount.Add(1)
+		return err
+	}
+	if c.server.connectionCount.Load() > int64(c.server.config.MaxConnections) &&
+		!set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
+		return c.server.refuseConnection()
+	}
+	c.closeSession()
+	c.login, c.usedBootstrapPassword, c.passwordExpired = login, set == c.server.bootstrapAccounts, account.PasswordExpired
+	c.process = &process{client: c, identity: identity{
+		ConnectionID: c.id, Account: account.Name, User: login.User, Host: c.address.String(), Capabilities: uint32(login.Capabilities),
+	}}
+	c.openSession()
+	if count := c.server.processes.add(c.process); account.MaxConnections > 0 && count > account.MaxConnections {
+		return sqlerror.New(1226, "User '%s' has exceeded the 'max_user_connections' resource (current value: %d)", account.User, account.MaxConnections)
+	}
+	if login.Database == "" {
+		return nil
+	}
+	return c.selectDatabase(c.ctx, login.Database)
+}
+
+func (c *connection) authenticate(set *accounts.Set, login mysqlwire.Login) (*accounts.Account, error) {
+	account := set.Match(login.User, c.address)
+	if account == nil {
+		account = accounts.NewDecoyAccount()
+	}
+	response := login.Response
+	if !login.Capabilities.Has(mysql.CapabilityClientPluginAuth) {
+		login.Plugin = accounts.NativePlugin
+	}
+	if login.Plugin != account.Plugin {
+		if !login.Capabilities.Has(mysql.CapabilityClientPluginAuth) {
+			return nil, sqlerror.New(1251, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
+		}
+		var err error
+		if response, err = c.exchange(mysqlwire.EncodeAuthSwitch(account.Plugin, c.nonce)); err != nil {
+			return nil, err
+		}
+	}
+	hasPassword := len(response) > 1
+	var isValid bool
+	var err error
+	switch {
+	case !hasPassword:
+		isValid = len(account.Credential) == 0
+	case account.Plugin == accounts.NativePlugin:
+		isValid = account.VerifyNativeScramble(c.nonce, response)
+	default:
+		isValid, err = c.verifyCachingSHA2(account, response)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !isValid || !c.meetsTLSRequirement(account.Require):
+		usingPassword := map[bool]string{true: "YES", false: "NO"}[hasPassword]
+		return nil, sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s' (using password: %s)", login.User, c.address, usingPassword)
+	case account.Locked:
+		return nil, sqlerror.New(3118, "Access denied for user '%s'@'%s'. Account is locked.", login.User, c.address)
+	case account.PasswordExpired && !login.Capabilities.Has(mysqlwire.CapabilityHandlesExpiredPassword):
+		return nil, sqlerror.New(1862, "Your password has expired. To log in you must change it using a client that supports expired passwords.")
+	}
+	return account, nil
+}
+
+func (c *connection) meetsTLSRequirement(requirement accounts.TLSRequirement) bool {
+	return requirement == accounts.RequireNone ||
+		c.tls != nil && (requirement == accounts.RequireSSL || len(c.tls.ConnectionState().VerifiedChains) > 0)
+}
+
+func (c *connection) verifyCachingSHA2(account *accounts.Account, scramble []byte) (bool, error) {
+	registry := c.server.config.Accounts
+	if registry.VerifyCachedScramble(account, c.nonce, scramble) {
+		return true, c.writer.WritePacket([]byte{mysql.AuthMoreDataPacket, fastAuthSuccess})
+	}
+	password, err := c.exchange([]byte{mysql.AuthMoreDataPacket, fullAuthRequest})
+	if err == nil && c.tls == nil {
+		password, err = c.receiveEncryptedPassword(password)
+	}
+	password, isTerminated := bytes.CutSuffix(password, []byte{0})
+	return err == nil && isTerminated && registry.VerifyPassword(account, string(password)), err
+}
+
+// receiveEncryptedPassword runs the RSA exchange. It returns an empty password if the message does not decrypt.
+func (c *connection) receiveEncryptedPassword(message []byte) ([]byte, error) {
+	key, err := c.server.getRSAKey()
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Equal(message, []byte{publicKeyRequest}) {
+		publicKey, err := x509.MarshalPKIXPublicKey(&key.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		block := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: publicKey})
+		if message, err = c.exchange(append([]byte{mysql.AuthMoreDataPacket}, block...)); err != nil {
+			return nil, err
+		}
+	}
+	password, _ := rsa.DecryptOAEP(sha1.New(), nil, key, message, nil)
+	for index := range password {
+		password[index] ^= c.nonce[index%len(c.nonce)]
+	}
+	return password, nil
+}
+
+// checkLoginRestrictions refuses statements that the way the client logged in does not cover.
+func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *statement) error {
+	if c.passwordExpired {
+		set, err := c.server.getAccounts()
+		if err != nil {
+			return err
+		}
+		changesPassword := parsed.account != nil && parsed.account.ChangesOwnPassword()
+		if account := set.Lookup(c.process.Account); account != nil && !account.PasswordExpired {
+			c.passwordExpired = false
+		} else if !changesPassword {
+			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
+		}
+	}
+	if c.usedBootstrapPassword {
+		return c.confirmBootstrapLogin(ctx, parsed.keyword.IsWord(adminKeyword))
+	}
+	return nil
+}
+
+// confirmBootstrapLogin checks the bootstrap password against the replicated accounts once this node has them,
+// because root's password may have changed since the cluster was created.
+func (c *connection) confirmBootstrapLogin(ctx context.Context, isAdmin bool) error {
+	if !isAdmin {
+		_, _, _ = c.server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
+		c.server.refreshAccounts(ctx)
+	}
+	set, err := c.server.config.Accounts.Current()
+	switch {
+	case err != nil:
+		return err
+	case len(set.List()) == 0 && isAdmin:
+		return nil
+	case len(set.List()) == 0:
+		return newNoLeaderError()
+	}
+	root := set.Lookup(accounts.Root)
+	if root == nil || root.Locked || !c.meetsTLSRequirement(root.Require) || !c.server.config.Accounts.VerifyPassword(root, c.server.config.BootstrapPassword) {
+		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user 'root'@'%s' (using password: YES)", c.address)}
+	}
+	c.usedBootstrapPassword = false
+	return nil
+}

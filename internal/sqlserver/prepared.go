@@ -1,0 +1,156 @@
+package sqlserver
+
+import (
+	"context"
+	"math"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/transload/transload/internal/mysqlwire"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// Limits on open prepared statements.
+const (
+	maxPreparedPerConnection = 16382
+	maxPreparedPerNode       = 256 << 10
+	maxPreparedTextPerNode   = 256 << 20
+)
+
+type preparedStatement struct {
+	statement  statement
+	parameters mysqlwire.Parameters
+	// longDataErr is reported by the next execution, because COM_STMT_SEND_LONG_DATA has no response.
+	longDataErr error
+}
+
+// preparedStatements are the open statements of one connection.
+type preparedStatements struct {
+	byID         map[uint32]*preparedStatement
+	lastID       uint32
+	longDataSize int
+}
+
+func (c *connection) prepare(ctx context.Context, encoded []byte) error {
+	server := c.server
+	if len(c.prepared.byID) >= maxPreparedPerConnection || server.preparedCount.Load() >= maxPreparedPerNode ||
+		server.preparedSize.Load()+int64(len(encoded)) > maxPreparedTextPerNode {
+		return sqlerror.New(1461, "Can't create more prepared statements: the limits are %d for a connection, and %d with %d MiB of text for a node",
+			maxPreparedPerConnection, maxPreparedPerNode, maxPreparedTextPerNode>>20)
+	}
+	text, err := c.decodeText(encoded)
+	if err != nil {
+		return err
+	}
+	prepared := &preparedStatement{}
+	if prepared.statement, _, err = c.parse(ctx, text, true); err != nil {
+		return err
+	}
+	var fields []*querypb.Field
+	if parsed := prepared.statement.engine; parsed != nil {
+		if prepared.parameters.Count = parsed.ParameterCount; parsed.ParameterCount > math.MaxUint16 {
+			return sqlerror.New(1390, "Prepared statement contains too many placeholders")
+		}
+		if fields, err = c.session.engine.Describe(ctx, parsed); err != nil {
+			return err
+		}
+	}
+	id := c.prepared.add(server, prepared)
+	return mysqlwire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, fields, c.getStatusFlags())
+}
+
+func (c *connection) executePrepared(ctx context.Context, arguments []byte) error {
+	decoder := mysqlwire.NewDecoder(arguments)
+	prepared, err := c.prepared.find(&decoder)
+	if err != nil {
+		return err
+	}
+	parsed := prepared.statement
+	if parsed.parameters, err = prepared.parameters.Decode(decoder.ReadRemaining()); prepared.longDataErr != nil {
+		err = prepared.longDataErr
+	}
+	c.prepared.resetLongData(prepared)
+	if err != nil {
+		return err
+	}
+	for index, value := range parsed.parameters {
+		if value.Type() == sqltypes.VarChar {
+			if parsed.parameters[index], err = c.decodeParameter(value); err != nil {
+				return err
+			}
+		}
+	}
+	return c.runStatement(ctx, &parsed, false)
+}
+
+func (p *preparedStatements) add(server *Server, prepared *preparedStatement) uint32 {
+	if p.byID == nil {
+		p.byID = map[uint32]*preparedStatement{}
+	}
+	// MariaDB's clients reserve the largest id for "the last statement".
+	for p.lastID++; p.lastID == 0 || p.lastID == math.MaxUint32 || p.byID[p.lastID] != nil; {
+		p.lastID++
+	}
+	p.byID[p.lastID] = prepared
+	server.preparedCount.Add(1)
+	server.preparedSize.Add(int64(len(prepared.statement.text)))
+	return p.lastID
+}
+
+// find reads a statement id from decoder.
+func (p *preparedStatements) find(decoder *mysqlwire.Decoder) (*preparedStatement, error) {
+	id := uint32(decoder.ReadUint(4))
+	if prepared := p.byID[id]; prepared != nil {
+		return prepared, nil
+	}
+	return nil, sqlerror.New(1243, "Unknown prepared statement handler (%d)", id)
+}
+
+func (p *preparedStatements) appendLongData(arguments []byte) {
+	decoder := mysqlwire.NewDecoder(arguments)
+	prepared, err := p.find(&decoder)
+	if err != nil || prepared.longDataErr != nil {
+		return
+	}
+	index, data := int(decoder.ReadUint(2)), decoder.ReadRemaining()
+	if p.longDataSize+len(data) > maxPacketSize {
+		prepared.longDataErr = sqlerror.New(1153, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes")
+	} else if prepared.longDataErr = prepared.parameters.AppendLongData(index, data); prepared.longDataErr == nil {
+		p.longDataSize += len(data)
+	}
+}
+
+func (p *preparedStatements) resetLongData(prepared *preparedStatement) {
+	p.longDataSize -= prepared.parameters.ResetLongData()
+	prepared.longDataErr = nil
+}
+
+func (p *preparedStatements) reset(arguments []byte) error {
+	decoder := mysqlwire.NewDecoder(arguments)
+	prepared, err := p.find(&decoder)
+	if err == nil {
+		p.resetLongData(prepared)
+	}
+	return err
+}
+
+func (p *preparedStatements) close(server *Server, arguments []byte) {
+	decoder := mysqlwire.NewDecoder(arguments)
+	p.remove(server, uint32(decoder.ReadUint(4)))
+}
+
+func (p *preparedStatements) closeAll(server *Server) {
+	for id := range p.byID {
+		p.remove(server, id)
+	}
+}
+
+func (p *preparedStatements) remove(server *Server, id uint32) {
+	if prepared := p.byID[id]; prepared != nil {
+		p.resetLongData(prepared)
+		delete(p.byID, id)
+		server.preparedCount.Add(-1)
+		server.preparedSize.Add(-int64(len(prepared.statement.text)))
+	}
+}
