@@ -20,6 +20,12 @@ func isFatal(err error) bool {
 	return ok
 }
 
+// isNotExecuted reports whether a node refused a statement because it does not lead. A rolled-back statement does not
+// qualify: it may have changed user variables, or ended a transaction.
+func isNotExecuted(err error) bool {
+	return errors.Is(err, consensus.ErrNotLeader) && !sqlerror.HasNumber(err, sqlerror.Deadlock)
+}
+
 // toSQLError returns err as the client receives it.
 func toSQLError(err error) *sqlerror.Error {
 	if failure, ok := sqlerror.As(err); ok {

@@ -3,14 +3,12 @@ package sqlserver
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/sqlengine"
 )
@@ -86,7 +84,7 @@ func (f *forwardedSession) serveRequest() error {
 	}
 	var reply response
 	if reply.result, err = f.execute(&received); err != nil {
-		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), errors.Is(err, consensus.ErrNotLeader), isFatal(err)
+		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
 	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks()}
 	if version := engine.StateVersion(); version != f.stateVersion {

@@ -48,7 +48,7 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result sqlen
 	}
 	for deadline := time.Now().Add(leaderTimeout); ; {
 		result, forwarded, err = c.executeOnLeader(ctx, parsed, deadline)
-		if !errors.Is(err, consensus.ErrNotLeader) || c.encoder.Started || c.localFile != nil || c.session.engine.IsPinned() || time.Now().After(deadline) {
+		if !isNotExecuted(err) || c.encoder.Started || c.localFile != nil || c.session.engine.IsPinned() || time.Now().After(deadline) {
 			return result, forwarded, err
 		}
 		select {
@@ -89,7 +89,7 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (sqlengine.
 		return c.recoverFromClosedLink(parsed, before, errors.Is(err, errLinkClosed))
 	case err != nil:
 		return reply.result, err
-	case reply.isNotLeader && !reply.isPinned:
+	case reply.isNotLeader && !before.isPinned && !reply.isPinned:
 		return reply.result, consensus.ErrNotLeader
 	case reply.isFatal:
 		return reply.result, fatalError{new(reply.failure)}
