@@ -51,7 +51,7 @@ func newFormatOptions() *pebble.Options {
 
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
-	options.FS = flushHookFS{FS: o.FS, beforeFlush: o.BeforeFlush}
+	options.FS = &flushHookFS{FS: o.FS, beforeFlush: o.BeforeFlush}
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
 	// The replicated log is the only write-ahead log.
@@ -103,7 +103,7 @@ type flushHookFS struct {
 	beforeFlush func() error
 }
 
-func (fs flushHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *flushHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory && fs.beforeFlush != nil {
 		if err := fs.beforeFlush(); err != nil {
 			return nil, err
@@ -112,7 +112,7 @@ func (fs flushHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return fs.FS.Create(name, category)
 }
 
-func (fs flushHookFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *flushHookFS) Unwrap() vfs.FS { return fs.FS }
 
 type pebbleLogger struct {
 	logger    *slog.Logger
