@@ -31,8 +31,10 @@ type Catalog struct {
 	// LastID is the largest ID assigned. Tables, indexes and counters share one sequence, and an ID
 	// is never reused.
 	LastID uint32
-	// ReservedIDs are the IDs of indexes under construction. No table refers to them yet.
-	ReservedIDs []uint32
+	// ReservedIDs are the IDs of indexes under construction. No table refers to them yet. They belong
+	// to the leader of ReservationTerm, so a later leader may release them.
+	ReservedIDs     []uint32
+	ReservationTerm uint64
 
 	databases map[string]*Database
 	tables    map[uint32]*Table
@@ -83,7 +85,7 @@ func (c *Catalog) Tables(database string) []*Table {
 	return tables
 }
 
-// Object returns the named view, trigger, routine or event, or nil.
+// Object returns the named view, trigger or routine, or nil.
 func (c *Catalog) Object(kind ObjectKind, database, name string) *Object {
 	return c.objects[NewObjectKey(kind, database, name)]
 }

@@ -29,6 +29,8 @@ type Change struct {
 	// ReserveIDs and ReleaseIDs edit Catalog.ReservedIDs. A released ID that no table uses is retired.
 	ReserveIDs []uint32 `json:",omitempty"`
 	ReleaseIDs []uint32 `json:",omitempty"`
+	// ReservationTerm, unless zero, replaces Catalog.ReservationTerm.
+	ReservationTerm uint64 `json:",omitempty"`
 }
 
 // Apply returns the catalog after change. It does not modify c.
@@ -42,6 +44,8 @@ func (c *Catalog) Apply(change *Change) (*Catalog, error) {
 		databases: cloneMap(c.databases),
 		tables:    cloneMap(c.tables),
 		objects:   cloneMap(c.objects),
+
+		ReservationTerm: cmp.Or(change.ReservationTerm, c.ReservationTerm),
 	}
 	for _, id := range slices.Concat(c.ReservedIDs, change.ReserveIDs) {
 		if !slices.Contains(change.ReleaseIDs, id) {

@@ -53,7 +53,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 // AppendBinary appends the encoding of the whole catalog to dst. Equal catalogs have equal encodings.
 func (c *Catalog) AppendBinary(dst []byte) ([]byte, error) {
 	change := Change{
-		BaseVersion: c.Version, LastID: c.LastID, ReserveIDs: c.ReservedIDs,
+		BaseVersion: c.Version, LastID: c.LastID, ReserveIDs: c.ReservedIDs, ReservationTerm: c.ReservationTerm,
 		PutDatabases: c.Databases(), PutTables: c.AllTables(), PutObjects: c.AllObjects(),
 	}
 	return change.AppendBinary(dst)

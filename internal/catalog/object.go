@@ -5,7 +5,7 @@ import "strings"
 // ObjectKind is the kind of a schema object that is stored as SQL text.
 type ObjectKind string
 
-// The kinds of objects. Events are stored but never run.
+// The kinds of objects. The catalog holds no events.
 const (
 	ObjectView      ObjectKind = "VIEW"
 	ObjectTrigger   ObjectKind = "TRIGGER"
@@ -14,7 +14,7 @@ const (
 	ObjectEvent     ObjectKind = "EVENT"
 )
 
-// Object is a view, trigger, routine or event.
+// Object is a view, trigger or routine.
 type Object struct {
 	Kind     ObjectKind
 	Database string
@@ -25,8 +25,9 @@ type Object struct {
 	Body string `json:",omitempty"`
 	// DefaultDatabase resolves the unqualified names in the Body of a view.
 	DefaultDatabase string `json:",omitempty"`
-	// ColumnNames is the explicit column list of a view.
+	// ColumnNames is the explicit column list of a view, and CheckOption is CASCADED, LOCAL or empty.
 	ColumnNames []string `json:",omitempty"`
+	CheckOption string   `json:",omitempty"`
 	DefinerUser string
 	DefinerHost string
 	// SecurityInvoker is true for a view or routine with SQL SECURITY INVOKER.

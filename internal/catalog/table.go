@@ -76,6 +76,9 @@ type Default struct {
 	Expression string `json:",omitempty"`
 }
 
+// IsNull reports whether the default is the constant NULL.
+func (d *Default) IsNull() bool { return d.Value == nil && !d.CurrentTimestamp && d.Expression == "" }
+
 // Generated describes a generated column. Its values are stored in the row even if it is virtual.
 type Generated struct {
 	Expression string

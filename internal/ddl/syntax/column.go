@@ -158,7 +158,7 @@ func (p *parser) parseColumn() *Column {
 	// MySQL 8 ignores an inline REFERENCES clause, and MySQL 9 makes it a foreign key.
 	if p.IsAt("references") {
 		foreignKey := &ForeignKey{Columns: []string{column.Name}}
-		if p.parseReferences(foreignKey); p.options.Version >= firstInlineReferenceVersion {
+		if p.parseReferences(foreignKey); p.options.Version >= InlineReferenceVersion {
 			p.addForeignKey(foreignKey, "")
 		}
 	}
@@ -172,7 +172,8 @@ func (p *parser) parseColumn() *Column {
 	return column
 }
 
-const firstInlineReferenceVersion = 90000
+// InlineReferenceVersion is the first MySQL version in which a column's REFERENCES clause has an effect.
+const InlineReferenceVersion = 90000
 
 func (p *parser) acceptColumnAttribute(column *Column) bool {
 	switch {

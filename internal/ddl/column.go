@@ -1,0 +1,244 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl/syntax"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// draftColumn is a column while the order of columns is still changing.
+type draftColumn struct {
+	catalog.Column
+	source     int
+	definition *syntax.Column
+}
+
+// buildColumns follows MySQL's order: every clause names an old column by its old name, and then new
+// and moved columns take their positions in statement order, with AFTER referring to new names.
+func (b *tableBuilder) buildColumns() {
+	drafts := b.retainColumns()
+	for _, definition := range b.change.Columns {
+		draft := draftColumn{source: NewColumn, definition: definition}
+		index := slices.IndexFunc(drafts, func(d draftColumn) bool { return d.definition == definition })
+		if index < 0 && definition.OldName != "" {
+			// A column added earlier in the statement may be redefined.
+			index = slices.IndexFunc(drafts, func(d draftColumn) bool {
+				return d.source == NewColumn && strings.EqualFold(d.Name, definition.OldName)
+			})
+			if index < 0 {
+				b.failUnknownColumn(definition.OldName)
+				return
+			}
+		}
+		if index >= 0 {
+			draft.source = drafts[index].source
+			drafts = slices.Delete(drafts, index, index+1)
+		} else {
+			index = len(drafts)
+		}
+		if definition.First {
+			index = 0
+		} else if definition.After != "" {
+			if index = 1 + slices.IndexFunc(drafts, func(d draftColumn) bool { return strings.EqualFold(d.Name, definition.After) }); index == 0 {
+				b.failUnknownColumn(definition.After)
+			}
+		}
+		draft.Column = b.resolveColumn(definition)
+		drafts = slices.Insert(drafts, index, draft)
+	}
+	if b.err != nil {
+		return
+	}
+	b.editColumns(drafts)
+	drafts = b.mergeSelectColumns(drafts)
+	b.table.Columns = nil
+	for _, draft := range drafts {
+		if b.table.FindColumn(draft.Name) >= 0 {
+			b.fail(1060, "Duplicate column name '%s'", draft.Name)
+		}
+		b.table.Columns = append(b.table.Columns, draft.Column)
+		b.sources, b.definitions = append(b.sources, draft.source), append(b.definitions, draft.definition)
+		if len(b.table.Columns) > maxColumnCount {
+			b.fail(1117, "Too many columns")
+			return
+		}
+	}
+	b.applyLegacyTimestampDefault()
+}
+
+func (b *tableBuilder) failUnknownColumn(name string) {
+	b.fail(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", name, b.old.Name)
+}
+
+func (b *tableBuilder) failCannotDrop(name string) {
+	b.fail(1091, "Can't DROP '%s'; check that column/key exists", name)
+}
+
+// retainColumns returns the old columns that are not dropped, in their old order.
+func (b *tableBuilder) retainColumns() []draftColumn {
+	var drafts []draftColumn
+	for position, column := range b.old.Columns {
+		if containsName(b.change.DropColumns, column.Name) {
+			continue
+		}
+		draft := draftColumn{Column: column, source: position}
+		if index := slices.IndexFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.OldName, column.Name) }); index >= 0 {
+			draft.definition = b.change.Columns[index]
+			draft.Name = draft.definition.Name
+		} else if b.change.ConvertTo != nil {
+			b.convertCharset(&draft.Column)
+		}
+		drafts = append(drafts, draft)
+	}
+	for i, name := range b.change.DropColumns {
+		if b.old.FindColumn(name) < 0 || containsName(b.change.DropColumns[:i], name) {
+			b.failCannotDrop(name)
+		}
+	}
+	if len(drafts) == 0 && len(b.change.Columns) == 0 && !b.isCreate() {
+		b.fail(1090, "You can't delete all columns with ALTER TABLE; use DROP TABLE instead")
+	}
+	return drafts
+}
+
+// convertCharset implements CONVERT TO CHARACTER SET, which keeps the capacity in characters.
+func (b *tableBuilder) convertCharset(column *catalog.Column) {
+	from, t := column.Type, &column.Type
+	if from.Collation == 0 || from.Collation == catalog.CollationBinary {
+		return
+	}
+	t.Collation = b.resolveTableCollation(*b.change.ConvertTo)
+	if t.Kind == catalog.KindText {
+		t.Length = getBlobLength(from.Length / from.Collation.MaxBytesPerCharacter() * t.Collation.MaxBytesPerCharacter())
+	}
+	b.normalizeStringType(column.Name, t)
+	if t.Kind.HasLabels() && strings.ContainsFunc(strings.Join(t.Labels, ""), func(character rune) bool { return character > 0x7F }) &&
+		!(strings.HasPrefix(from.Collation.CharsetName(), "utf8") && t.Collation.CharsetName() == "utf8mb4") {
+		// MySQL reinterprets the bytes of the labels instead of converting them.
+		b.refuse("CONVERT TO CHARACTER SET for the non-ASCII labels of column %s", column.Name)
+	}
+	if column.Default != nil && column.Default.Value != nil {
+		column.Default = &catalog.Default{Value: b.convertDefault(column, &from, column.Default.Value)}
+	}
+}
+
+func (b *tableBuilder) editColumns(drafts []draftColumn) {
+	isEdited := make([]bool, len(drafts))
+	for _, edit := range b.change.ColumnEdits {
+		index := slices.IndexFunc(drafts, func(d draftColumn) bool {
+			if d.definition != nil {
+				return edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
+			}
+			return strings.EqualFold(b.old.Columns[d.source].Name, edit.Name)
+		})
+		if index < 0 || (isEdited[index] && b.session.isClient()) {
+			b.failUnknownColumn(edit.Name)
+			return
+		}
+		isEdited[index] = true
+		switch column := &drafts[index].Column; {
+		case edit.NewName != "":
+			b.checkName(1166, "column", edit.NewName)
+			column.Name = edit.NewName
+		case edit.Invisible != nil:
+			column.Invisible = *edit.Invisible
+		case edit.DropDefault:
+			column.Default = nil
+		default:
+			column.Default = b.resolveDefault(column, edit.SetDefault)
+		}
+	}
+}
+
+// mergeSelectColumns appends the columns of CREATE TABLE ... SELECT. A declared column with the same
+// name takes the place of a selected one.
+func (b *tableBuilder) mergeSelectColumns(drafts []draftColumn) []draftColumn {
+	if b.statement.Select == "" {
+		return drafts
+	}
+	if b.session.SelectColumns == nil {
+		b.refuse("CREATE TABLE ... SELECT")
+	}
+	var selected []draftColumn
+	for _, column := range b.session.SelectColumns {
+		b.checkName(1166, "column", column.Name)
+		column.AutoIncrement, column.Generated, column.Invisible = false, nil, false
+		draft := draftColumn{Column: column, source: NewColumn}
+		if index := slices.IndexFunc(drafts, func(d draftColumn) bool { return strings.EqualFold(d.Name, column.Name) }); index >= 0 {
+			draft = drafts[index]
+			drafts = slices.Delete(drafts, index, index+1)
+		} else if column.Nullable && column.Default == nil {
+			draft.Default = &catalog.Default{}
+		}
+		selected = append(selected, draft)
+	}
+	return append(drafts, selected...)
+}
+
+func (b *tableBuilder) resolveColumn(definition *syntax.Column) catalog.Column {
+	b.checkName(1166, "column", definition.Name)
+	written := &definition.Type
+	column := catalog.Column{
+		Name: definition.Name, Type: b.resolveType(definition.Name, written), Nullable: !definition.IsNotNull,
+		AutoIncrement: definition.AutoIncrement, Invisible: definition.Invisible, SRID: definition.SRID,
+		Comment:              b.limitComment(definition.Comment, 1024, 1629, "field", definition.Name),
+		HasExplicitCollation: written.Charset != "" || written.Collation != "" || written.HasBinaryAttribute,
+	}
+	if b.err != nil {
+		return column
+	}
+	if b.session.Origin == OriginDefinition {
+		column.HasExplicitCollation = written.Charset != "" && written.Collation != ""
+	}
+	if b.isLegacyTimestamp(definition) {
+		column.Nullable = false
+	}
+	if definition.Generated != nil {
+		column.Generated = &catalog.Generated{Expression: definition.Generated.Text, Stored: definition.Stored}
+	}
+	if definition.Default != nil {
+		column.Default = b.resolveDefault(&column, definition.Default)
+	}
+	if column.Default == nil && column.Nullable && column.Generated == nil && !column.AutoIncrement {
+		column.Default = &catalog.Default{}
+	}
+	column.OnUpdateCurrentTimestamp = definition.OnUpdateScale != nil
+	kind := column.Type.Kind
+	switch {
+	case column.Generated != nil && (column.OnUpdateCurrentTimestamp || column.AutoIncrement):
+		b.fail(1221, "Incorrect usage of ON UPDATE or AUTO_INCREMENT and generated column")
+	case column.OnUpdateCurrentTimestamp && !hasCurrentTimestamp(&column.Type, *definition.OnUpdateScale):
+		b.fail(1294, "Invalid ON UPDATE clause for '%s' column", column.Name)
+	case column.AutoIncrement && !kind.IsInteger() && (b.session.isClient() || (kind != catalog.KindFloat && kind != catalog.KindDouble)):
+		b.fail(1063, "Incorrect column specifier for column '%s'", column.Name)
+	case column.SRID != nil && kind != catalog.KindGeometry:
+		b.fail(1221, "Incorrect usage of SRID and non-geometry column")
+	}
+	return column
+}
+
+func (b *tableBuilder) isLegacyTimestamp(definition *syntax.Column) bool {
+	return b.session.LegacyTimestampDefaults && b.session.Origin != OriginDefinition && definition != nil &&
+		definition.Type.Kind == catalog.KindTimestamp && !definition.IsNull && definition.Generated == nil
+}
+
+// applyLegacyTimestampDefault gives the first TIMESTAMP column automatic values, and later ones the zero date.
+func (b *tableBuilder) applyLegacyTimestampDefault() {
+	isFirst := true
+	for position := range b.table.Columns {
+		column := &b.table.Columns[position]
+		if b.isLegacyTimestamp(b.definitions[position]) && column.Default == nil {
+			if isFirst && !column.OnUpdateCurrentTimestamp {
+				column.Default, column.OnUpdateCurrentTimestamp = &catalog.Default{CurrentTimestamp: true}, true
+			} else if column.Default = (&catalog.Default{Value: rowcodec.AppendZero(nil, &column.Type)}); b.session.isClient() &&
+				b.session.isStrict() && b.session.GetConversionMode().NoZeroDate {
+				b.failInvalidDefault(column)
+			}
+		}
+		isFirst = isFirst && column.Type.Kind != catalog.KindTimestamp
+	}
+}

@@ -1,0 +1,111 @@
+package ddl
+
+import (
+	"math/big"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl/convert"
+	"github.com/transload/transload/internal/ddl/syntax"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// isLargeObject reports whether t is stored outside MySQL's row, which rules out a literal default.
+func isLargeObject(t *catalog.Type) bool {
+	return t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || t.Kind >= catalog.KindJSON
+}
+
+func hasCurrentTimestamp(t *catalog.Type, scale int) bool {
+	return (t.Kind == catalog.KindDateTime || t.Kind == catalog.KindTimestamp) && t.Scale == scale
+}
+
+func (b *tableBuilder) failInvalidDefault(column *catalog.Column) {
+	b.fail(1067, "Invalid default value for '%s'", column.Name)
+}
+
+// resolveDefault returns the default of column, or nil if MySQL ignores the clause.
+func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.Default) *catalog.Default {
+	literal := written.Literal
+	switch {
+	case column.Generated != nil:
+		b.fail(1221, "Incorrect usage of DEFAULT and generated column")
+	case literal != nil && literal.Kind == syntax.LiteralNull:
+		if column.AutoIncrement {
+			return nil
+		}
+		if !column.Nullable {
+			b.failInvalidDefault(column)
+		}
+		return &catalog.Default{}
+	case column.AutoIncrement:
+		b.failInvalidDefault(column)
+	case written.Expression != nil:
+		return &catalog.Default{Expression: written.Expression.Text}
+	case written.TimestampScale != nil:
+		if !hasCurrentTimestamp(&column.Type, *written.TimestampScale) {
+			b.failInvalidDefault(column)
+		}
+		return &catalog.Default{CurrentTimestamp: true}
+	case isLargeObject(&column.Type) && literal.Text == "":
+		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+	case isLargeObject(&column.Type):
+		b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+	default:
+		from, value := getLiteralValue(&column.Type, literal)
+		return &catalog.Default{Value: b.convertDefault(column, from, value)}
+	}
+	return nil
+}
+
+// convertDefault stores a constant in column, which MySQL does strictly whatever the sql_mode.
+func (b *tableBuilder) convertDefault(column *catalog.Column, from *catalog.Type, value rowcodec.Value) rowcodec.Value {
+	mode := b.session.GetConversionMode()
+	if !mode.Strict || !b.session.isClient() {
+		mode.NoZeroDate, mode.NoZeroInDate, mode.AllowInvalidDates = false, false, mode.AllowInvalidDates || !b.session.isClient()
+	}
+	mode.Strict = true
+	converted, err := convert.AppendValue(nil, column, from, value, mode, 1)
+	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
+		b.failWith(err)
+	} else if err != nil {
+		b.failInvalidDefault(column)
+	}
+	return converted
+}
+
+// getLiteralValue returns literal with the type that it has when it is assigned to target.
+func getLiteralValue(target *catalog.Type, literal *syntax.Literal) (*catalog.Type, rowcodec.Value) {
+	text := literal.Text
+	isBinary := literal.Kind == syntax.LiteralBinary
+	switch {
+	case isBinary && (target.Kind.IsString() || target.Kind.HasLabels()):
+	case isBinary, literal.Kind == syntax.LiteralString && target.Kind == catalog.KindBit:
+		text = new(big.Int).SetBytes([]byte(text)).String()
+		fallthrough
+	case literal.Kind == syntax.LiteralExact:
+		integer, fraction, _ := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+		for _, t := range []*catalog.Type{
+			{Kind: catalog.KindBigInt}, {Kind: catalog.KindBigInt, Unsigned: true},
+			{Kind: catalog.KindDecimal, Precision: min(len(integer)+len(fraction), 81), Scale: min(len(fraction), 80)},
+		} {
+			if value, err := rowcodec.ParseText(nil, t, []byte(text)); err == nil {
+				return t, value
+			}
+		}
+	case literal.Kind == syntax.LiteralFloat:
+		if number, err := strconv.ParseFloat(text, 64); err == nil {
+			t := &catalog.Type{Kind: catalog.KindDouble}
+			return t, rowcodec.AppendFloat(nil, t, number)
+		}
+	}
+	t := &catalog.Type{Kind: catalog.KindText, Length: catalog.LongBlobLength, Collation: literal.Collation}
+	switch literal.Collation {
+	case 0:
+		t.Collation = catalog.CollationDefault
+	case catalog.CollationBinary:
+		t.Kind = catalog.KindBlob
+	}
+	return t, []byte(text)
+}

@@ -1,0 +1,326 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl/syntax"
+)
+
+// InnoDB's limits on indexes.
+const (
+	maxIndexCount     = 64
+	maxIndexPartCount = 16
+	maxKeySize        = 3072
+)
+
+func isPrimaryKey(index *catalog.Index) bool { return index.Name == catalog.PrimaryKeyName }
+
+func findIndex(indexes []*catalog.Index, name string) int {
+	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return strings.EqualFold(index.Name, name) })
+}
+
+// buildIndexes sets b.indexes, without IDs, and makes the columns of the primary key NOT NULL.
+func (b *tableBuilder) buildIndexes() {
+	indexes := b.retainIndexes()
+	oldIndexes := slices.Clone(indexes)
+	for _, definition := range b.change.Indexes {
+		index := b.resolveIndex(definition)
+		if b.err != nil {
+			return
+		}
+		indexes = b.addIndex(indexes, oldIndexes, index)
+		if len(indexes) > maxIndexCount {
+			b.fail(1069, "Too many keys specified; max %d keys allowed", maxIndexCount)
+		}
+	}
+	for i, index := range indexes {
+		if index.Name == "" {
+			index.Name = b.generateIndexName(index, indexes[:i])
+		}
+		if findIndex(indexes, index.Name) < i {
+			if isPrimaryKey(index) {
+				b.fail(1068, "Multiple primary key defined")
+			}
+			b.fail(1061, "Duplicate key name '%s'", index.Name)
+		}
+		if isPrimaryKey(index) {
+			b.makeColumnsNotNull(index)
+		}
+	}
+	for _, index := range indexes {
+		b.checkIndex(index, slices.Contains(oldIndexes, index))
+	}
+	slices.SortStableFunc(indexes, func(x, y *catalog.Index) int { return cmp.Compare(b.getIndexRank(x), b.getIndexRank(y)) })
+	for ordinal, index := range indexes {
+		index.Ordinal = ordinal
+	}
+	if b.indexes = indexes; len(indexes) > 0 && indexes[0].Invisible && b.canBePrimary(indexes[0]) {
+		b.fail(3522, "A primary key index cannot be invisible")
+	}
+}
+
+// retainIndexes returns copies of the old indexes that are not dropped, over the new column positions.
+func (b *tableBuilder) retainIndexes() []*catalog.Index {
+	var remaining []*catalog.Index
+	if !b.isCreate() {
+		remaining = b.old.ListUserIndexes()
+	}
+	for _, name := range b.change.DropIndexes {
+		if i := findIndex(remaining, name); i >= 0 {
+			remaining = slices.Delete(remaining, i, i+1)
+		} else {
+			b.failCannotDrop(name)
+		}
+	}
+	indexes := make([]*catalog.Index, len(remaining))
+	for i, old := range remaining {
+		indexes[i] = new(*old)
+		indexes[i].ID, indexes[i].Parts = 0, b.retainParts(old)
+	}
+	for _, rename := range b.change.IndexRenames {
+		if strings.EqualFold(rename.From, catalog.PrimaryKeyName) || strings.EqualFold(rename.To, catalog.PrimaryKeyName) {
+			b.fail(1280, "Incorrect index name 'PRIMARY'")
+		} else if i := b.findExistingIndex(remaining, rename.From); i >= 0 {
+			indexes[i].Name, indexes[i].Implicit = rename.To, false
+		}
+	}
+	for _, visibility := range b.change.IndexVisibilities {
+		if i := b.findExistingIndex(remaining, visibility.Name); i >= 0 {
+			indexes[i].Invisible = visibility.Invisible
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index *catalog.Index) bool { return len(index.Parts) == 0 })
+}
+
+func (b *tableBuilder) findExistingIndex(indexes []*catalog.Index, name string) int {
+	i := findIndex(indexes, name)
+	if i < 0 {
+		b.fail(1176, "Key '%s' doesn't exist in table '%s'", name, b.old.Name)
+	}
+	return i
+}
+
+func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
+	var parts []catalog.IndexPart
+	for _, part := range old.Parts {
+		if part.Expression == "" {
+			if part.Column = b.findNewPosition(part.Column); part.Column < 0 {
+				continue
+			}
+			if t := &b.table.Columns[part.Column].Type; !t.Kind.IsString() || (!isLargeObject(t) && part.PrefixLength >= t.Length) {
+				part.PrefixLength = 0
+			}
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
+	index := definition.Index
+	switch {
+	case definition.IsPrimary:
+		index.Name = catalog.PrimaryKeyName
+	case strings.EqualFold(index.Name, catalog.PrimaryKeyName) || strings.HasSuffix(index.Name, " "):
+		b.fail(1280, "Incorrect index name '%s'", index.Name)
+	}
+	index.Comment = b.limitComment(index.Comment, 1024, 1688, "index", index.Name)
+	if len(definition.KeyParts) > maxIndexPartCount {
+		b.fail(1070, "Too many key parts specified; max %d parts allowed", maxIndexPartCount)
+		return &index
+	}
+	for _, written := range definition.KeyParts {
+		part := catalog.IndexPart{Descending: written.Descending}
+		if written.Expression != nil {
+			b.checkFunctionalPart(definition, written.Expression)
+			index.Kind, part.Expression = catalog.IndexFunctional, written.Expression.Text
+		} else if part.Column = b.table.FindColumn(written.Column); part.Column < 0 {
+			b.fail(1072, "Key column '%s' doesn't exist in table", written.Column)
+		} else if slices.ContainsFunc(index.Parts, func(other catalog.IndexPart) bool { return other.Expression == "" && other.Column == part.Column }) {
+			b.fail(1060, "Duplicate column name '%s'", written.Column)
+		} else if definition.Kind == catalog.IndexOrdered {
+			part.PrefixLength = b.resolvePrefixLength(&b.table.Columns[part.Column], written.PrefixLength)
+		}
+		if index.Parts = append(index.Parts, part); len(definition.KeyParts) == 1 && part.Expression == "" && b.err == nil &&
+			index.Kind == catalog.IndexOrdered && !index.Unique && b.table.Columns[part.Column].Type.Kind == catalog.KindGeometry {
+			index.Kind = catalog.IndexSpatial
+		}
+	}
+	return &index
+}
+
+func (b *tableBuilder) checkFunctionalPart(definition *syntax.Index, expression *syntax.Expression) {
+	switch {
+	case definition.IsPrimary:
+		b.fail(3756, "The primary key cannot be a functional index")
+	case definition.Kind != catalog.IndexOrdered:
+		b.fail(3759, "Fulltext and spatial functional indexes are not supported.")
+	case expression.IsColumn:
+		b.fail(3762, "Functional index on a column is not allowed. Consider using a regular index instead.")
+	case definition.Unique:
+		b.refuse("unique functional indexes; use a unique index on a generated column")
+	}
+	b.checkExpression(indexContext, definition.Name, expression, false)
+}
+
+func (b *tableBuilder) resolvePrefixLength(column *catalog.Column, length int) int {
+	t := &column.Type
+	switch {
+	case length == syntax.NoLength:
+		return 0
+	case length == 0:
+		b.fail(1391, "Key part '%s' length cannot be 0", column.Name)
+	case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || (t.Kind.IsString() && length < t.Length):
+		return length
+	case !t.Kind.IsString() || length > t.Length:
+		b.fail(1089, "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, "+
+			"or the storage engine doesn't support unique prefix keys")
+	}
+	return 0
+}
+
+// addIndex appends index. Of it and the first earlier index that is redundant with it, MySQL drops
+// the one that exists only for a foreign key.
+func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *catalog.Index) []*catalog.Index {
+	for i := 0; i < len(indexes); i++ {
+		other := indexes[i]
+		// SHOW CREATE TABLE does not tell that an index is implicit, so the source may have dropped one
+		// that is still here, and may now use its name again.
+		isStale := !b.session.isClient() && !other.Unique && slices.Contains(oldIndexes, other) && strings.EqualFold(other.Name, index.Name)
+		switch {
+		case other.Implicit && covers(index, other):
+		case index.Implicit && covers(other, index):
+			return indexes
+		case !isStale:
+			continue
+		}
+		indexes = slices.Delete(indexes, i, i+1)
+		i--
+	}
+	return append(indexes, index)
+}
+
+// covers reports whether index starts with the columns of the implicit index.
+func covers(index, implicit *catalog.Index) bool {
+	columns := make([]int, len(implicit.Parts))
+	for i, part := range implicit.Parts {
+		columns[i] = part.Column
+	}
+	return index.StartsWith(columns)
+}
+
+func (b *tableBuilder) generateIndexName(index *catalog.Index, earlier []*catalog.Index) string {
+	base := "functional_index"
+	if index.Parts[0].Expression == "" {
+		base = b.table.Columns[index.Parts[0].Column].Name
+	}
+	name := base
+	for suffix := 2; findIndex(earlier, name) >= 0 || strings.EqualFold(name, catalog.PrimaryKeyName); suffix++ {
+		name = base[:min(len(base), syntax.MaxNameLength-3)] + "_" + strconv.Itoa(suffix)
+	}
+	return strings.ToValidUTF8(name, "")
+}
+
+func (b *tableBuilder) makeColumnsNotNull(primary *catalog.Index) {
+	for _, part := range primary.Parts {
+		column, definition := &b.table.Columns[part.Column], b.definitions[part.Column]
+		switch {
+		case isVirtual(column):
+			b.fail(3106, "'Defining a virtual generated column as primary key' is not supported for generated columns.")
+		case definition != nil && definition.IsNull:
+			b.fail(1171, "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead")
+		}
+		if column.Nullable = false; column.Default != nil && column.Default.IsNull() {
+			column.Default = nil
+		}
+	}
+}
+
+func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
+	keySize := 0
+	for i := range index.Parts {
+		part := &index.Parts[i]
+		if part.Expression != "" {
+			b.checkExpression(indexContext, index.Name, b.parseStored(part.Expression), isOld)
+			continue
+		}
+		column := &b.table.Columns[part.Column]
+		switch t := &column.Type; {
+		case index.Kind == catalog.IndexFullText:
+			if !t.Kind.IsText() || t.Collation != b.table.Columns[index.Parts[0].Column].Type.Collation {
+				b.fail(1283, "Column '%s' cannot be part of FULLTEXT index", column.Name)
+			}
+		case index.Kind == catalog.IndexSpatial && t.Kind != catalog.KindGeometry:
+			b.fail(1687, "A SPATIAL index may only contain a geometrical type column")
+		case index.Kind == catalog.IndexSpatial:
+			if column.Nullable {
+				b.fail(1252, "All parts of a SPATIAL index must be NOT NULL")
+			}
+		case t.Kind == catalog.KindJSON:
+			b.fail(3152, "JSON column '%s' supports indexing only via generated columns on a specified JSON path.", column.Name)
+		case t.Kind == catalog.KindGeometry, t.Kind == catalog.KindVector:
+			b.fail(3728, "Column '%s' of type %s cannot be part of this index", column.Name, t.Name())
+		case isLargeObject(t) && part.PrefixLength == 0:
+			b.fail(1170, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
+		case t.MaxSize() == 0:
+			b.fail(1167, "The used storage engine can't index column '%s'", column.Name)
+		default:
+			keySize += b.limitPartSize(index, part, t)
+		}
+	}
+	if keySize > maxKeySize {
+		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
+	}
+}
+
+// limitPartSize returns the bytes of a part. Outside strict mode MySQL shortens a long part of a
+// non-unique index.
+func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPart, t *catalog.Type) int {
+	if !t.Kind.IsString() {
+		return t.MaxSize()
+	}
+	characterSize := t.Collation.MaxBytesPerCharacter()
+	limit := maxKeySize
+	if isLargeObject(t) {
+		limit = min(limit, t.Length)
+	}
+	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit || index.Unique {
+		return size
+	}
+	b.failIfStrict(1071, "Specified key was too long; max key length is %d bytes", limit)
+	part.PrefixLength = limit / characterSize
+	return part.PrefixLength * characterSize
+}
+
+// getIndexRank orders indexes as MySQL does, so that the first one is the best primary index.
+func (b *tableBuilder) getIndexRank(index *catalog.Index) int {
+	switch {
+	case isPrimaryKey(index):
+		return 0
+	case index.Kind == catalog.IndexFullText:
+		return 10
+	case !index.Unique:
+		return 9
+	}
+	var isNullable, isVirtualKey, isPrefix int
+	for _, part := range index.Parts {
+		if column := &b.table.Columns[part.Column]; column.Nullable {
+			isNullable = 1
+		} else if isVirtual(column) {
+			isVirtualKey = 1
+		}
+		if part.PrefixLength > 0 {
+			isPrefix = 1
+		}
+	}
+	if isNullable == 1 {
+		isVirtualKey = 0
+	}
+	return 1 + 4*isNullable + 2*isVirtualKey + isPrefix
+}
+
+func (b *tableBuilder) canBePrimary(index *catalog.Index) bool { return b.getIndexRank(index) <= 1 }

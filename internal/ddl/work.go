@@ -1,0 +1,299 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl/convert"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/rowcodec/scalar"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// NewColumn is the ColumnSource.Position of a column that the old table lacks.
+const NewColumn = -1
+
+// Work is what must be done for each existing row before a changed table definition is published.
+type Work struct {
+	Old, New *catalog.Table
+	// Columns tells how each of New.Columns gets its value.
+	Columns []ColumnSource
+	// Indexes must be filled. If they include New.Primary, the rows are written again.
+	Indexes []*catalog.Index
+	// DeleteCondition, unless empty, is true for the rows of New that are dropped.
+	DeleteCondition string
+	// Conditions and ForeignKeys must hold for every row of New.
+	Conditions  []Condition
+	ForeignKeys []*catalog.ForeignKey
+	// RowError, if set, is the result of the statement on a table that has a row.
+	RowError error
+	// NumbersRows gives the next AUTO_INCREMENT value, in key order, to each row that has NULL in that
+	// column, or zero unless KeepsZero.
+	NumbersRows, KeepsZero bool
+}
+
+// RewritesRows reports whether the rows get new keys or values.
+func (w *Work) RewritesRows() bool { return slices.Contains(w.Indexes, w.New.Primary) }
+
+// ColumnSource derives the value of a column from an old row.
+type ColumnSource struct {
+	// Position is that of the value in the old row. For a NewColumn the value is Constant.
+	Position int
+	Constant rowcodec.Value
+	// Converts tells that the old value changes its type.
+	Converts bool
+	// Expression, if set, is evaluated on the new row, after the columns without one.
+	Expression string
+	// NullReplacement is the value that replaces NULL. NullError, if set, is the result of a NULL.
+	NullReplacement rowcodec.Value
+	NullError       error
+}
+
+func (s *ColumnSource) changesValue() bool {
+	return s.Converts || s.Expression != "" || s.NullReplacement != nil
+}
+
+// Condition is a boolean expression that fails with Error where it is false.
+type Condition struct {
+	Expression string
+	Error      error
+}
+
+// planStorage decides which stored data stays valid, and assigns IDs to the rest.
+func (b *tableBuilder) planStorage() {
+	b.selectStoredIndexes()
+	if b.isCreate() {
+		b.replaceStorage(b.table)
+		b.planCounter()
+		return
+	}
+	work := &b.work
+	work.Old, work.New = b.old, b.table
+	for position := range b.table.Columns {
+		work.Columns = append(work.Columns, b.planColumn(position))
+	}
+	b.planConditions()
+	rewrites := work.DeleteCondition != "" || work.NumbersRows || !b.hasSameEntries(b.old.Primary, b.table.Primary) ||
+		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.changesValue() })
+	if rewrites || b.removesAllRows {
+		b.replaceStorage(b.table)
+		b.table.AutoIncrementCounterID, work.Indexes = b.old.AutoIncrementCounterID, b.table.ListStoredIndexes()
+	} else {
+		b.keepRows()
+	}
+	b.planCounter()
+	if b.removesAllRows {
+		return
+	}
+	if len(work.Indexes)+len(work.Conditions)+len(work.ForeignKeys) > 0 || work.RowError != nil ||
+		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.NullError != nil }) {
+		b.result.Work = work
+	}
+}
+
+// selectStoredIndexes divides b.indexes among the fields of the table, and adds the hidden indexes.
+func (b *tableBuilder) selectStoredIndexes() {
+	table, indexes := b.table, b.indexes
+	table.Indexes, table.DeclaredIndexes = nil, nil
+	if len(indexes) > 0 && b.canBePrimary(indexes[0]) {
+		table.Primary, indexes = indexes[0], indexes[1:]
+	} else {
+		table.Primary = &catalog.Index{Kind: catalog.IndexRowID, Unique: true}
+		indexes = append(slices.Clone(indexes), &catalog.Index{Kind: catalog.IndexRowHash, Parts: b.selectHashedParts()})
+	}
+	for _, index := range indexes {
+		if index.Kind == catalog.IndexOrdered || index.Kind == catalog.IndexRowHash {
+			table.Indexes = append(table.Indexes, index)
+		} else {
+			table.DeclaredIndexes = append(table.DeclaredIndexes, index)
+		}
+	}
+}
+
+// selectHashedParts keeps the old parts if it can, so that ADD COLUMN stays instant. It leaves out
+// JSON and virtual columns, whose bytes may differ between a snapshot and the stream.
+func (b *tableBuilder) selectHashedParts() []catalog.IndexPart {
+	isHashable := func(position int) bool {
+		column := &b.table.Columns[position]
+		return column.Type.Kind != catalog.KindJSON && !isVirtual(column)
+	}
+	if old := b.old.RowHashIndex(); old != nil {
+		parts := b.retainParts(old)
+		if len(parts) == len(old.Parts) && !slices.ContainsFunc(parts, func(part catalog.IndexPart) bool { return !isHashable(part.Column) }) {
+			return parts
+		}
+	}
+	var parts []catalog.IndexPart
+	for position := range b.table.Columns {
+		if isHashable(position) {
+			parts = append(parts, catalog.IndexPart{Column: position})
+		}
+	}
+	return parts
+}
+
+// hasSameEntries reports whether index would get exactly the entries of old, and they are known to
+// satisfy it, provided that no value changes.
+func (b *tableBuilder) hasSameEntries(old, index *catalog.Index) bool {
+	return old.Kind == index.Kind && (old.Unique || !index.Unique) && slices.EqualFunc(old.Parts, index.Parts, func(x, y catalog.IndexPart) bool {
+		return x.Column == b.sources[y.Column] && x.PrefixLength == y.PrefixLength && x.Descending == y.Descending &&
+			convert.KeepsKeys(&b.table.Columns[y.Column].Type, &b.old.Columns[x.Column].Type)
+	})
+}
+
+// keepRows maps the stored cells to the new columns, and reuses each index that stays valid.
+func (b *tableBuilder) keepRows() {
+	table := b.table
+	table.Primary.ID, table.CellColumns = b.old.Primary.ID, nil
+	for cell := range max(len(b.old.CellColumns), len(b.old.Columns)) {
+		position := cell
+		if b.old.CellColumns != nil {
+			position = b.old.CellColumns[cell]
+		}
+		if position != catalog.DroppedColumn {
+			position = b.findNewPosition(position)
+		}
+		table.CellColumns = append(table.CellColumns, position)
+	}
+	for position, source := range b.sources {
+		if source == NewColumn {
+			table.CellColumns = append(table.CellColumns, position)
+			table.Columns[position].Backfill = b.work.Columns[position].Constant
+		} else {
+			table.Columns[position].Backfill = b.old.Columns[source].Backfill
+		}
+	}
+	if len(table.CellColumns) == len(table.Columns) && slices.IsSorted(table.CellColumns) {
+		table.CellColumns = nil
+	}
+	unused := slices.Clone(b.old.Indexes)
+	for _, index := range table.Indexes {
+		if i := slices.IndexFunc(unused, func(old *catalog.Index) bool { return b.hasSameEntries(old, index) }); i >= 0 {
+			index.ID = unused[i].ID
+			unused = slices.Delete(unused, i, i+1)
+		} else {
+			index.ID = b.allocateID()
+			b.work.Indexes = append(b.work.Indexes, index)
+		}
+	}
+}
+
+func (b *tableBuilder) planCounter() {
+	position := b.table.FindAutoIncrementColumn()
+	if position < 0 {
+		return
+	}
+	if !b.isCreate() && (b.nextAutoIncrement != nil || b.removesAllRows || b.old.FindAutoIncrementColumn() < 0) {
+		b.table.AutoIncrementCounterID, b.result.RecountTable = b.allocateID(), b.table
+	}
+	if b.work.NumbersRows {
+		b.result.RecountTable = b.table
+	}
+	if next := b.nextAutoIncrement; next != nil && *next > 1 {
+		b.result.Counters = append(b.result.Counters, Counter{ID: b.table.AutoIncrementCounterID, Value: *next - 1})
+	}
+}
+
+func (b *tableBuilder) planColumn(position int) ColumnSource {
+	column, source := &b.table.Columns[position], ColumnSource{Position: b.sources[position]}
+	if source.Position == NewColumn {
+		return b.planNewColumn(column)
+	}
+	old := &b.old.Columns[source.Position]
+	source.Converts = !convert.KeepsBytes(&column.Type, &old.Type)
+	if column.SRID != nil && (old.SRID == nil || *old.SRID != *column.SRID) && b.session.isClient() {
+		b.work.RowError = sqlerror.NewUnsupported("adding an SRID to column %s of a table with rows", column.Name)
+	}
+	switch {
+	case column.Generated != nil:
+		if source.Converts || old.Generated == nil || old.Generated.Expression != column.Generated.Expression ||
+			b.hasChangedInput(column.Generated.Expression) {
+			source.Converts, source.Expression = false, column.Generated.Expression
+		}
+	case column.AutoIncrement && (!old.AutoIncrement || source.Converts):
+		// MySQL keeps the zeros of a column that was AUTO_INCREMENT before.
+		b.work.KeepsZero = old.AutoIncrement || b.session.hasMode("NO_AUTO_VALUE_ON_ZERO")
+		b.work.NumbersRows = !old.AutoIncrement
+		return source
+	}
+	switch {
+	case column.Nullable || !old.Nullable:
+	case column.Type.Kind == catalog.KindTimestamp && column.Generated == nil && (b.session.LegacyTimestampDefaults || !b.session.isStrict()):
+		source.NullError = sqlerror.NewUnsupported("replacing NULL in TIMESTAMP column %s", column.Name)
+	case b.session.isStrict() && source.Converts:
+		source.NullError = sqlerror.New(sqlerror.DataTruncated, "Data truncated for column '%s'", column.Name)
+	case b.session.isStrict() || column.Type.Kind == catalog.KindGeometry:
+		source.NullError = sqlerror.New(1138, "Invalid use of NULL value")
+	case column.Type.Kind == catalog.KindEnum:
+		source.NullReplacement = rowcodec.AppendUint(nil, &column.Type, 0)
+	default:
+		source.NullReplacement = rowcodec.AppendZero(nil, &column.Type)
+	}
+	if !b.session.isClient() && b.session.isStrict() && !sqlerror.HasNumber(source.NullError, sqlerror.NotSupportedYet) {
+		// The source has found no NULL.
+		source.NullError = nil
+	}
+	return source
+}
+
+// hasChangedInput reports whether a column of expression is new, or differs in type or generation.
+func (b *tableBuilder) hasChangedInput(expression string) bool {
+	return slices.ContainsFunc(b.parseStored(expression).Columns, func(name string) bool {
+		position := b.table.FindColumn(name)
+		if b.sources[position] == NewColumn {
+			return true
+		}
+		column, old := &b.table.Columns[position], &b.old.Columns[b.sources[position]]
+		return !convert.KeepsKeys(&column.Type, &old.Type) || (old.Nullable && !column.Nullable) ||
+			(position < len(b.work.Columns) && b.work.Columns[position].Expression != "")
+	})
+}
+
+func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
+	source, t := ColumnSource{Position: NewColumn, Expression: getExpression(column)}, &column.Type
+	switch {
+	case column.AutoIncrement:
+		b.work.NumbersRows = true
+	case source.Expression != "":
+		if slices.ContainsFunc(b.parseStored(source.Expression).Functions, func(name string) bool { return slices.Contains(unsafeFunctions, name) }) {
+			b.fail(1674, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
+		}
+		if !column.Nullable {
+			source.NullError = sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
+		}
+	case column.Default != nil && column.Default.CurrentTimestamp:
+		zone := b.session.GetConversionMode().TimeZone
+		if t.Kind == catalog.KindTimestamp {
+			zone = time.UTC
+		} else if zone == nil {
+			b.work.RowError = sqlerror.NewUnsupported("filling DATETIME column %s with the current time in an unknown time zone", column.Name)
+		}
+		source.Constant = rowcodec.AppendDateTime(nil, t, scalar.NewDateTime(b.session.Time.In(cmp.Or(zone, time.UTC))))
+	case column.Default != nil:
+		source.Constant = column.Default.Value
+	case column.Nullable:
+	default:
+		source.Constant = rowcodec.AppendZero(nil, t)
+		if mode := b.session.GetConversionMode(); t.Kind == catalog.KindGeometry {
+			b.work.RowError = sqlerror.New(1138, "Invalid use of NULL value")
+		} else if (t.Kind == catalog.KindDate || t.Kind == catalog.KindDateTime) && mode.Strict && mode.NoZeroDate && b.session.isClient() {
+			b.work.RowError = sqlerror.New(sqlerror.IncorrectValue, "Incorrect %s value: '0000-00-00' for column '%s' at row 1", t.Name(), column.Name)
+		}
+	}
+	return source
+}
+
+// planConditions selects the checks that existing rows may violate.
+func (b *tableBuilder) planConditions() {
+	if !b.session.isClient() {
+		return
+	}
+	for _, check := range b.table.Checks {
+		if check.Enforced && (!slices.Contains(b.old.Checks, check) || b.hasChangedInput(check.Expression)) {
+			b.work.Conditions = append(b.work.Conditions,
+				Condition{check.Expression, sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)})
+		}
+	}
+}
