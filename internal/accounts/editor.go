@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // editor applies one statement to a copy of a Set.
@@ -38,7 +38,7 @@ func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
 		return nil, err
 	}
 	if statement == nil || statement.IsQuery() || remainder != "" {
-		return nil, sqlerror.NewUnsupported("%s as an account statement", sqltoken.Redact(text, session.Mode, 100))
+		return nil, sqlerror.NewUnsupported("%s as an account statement", sqllexer.Redact(text, session.Mode, 100))
 	}
 	e, err := s.edit(statement, NewUnrestrictedAccess(), true)
 	if err != nil {

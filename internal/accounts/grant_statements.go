@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // privilegeClause is "privileges ON object" of GRANT and REVOKE.
@@ -20,9 +20,9 @@ type privilegeClause struct {
 
 // isPrivilegeClause reports whether ON comes before terminator, which distinguishes privileges from roles.
 func (p *parser) isPrivilegeClause(terminator string) bool {
-	lookahead := p.Scanner
-	for token := lookahead.Next(); token.Kind != sqltoken.End && !token.IsWord(terminator) && !token.IsSymbol(';'); token = lookahead.Next() {
-		if token.IsWord("ON") {
+	lookahead := p.Cursor
+	for token := lookahead.Advance(); token.Kind != sqllexer.End && !token.Is(terminator) && !token.Is(";"); token = lookahead.Advance() {
+		if token.Is("ON") {
 			return true
 		}
 	}
@@ -31,10 +31,10 @@ func (p *parser) isPrivilegeClause(terminator string) bool {
 
 func (p *parser) parsePrivilegeClause() privilegeClause {
 	clause := privilegeClause{columns: map[string]Privilege{}}
-	for p.parsePrivilege(&clause); p.AcceptSymbol(','); {
+	for p.parsePrivilege(&clause); p.Accept(","); {
 		p.parsePrivilege(&clause)
 	}
-	p.expectWords("ON")
+	p.Expect("ON")
 	clause.object = p.parseObject()
 	level := clause.object.Level
 	if clause.all {
@@ -42,19 +42,19 @@ func (p *parser) parsePrivilegeClause() privilegeClause {
 	}
 	switch {
 	case len(clause.dynamic) > 0 && level != GlobalLevel:
-		p.fail(sqlerror.New(3619, "Illegal privilege level specified for %s", clause.dynamic[0]))
+		p.Fail(sqlerror.New(3619, "Illegal privilege level specified for %s", clause.dynamic[0]))
 	case clause.static&^level.getValidPrivileges() != 0 && level == DatabaseLevel:
-		p.fail(sqlerror.New(1221, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES"))
+		p.Fail(sqlerror.New(1221, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES"))
 	case clause.static&^level.getValidPrivileges() != 0, len(clause.columns) > 0 && level != TableLevel:
-		p.fail(sqlerror.New(1144, "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"))
+		p.Fail(sqlerror.New(1144, "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"))
 	}
 	return clause
 }
 
 func (p *parser) parsePrivilege(clause *privilegeClause) {
 	var words []string
-	for next := p.Peek(); next.Kind == sqltoken.Word && !next.IsWord("ON"); next = p.Peek() {
-		words = append(words, strings.ToUpper(p.Next().Text))
+	for next := p.Token; next.Kind == sqllexer.Word && !next.Is("ON"); next = p.Token {
+		words = append(words, strings.ToUpper(p.Advance().Text))
 	}
 	name := strings.Join(words, " ")
 	position := slices.Index(privilegeNames, name)
@@ -67,12 +67,12 @@ func (p *parser) parsePrivilege(clause *privilegeClause) {
 	case position < 0 && len(words) == 1 && strings.Contains(name, "_"):
 		clause.dynamic = append(clause.dynamic, name)
 	case position < 0:
-		p.failSyntax("a privilege")
-	case Privilege(1<<position)&columnPrivileges != 0 && p.AcceptSymbol('('):
-		for _, column := range parseList(p, p.parseIdentifier) {
+		p.FailSyntax()
+	case Privilege(1<<position)&columnPrivileges != 0 && p.Accept("("):
+		for _, column := range sqllexer.ParseList(&p.Cursor, p.parseIdentifier) {
 			clause.columns[strings.ToLower(column)] |= 1 << position
 		}
-		p.expectSymbol(')')
+		p.Expect(")")
 	default:
 		clause.static |= 1 << position
 	}
@@ -81,29 +81,29 @@ func (p *parser) parsePrivilege(clause *privilegeClause) {
 func (p *parser) parseObject() Object {
 	object := Object{Level: TableLevel, Database: p.session.Database}
 	switch {
-	case p.AcceptWords("PROCEDURE"):
+	case p.Accept("PROCEDURE"):
 		object.Level = ProcedureLevel
-	case p.AcceptWords("FUNCTION"):
+	case p.Accept("FUNCTION"):
 		object.Level = FunctionLevel
 	default:
-		p.AcceptWords("TABLE")
+		p.Accept("TABLE")
 	}
-	wildcard := p.AcceptSymbol('*')
-	if wildcard && p.AcceptSymbol('.') {
-		p.expectSymbol('*')
+	wildcard := p.Accept("*")
+	if wildcard && p.Accept(".") {
+		p.Expect("*")
 		return Object{Level: GlobalLevel}
 	}
 	if !wildcard {
-		if object.Name = p.parseIdentifier(); p.AcceptSymbol('.') {
+		if object.Name = p.parseIdentifier(); p.Accept(".") {
 			object.Database = object.Name
-			if wildcard = p.AcceptSymbol('*'); !wildcard {
+			if wildcard = p.Accept("*"); !wildcard {
 				object.Name = p.parseIdentifier()
 			}
 		}
 	}
 	switch {
 	case object.Database == "":
-		p.fail(sqlerror.New(sqlerror.NoDatabaseSelected, "No database selected"))
+		p.Fail(sqlerror.New(sqlerror.NoDatabaseSelected, "No database selected"))
 	case wildcard:
 		return Object{Level: DatabaseLevel, Database: object.Database}
 	case object.Level != TableLevel:
@@ -173,20 +173,20 @@ func (a *Account) canGrantDynamic(name string) bool {
 func (p *parser) parseGrant() {
 	if !p.isPrivilegeClause("TO") {
 		roles := p.parseNames()
-		p.expectWords("TO")
+		p.Expect("TO")
 		names := p.parseNames()
-		adminOption := p.AcceptWords("WITH", "ADMIN", "OPTION")
+		adminOption := p.Accept("WITH", "ADMIN", "OPTION")
 		p.statement.apply = func(e *editor) error { return e.grantRoles(roles, names, adminOption) }
 		return
 	}
 	clause := p.parsePrivilegeClause()
-	p.expectWords("TO")
+	p.Expect("TO")
 	names := p.parseNames()
-	grantOption := p.AcceptWords("WITH", "GRANT", "OPTION")
+	grantOption := p.Accept("WITH", "GRANT", "OPTION")
 	if grantOption && (len(clause.dynamic) == 0 || clause.static != 0) {
 		clause.static |= GrantOption
 	}
-	if p.AcceptWords("AS") {
+	if p.Accept("AS") {
 		p.refuse("GRANT ... AS")
 	}
 	p.statement.apply = func(e *editor) error {
@@ -215,7 +215,7 @@ func (a *Account) grant(clause privilegeClause, grantOption bool) {
 }
 
 func (p *parser) parseRevoke() {
-	ifExists := p.AcceptWords("IF", "EXISTS")
+	ifExists := p.Accept("IF", "EXISTS")
 	var authorize func(*editor) error
 	var revoke func(*Account) error
 	switch {
@@ -223,10 +223,10 @@ func (p *parser) parseRevoke() {
 		clause := p.parsePrivilegeClause()
 		authorize = func(e *editor) error { return e.checkGrantor(clause) }
 		revoke = func(account *Account) error { return account.revoke(clause, ifExists) }
-	case p.AcceptWords("ALL"):
-		p.AcceptWords("PRIVILEGES")
-		p.expectSymbol(',')
-		p.expectWords("GRANT", "OPTION")
+	case p.Accept("ALL"):
+		p.Accept("PRIVILEGES")
+		p.Expect(",")
+		p.Expect("GRANT", "OPTION")
 		authorize = func(e *editor) error { return e.actor.CheckGlobal(CreateUser) }
 		revoke = func(account *Account) error {
 			account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
@@ -240,9 +240,9 @@ func (p *parser) parseRevoke() {
 			return nil
 		}
 	}
-	p.expectWords("FROM")
+	p.Expect("FROM")
 	names := p.parseNames()
-	ignoreUnknown := p.AcceptWords("IGNORE", "UNKNOWN", "USER")
+	ignoreUnknown := p.Accept("IGNORE", "UNKNOWN", "USER")
 	p.statement.apply = func(e *editor) error {
 		err := authorize(e)
 		for index := 0; index < len(names) && err == nil; index++ {

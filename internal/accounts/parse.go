@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const (
@@ -34,16 +34,14 @@ type Session struct {
 	// Account is CURRENT_USER.
 	Account  Name
 	Database string
-	Mode     sqltoken.Mode
+	Mode     sqllexer.Mode
 }
 
-// parser is a recursive-descent parser. After the first error it produces zero values and consumes nothing, so
-// every loop ends. Its messages never quote the statement, which may hold a password.
+// parser reports syntax errors without quoting the statement, which may hold a password.
 type parser struct {
-	sqltoken.Scanner
+	sqllexer.Cursor
 	session   Session
 	statement *Statement
-	err       error
 }
 
 var statementParsers = []struct {
@@ -69,127 +67,80 @@ var statementParsers = []struct {
 // Parse parses the first statement of text and returns the text after it.
 // The statement is nil, without an error, if it is not an account statement.
 func Parse(session Session, text string) (statement *Statement, remainder string, err error) {
-	scanner := sqltoken.NewScanner(text, session.Mode)
+	cursor := sqllexer.NewCursor(text, session.Mode)
 	for _, candidate := range statementParsers {
-		if !scanner.AcceptWords(candidate.keywords...) {
+		if !cursor.Accept(candidate.keywords...) {
 			continue
 		}
-		p := &parser{Scanner: scanner, session: session, statement: &Statement{}}
+		p := &parser{Cursor: cursor, session: session, statement: &Statement{}}
 		candidate.parse(p)
-		p.statement.text = text[:p.Offset()]
-		remainder, ok := p.AcceptEnd()
+		p.statement.text = text[:p.Previous.EndOffset()]
+		remainder, ok := p.GetRemainder()
 		if !ok {
-			p.failSyntax("the end of the statement")
+			p.FailSyntax()
 		}
-		if p.err != nil {
-			return nil, "", p.err
+		if sqlerror.HasNumber(p.Err(), sqlerror.ParseError) {
+			return nil, "", sqlerror.New(sqlerror.ParseError, "You have an error in the syntax of %s", strings.Join(candidate.keywords, " "))
+		} else if p.Err() != nil {
+			return nil, "", p.Err()
 		}
 		return p.statement, remainder, nil
 	}
 	return nil, "", nil
 }
 
-func (p *parser) fail(err error) {
-	if p.err == nil {
-		p.err = err
-		p.Scanner = sqltoken.NewScanner("", p.session.Mode)
-	}
-}
-
-func (p *parser) failSyntax(expected string) {
-	p.fail(sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; expected %s at byte %d", expected, p.Peek().Offset))
-}
-
-func (p *parser) refuse(feature string) { p.fail(sqlerror.NewUnsupported("%s", feature)) }
-
-func (p *parser) expectWords(words ...string) {
-	if !p.AcceptWords(words...) {
-		p.failSyntax(strings.Join(words, " "))
-	}
-}
-
-func (p *parser) expectSymbol(symbol byte) {
-	if !p.AcceptSymbol(symbol) {
-		p.failSyntax("'" + string(symbol) + "'")
-	}
-}
-
-// parseValue returns the value of the next token, which must be of one of the kinds.
-func (p *parser) parseValue(description string, kinds ...sqltoken.Kind) string {
-	for _, kind := range kinds {
-		if p.Peek().Kind == kind {
-			return string(p.session.Mode.AppendValue(nil, p.Next()))
-		}
-	}
-	p.failSyntax(description)
-	return ""
-}
+func (p *parser) refuse(feature string) { p.Fail(sqlerror.NewUnsupported("%s", feature)) }
 
 func (p *parser) parseIdentifier() string {
-	return p.parseValue("an identifier", sqltoken.Word, sqltoken.QuotedIdentifier)
+	return p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier)
 }
 
 func (p *parser) parseIdentifierOrString() string {
-	return p.parseValue("a name", sqltoken.Word, sqltoken.QuotedIdentifier, sqltoken.String)
+	return p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String)
 }
 
 func (p *parser) parseInteger() int {
-	value, err := strconv.Atoi(p.parseValue("an integer", sqltoken.Integer))
+	value, err := strconv.Atoi(p.ExpectKind(sqllexer.Integer))
 	if err != nil {
-		p.failSyntax("an integer")
+		p.FailSyntax()
 	}
 	return value
 }
 
 func (p *parser) parseName() Name {
-	if start := p.Peek(); start.IsWord("CURRENT_USER") || start.IsWord("USER") && p.isFunctionCall() {
-		p.Next()
-		if p.AcceptSymbol('(') {
-			p.expectSymbol(')')
+	if start := p.Token; start.Is("CURRENT_USER") || start.Is("USER") && p.Peek().Is("(") {
+		p.Advance()
+		if p.Accept("(") {
+			p.Expect(")")
 		}
 		return p.session.Account
 	}
 	name := Name{User: p.parseIdentifierOrString(), Host: "%"}
-	if p.AcceptSymbol('@') {
+	if p.Accept("@") {
 		name.Host = strings.ToLower(p.parseHost())
 	}
 	if !utf8.ValidString(name.User+name.Host) || utf8.RuneCountInString(name.User) > maxUserLength || len(name.Host) > maxHostLength {
-		p.fail(sqlerror.New(1470, "An account name must be UTF-8, with at most %d characters for the user and %d for the host", maxUserLength, maxHostLength))
+		p.Fail(sqlerror.New(1470, "An account name must be UTF-8, with at most %d characters for the user and %d for the host", maxUserLength, maxHostLength))
 	}
 	return name
 }
 
-func (p *parser) isFunctionCall() bool {
-	lookahead := p.Scanner
-	lookahead.Next()
-	return lookahead.AcceptSymbol('(')
-}
-
 // parseHost joins the adjacent tokens of an unquoted host such as 10.0.0.1.
 func (p *parser) parseHost() string {
-	if kind := p.Peek().Kind; kind == sqltoken.String || kind == sqltoken.QuotedIdentifier {
+	if kind := p.Token.Kind; kind == sqllexer.String || kind == sqllexer.QuotedIdentifier {
 		return p.parseIdentifierOrString()
 	}
-	host, end := "", p.Peek().Offset
-	for token := p.Peek(); token.Offset == end; token = p.Peek() {
-		if token.Kind != sqltoken.Word && token.Kind != sqltoken.Integer && token.Kind != sqltoken.Decimal && !token.IsSymbol('.') {
+	host, end := "", p.Token.Offset
+	for token := p.Token; token.Offset == end; token = p.Token {
+		if token.Kind != sqllexer.Word && token.Kind != sqllexer.Integer && token.Kind != sqllexer.Decimal && !token.Is(".") {
 			break
 		}
-		host, end = host+token.Text, p.Next().EndOffset()
+		host, end = host+token.Text, p.Advance().EndOffset()
 	}
 	if host == "" {
-		p.failSyntax("a host")
+		p.FailSyntax()
 	}
 	return host
 }
 
-// parseList parses items separated by commas.
-func parseList[T any](p *parser, parseItem func() T) []T {
-	items := []T{parseItem()}
-	for p.AcceptSymbol(',') {
-		items = append(items, parseItem())
-	}
-	return items
-}
-
-func (p *parser) parseNames() []Name { return parseList(p, p.parseName) }
+func (p *parser) parseNames() []Name { return sqllexer.ParseList(&p.Cursor, p.parseName) }

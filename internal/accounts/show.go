@@ -34,11 +34,11 @@ func (s *Set) lookupVisible(name Name, actor *Access, whenAbsent error) (*Accoun
 
 func (p *parser) parseShowGrants() {
 	name, includeRoles := p.session.Account, true
-	if p.AcceptWords("FOR") {
+	if p.Accept("FOR") {
 		name = p.parseName()
 		includeRoles = name == p.session.Account
 	}
-	if p.AcceptWords("USING") {
+	if p.Accept("USING") {
 		p.refuse("SHOW GRANTS ... USING")
 	}
 	p.statement.show = func(set *Set, actor *Access) (Listing, error) {

@@ -1,11 +1,12 @@
 package accounts
 
 import (
+	"encoding/hex"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // userSpecification is an account name with its optional IDENTIFIED clause, between the bytes start and end.
@@ -20,37 +21,48 @@ type userSpecification struct {
 }
 
 func (p *parser) parseUserSpecification() userSpecification {
-	specification := userSpecification{start: p.Peek().Offset}
+	specification := userSpecification{start: p.Token.Offset}
 	specification.name = p.parseName()
-	if specification.identified = p.AcceptWords("IDENTIFIED"); specification.identified {
+	if specification.identified = p.Accept("IDENTIFIED"); specification.identified {
 		p.parseAuthentication(&specification)
 	}
-	specification.end = p.Offset()
+	specification.end = p.Previous.EndOffset()
 	return specification
 }
 
 func (p *parser) parseAuthentication(specification *userSpecification) {
-	if p.AcceptWords("WITH") {
+	if p.Accept("WITH") {
 		specification.plugin = strings.ToLower(p.parseIdentifierOrString())
 		if credentialFormats[specification.plugin] == nil {
 			p.refuse("the authentication plugin " + specification.plugin)
 		}
 	}
 	switch {
-	case p.AcceptWords("BY", "RANDOM"):
+	case p.Accept("BY", "RANDOM"):
 		p.refuse("RANDOM PASSWORD")
-	case p.AcceptWords("BY"):
-		specification.password = p.parseValue("a password", sqltoken.String)
+	case p.Accept("BY"):
+		specification.password = p.ExpectKind(sqllexer.String)
 	case specification.plugin == "":
-		p.failSyntax("BY or WITH")
-	case p.AcceptWords("AS"):
-		specification.credential = []byte(p.parseValue("a password hash", sqltoken.String, sqltoken.Hexadecimal))
+		p.FailSyntax()
+	case p.Accept("AS"):
+		specification.credential = p.parseCredential()
 	}
 	p.refuseSecondPassword()
 }
 
+func (p *parser) parseCredential() []byte {
+	if p.Token.Kind != sqllexer.Hex {
+		return []byte(p.ExpectKind(sqllexer.String))
+	}
+	credential, err := hex.DecodeString(strings.TrimSuffix(p.Advance().Text[2:], "'"))
+	if err != nil {
+		p.FailSyntax()
+	}
+	return credential
+}
+
 func (p *parser) refuseSecondPassword() {
-	if next := p.Peek(); next.IsWord("REPLACE") || next.IsWord("RETAIN") || next.IsWord("AND") {
+	if next := p.Token; next.Is("REPLACE") || next.Is("RETAIN") || next.Is("AND") {
 		p.refuse("REPLACE, RETAIN CURRENT PASSWORD or multifactor authentication")
 	}
 }
@@ -85,30 +97,30 @@ func (e *editor) logSpecification(specification userSpecification) {
 type accountOption func(*Account)
 
 func (p *parser) parseAccountOptions() (options []accountOption) {
-	if p.AcceptWords("REQUIRE") {
+	if p.Accept("REQUIRE") {
 		options = append(options, p.parseRequire())
 	}
-	if p.AcceptWords("WITH") {
+	if p.Accept("WITH") {
 		options = append(options, p.parseResourceLimits()...)
 	}
 	for {
 		switch {
-		case p.AcceptWords("ACCOUNT", "LOCK"):
+		case p.Accept("ACCOUNT", "LOCK"):
 			options = append(options, func(account *Account) { account.Locked = true })
-		case p.AcceptWords("ACCOUNT", "UNLOCK"):
+		case p.Accept("ACCOUNT", "UNLOCK"):
 			options = append(options, func(account *Account) { account.Locked = false })
 		case p.acceptDisabledPasswordPolicy():
-		case p.AcceptWords("PASSWORD", "EXPIRE", "INTERVAL"):
+		case p.Accept("PASSWORD", "EXPIRE", "INTERVAL"):
 			p.refuse("PASSWORD EXPIRE INTERVAL")
-		case p.AcceptWords("PASSWORD", "EXPIRE"):
+		case p.Accept("PASSWORD", "EXPIRE"):
 			options = append(options, func(account *Account) { account.PasswordExpired = true })
-		case p.AcceptWords("FAILED_LOGIN_ATTEMPTS"), p.AcceptWords("PASSWORD_LOCK_TIME"):
-			if p.Next().Text != "0" {
+		case p.Accept("FAILED_LOGIN_ATTEMPTS"), p.Accept("PASSWORD_LOCK_TIME"):
+			if p.Advance().Text != "0" {
 				p.refuse("locking an account after failed logins")
 			}
-		case p.AcceptWords("PASSWORD"), p.AcceptWords("DISCARD"):
+		case p.Accept("PASSWORD"), p.Accept("DISCARD"):
 			p.refuse("password history, reuse, verification or dual passwords")
-		case p.AcceptWords("COMMENT"), p.AcceptWords("ATTRIBUTE"):
+		case p.Accept("COMMENT"), p.Accept("ATTRIBUTE"):
 			p.refuse("the COMMENT or ATTRIBUTE of an account")
 		default:
 			return options
@@ -118,18 +130,18 @@ func (p *parser) parseAccountOptions() (options []accountOption) {
 
 // acceptDisabledPasswordPolicy consumes a clause that selects the behavior of a default MySQL server.
 func (p *parser) acceptDisabledPasswordPolicy() bool {
-	return p.AcceptWords("PASSWORD", "EXPIRE", "DEFAULT") || p.AcceptWords("PASSWORD", "EXPIRE", "NEVER") ||
-		p.AcceptWords("PASSWORD", "HISTORY", "DEFAULT") || p.AcceptWords("PASSWORD", "REUSE", "INTERVAL", "DEFAULT") ||
-		p.AcceptWords("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT") || p.AcceptWords("PASSWORD", "REQUIRE", "CURRENT", "OPTIONAL")
+	return p.Accept("PASSWORD", "EXPIRE", "DEFAULT") || p.Accept("PASSWORD", "EXPIRE", "NEVER") ||
+		p.Accept("PASSWORD", "HISTORY", "DEFAULT") || p.Accept("PASSWORD", "REUSE", "INTERVAL", "DEFAULT") ||
+		p.Accept("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT") || p.Accept("PASSWORD", "REQUIRE", "CURRENT", "OPTIONAL")
 }
 
 func (p *parser) parseRequire() accountOption {
 	requirement := RequireNone
 	switch {
-	case p.AcceptWords("NONE"):
-	case p.AcceptWords("SSL"):
+	case p.Accept("NONE"):
+	case p.Accept("SSL"):
 		requirement = RequireSSL
-	case p.AcceptWords("X509"):
+	case p.Accept("X509"):
 		requirement = RequireX509
 	default:
 		p.refuse("REQUIRE CIPHER, ISSUER or SUBJECT")
@@ -140,10 +152,10 @@ func (p *parser) parseRequire() accountOption {
 func (p *parser) parseResourceLimits() (options []accountOption) {
 	for {
 		switch {
-		case p.AcceptWords("MAX_USER_CONNECTIONS"):
+		case p.Accept("MAX_USER_CONNECTIONS"):
 			limit := p.parseInteger()
 			options = append(options, func(account *Account) { account.MaxConnections = limit })
-		case p.AcceptWords("MAX_QUERIES_PER_HOUR"), p.AcceptWords("MAX_UPDATES_PER_HOUR"), p.AcceptWords("MAX_CONNECTIONS_PER_HOUR"):
+		case p.Accept("MAX_QUERIES_PER_HOUR"), p.Accept("MAX_UPDATES_PER_HOUR"), p.Accept("MAX_CONNECTIONS_PER_HOUR"):
 			if p.parseInteger() != 0 {
 				p.refuse("hourly resource limits")
 			}
@@ -175,10 +187,10 @@ func (e *editor) create(operation string, account *Account, ifNotExists bool) (b
 }
 
 func (p *parser) parseCreateUser() {
-	ifNotExists := p.AcceptWords("IF", "NOT", "EXISTS")
-	specifications := parseList(p, p.parseUserSpecification)
+	ifNotExists := p.Accept("IF", "NOT", "EXISTS")
+	specifications := sqllexer.ParseList(&p.Cursor, p.parseUserSpecification)
 	var defaultRoles []Name
-	if p.AcceptWords("DEFAULT", "ROLE") {
+	if p.Accept("DEFAULT", "ROLE") {
 		defaultRoles = p.parseNames()
 	}
 	options := p.parseAccountOptions()
@@ -205,7 +217,7 @@ func (p *parser) parseCreateUser() {
 }
 
 func (p *parser) parseCreateRole() {
-	ifNotExists := p.AcceptWords("IF", "NOT", "EXISTS")
+	ifNotExists := p.Accept("IF", "NOT", "EXISTS")
 	names := p.parseNames()
 	p.statement.apply = func(e *editor) error {
 		if err := e.actor.CheckGlobal(CreateUser | CreateRole); err != nil {
@@ -238,9 +250,9 @@ func (e *editor) checkSystemUser(name Name) error {
 }
 
 func (p *parser) parseAlterUser() {
-	ifExists := p.AcceptWords("IF", "EXISTS")
-	specifications := parseList(p, p.parseUserSpecification)
-	if len(specifications) == 1 && !specifications[0].identified && p.AcceptWords("DEFAULT", "ROLE") {
+	ifExists := p.Accept("IF", "EXISTS")
+	specifications := sqllexer.ParseList(&p.Cursor, p.parseUserSpecification)
+	if len(specifications) == 1 && !specifications[0].identified && p.Accept("DEFAULT", "ROLE") {
 		selection := p.parseRoleSelection()
 		p.statement.apply = func(e *editor) error { return e.setDefaultRoles(specifications[0].name, selection) }
 		return
@@ -275,14 +287,14 @@ func (e *editor) alterUser(specification userSpecification, options []accountOpt
 
 func (p *parser) parseSetPassword() {
 	specification := userSpecification{name: p.session.Account, identified: true}
-	if p.AcceptWords("FOR") {
+	if p.Accept("FOR") {
 		specification.name = p.parseName()
 	}
-	if p.AcceptWords("TO", "RANDOM") {
+	if p.Accept("TO", "RANDOM") {
 		p.refuse("RANDOM PASSWORD")
 	}
-	p.expectSymbol('=')
-	specification.password = p.parseValue("a password", sqltoken.String)
+	p.Expect("=")
+	specification.password = p.ExpectKind(sqllexer.String)
 	p.refuseSecondPassword()
 	ownPassword := specification.name == p.session.Account
 	p.statement.changesOwnPassword = ownPassword
@@ -298,7 +310,7 @@ func (p *parser) parseSetPassword() {
 }
 
 func (p *parser) parseDrop(operation string, anyOf Privilege) {
-	ifExists := p.AcceptWords("IF", "EXISTS")
+	ifExists := p.Accept("IF", "EXISTS")
 	names := p.parseNames()
 	p.statement.apply = func(e *editor) error {
 		for _, name := range names {
@@ -326,9 +338,9 @@ func (p *parser) parseDrop(operation string, anyOf Privilege) {
 }
 
 func (p *parser) parseRenameUser() {
-	pairs := parseList(p, func() [2]Name {
+	pairs := sqllexer.ParseList(&p.Cursor, func() [2]Name {
 		from := p.parseName()
-		p.expectWords("TO")
+		p.Expect("TO")
 		return [2]Name{from, p.parseName()}
 	})
 	p.statement.apply = func(e *editor) error {
@@ -360,7 +372,7 @@ type roleSelection struct {
 }
 
 func (p *parser) parseRoleSelection() roleSelection {
-	if all := p.AcceptWords("ALL"); all || p.AcceptWords("NONE") {
+	if all := p.Accept("ALL"); all || p.Accept("NONE") {
 		return roleSelection{all: all}
 	}
 	return roleSelection{roles: p.parseNames()}
@@ -368,7 +380,7 @@ func (p *parser) parseRoleSelection() roleSelection {
 
 func (p *parser) parseSetDefaultRole() {
 	selection := p.parseRoleSelection()
-	p.expectWords("TO")
+	p.Expect("TO")
 	names := p.parseNames()
 	p.statement.apply = func(e *editor) error {
 		for _, name := range names {

@@ -111,7 +111,7 @@ func appendDefinition(payload []byte, field *querypb.Field) []byte {
 	return append(payload, byte(field.Decimals), 0, 0)
 }
 
-// ResultEncoder writes the column definitions and rows of one result set, but not the packet that ends it.
+// ResultEncoder writes the result sets of one statement, but not the packet that ends the last one.
 type ResultEncoder struct {
 	Packets      PacketWriter
 	Capabilities Capabilities
@@ -126,8 +126,20 @@ type ResultEncoder struct {
 // IsBinary reports whether floating-point values reach the client as bits, so that their text must not be rounded.
 func (e *ResultEncoder) IsBinary() bool { return e.Binary }
 
-// WriteFields starts the result set.
+// EndResultSet ends the result set, if one has started, and announces a further result.
+func (e *ResultEncoder) EndResultSet() error {
+	if !e.Started {
+		return nil
+	}
+	e.Started = false
+	return WriteEnd(e.Packets, e.Capabilities, Completion{Status: e.Status | mysql.ServerMoreResultsExists})
+}
+
+// WriteFields starts a result set. A stored procedure may return several.
 func (e *ResultEncoder) WriteFields(fields []*querypb.Field) error {
+	if err := e.EndResultSet(); err != nil {
+		return err
+	}
 	e.fields, e.Started = fields, true
 	if err := e.Packets.EndPacket(AppendLength(e.Packets.BeginPacket(), uint64(len(fields)))); err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const (
@@ -41,7 +41,7 @@ type Cache struct {
 	parser     Parser
 	budget     *Budget
 	sqlMode    string
-	mode       sqltoken.Mode
+	mode       sqllexer.Mode
 	entries    map[string]*list.Element
 	recency    list.List
 	normalizer normalizer
@@ -53,10 +53,10 @@ func New(parser Parser, budget *Budget) *Cache {
 }
 
 // GetMode returns the session's quoting mode.
-func (c *Cache) GetMode() sqltoken.Mode {
+func (c *Cache) GetMode() sqllexer.Mode {
 	if sqlMode := c.parser.SQLMode(); sqlMode != c.sqlMode {
 		c.Clear()
-		c.sqlMode, c.mode = sqlMode, sqltoken.ParseMode(sqlMode)
+		c.sqlMode, c.mode = sqlMode, sqllexer.ParseMode(sqlMode)
 	}
 	return c.mode
 }
@@ -69,9 +69,9 @@ func (c *Cache) Clear() {
 }
 
 // IsCacheable reports whether statements that start with keyword are cached: queries, DML and transaction control.
-func IsCacheable(keyword sqltoken.Token) bool {
+func IsCacheable(keyword sqllexer.Token) bool {
 	for _, word := range [...]string{"SELECT", "UPDATE", "INSERT", "DELETE", "COMMIT", "BEGIN", "START", "ROLLBACK", "REPLACE"} {
-		if keyword.IsWord(word) {
+		if keyword.Is(word) {
 			return true
 		}
 	}
@@ -81,7 +81,7 @@ func IsCacheable(keyword sqltoken.Token) bool {
 // Parse returns the first statement of text, the values of its parameters, and the text after it.
 func (c *Cache) Parse(text string) (statement *sqlengine.Statement, parameters []sqltypes.Value, remainder string, err error) {
 	mode := c.GetMode()
-	if scanner := sqltoken.NewScanner(text, mode); IsCacheable(scanner.Next()) {
+	if lexer := sqllexer.NewLexer(text, mode); IsCacheable(lexer.Next()) {
 		if remainder, ok := c.normalizer.normalize(text, mode); ok {
 			if statement := c.lookup(c.normalizer.template); statement != nil {
 				return statement, c.normalizer.parameters, remainder, nil

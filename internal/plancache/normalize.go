@@ -4,7 +4,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const (
@@ -34,33 +34,27 @@ type normalizer struct {
 
 // normalize fills template and parameters from the first statement of text. It fails for a statement that is too
 // large or is malformed; the parser then handles the original text.
-func (n *normalizer) normalize(text string, mode sqltoken.Mode) (remainder string, ok bool) {
+func (n *normalizer) normalize(text string, mode sqllexer.Mode) (remainder string, ok bool) {
 	*n = normalizer{template: n.template[:0]}
-	scanner := sqltoken.NewScanner(text, mode)
-	var previous sqltoken.Token
+	lexer := sqllexer.NewLexer(text, mode)
+	var previous sqllexer.Token
 	copied, signOffset := 0, -1
-	for token := scanner.Next(); ; {
-		if token.Kind == sqltoken.End || token.IsSymbol(';') {
-			if scanner.Peek().Kind != sqltoken.End {
+	for token := lexer.Next(); ; {
+		if token.Kind == sqllexer.End || token.Is(";") {
+			if lexer.Next().Kind != sqllexer.End {
 				remainder = text[token.EndOffset():]
 			}
 			n.template = append(n.template, text[copied:token.Offset]...)
 			return remainder, len(n.template) <= maxTemplateSize
 		}
-		next := scanner.Next()
+		next := lexer.Next()
 		switch {
-		case token.Kind == sqltoken.Invalid, token.IsSymbol('?'), n.depth >= maxDepth, len(n.parameters) > maxParameterCount,
+		case token.Kind == sqllexer.Unterminated, token.Is("?"), n.depth >= maxDepth, len(n.parameters) > maxParameterCount,
 			len(n.template)+token.Offset-copied > maxTemplateSize:
 			return "", false
-		case token.IsSymbol('>') && previous.IsSymbol('-'):
-			// The path after the JSON operators -> and ->> must be a literal.
-			if next.IsSymbol('>') {
-				next = scanner.Next()
-			}
-			token = sqltoken.Token{}
-		case token.IsSymbol('-') && next.Offset == token.EndOffset() && isNumber(next) && n.expectsValue(previous):
+		case token.Is("-") && next.Offset == token.EndOffset() && isNumber(next) && n.expectsValue(previous):
 			signOffset = token.Offset
-		case (isNumber(token) || token.Kind == sqltoken.String) && n.expectsValue(previous) && !continuesLiteral(token, next):
+		case (isNumber(token) || token.Kind == sqllexer.String) && n.expectsValue(previous) && !continuesLiteral(token, next):
 			start := token.Offset
 			if signOffset >= 0 && signOffset == start-1 {
 				start = signOffset
@@ -76,68 +70,68 @@ func (n *normalizer) normalize(text string, mode sqltoken.Mode) (remainder strin
 	}
 }
 
-func isNumber(token sqltoken.Token) bool {
-	return (token.Kind == sqltoken.Integer || token.Kind == sqltoken.Decimal) && len(token.Text) <= maxNumberLength
+func isNumber(token sqllexer.Token) bool {
+	return (token.Kind == sqllexer.Integer || token.Kind == sqllexer.Decimal) && len(token.Text) <= maxNumberLength
 }
 
-func continuesLiteral(token, next sqltoken.Token) bool {
-	return next.Kind == sqltoken.String || next.IsWord("COLLATE") || next.Kind == sqltoken.Word && next.Offset == token.EndOffset()
+func continuesLiteral(token, next sqllexer.Token) bool {
+	return next.Kind == sqllexer.String || next.Is("COLLATE") || next.Kind == sqllexer.Word && next.Offset == token.EndOffset()
 }
 
-func (n *normalizer) expectsValue(previous sqltoken.Token) bool {
+func (n *normalizer) expectsValue(previous sqllexer.Token) bool {
 	if !n.inValueClause || n.sawSubquery {
 		return false
 	}
-	if previous.Kind != sqltoken.Symbol {
-		return previous.IsWord("BETWEEN") || previous.IsWord("AND")
+	if previous.Kind != sqllexer.Symbol {
+		return previous.Is("BETWEEN") || previous.Is("AND")
 	}
-	switch previous.Text[0] {
-	case '=', '<', '>', '+', '-':
+	switch previous.Text {
+	case "=", "<", ">", "<=", ">=", "<>", "!=", "<=>", "+", "-":
 		return true
-	case '(', ',':
+	case "(", ",":
 		return n.depth > 0 && n.listLevels&(1<<(n.depth-1)) != 0
 	}
 	return false
 }
 
-func (n *normalizer) addParameter(token sqltoken.Token, mode sqltoken.Mode, remainingSize int) {
+func (n *normalizer) addParameter(token sqllexer.Token, mode sqllexer.Mode, remainingSize int) {
 	if n.values == nil {
 		// The values get new memory for each statement, because the engine may keep them until the commit.
 		n.values, n.parameters = make([]byte, 0, min(remainingSize, maxTemplateSize)), make([]sqltypes.Value, 0, 4)
 	}
 	valueType := querypb.Type_VARCHAR
 	switch token.Kind {
-	case sqltoken.Integer:
+	case sqllexer.Integer:
 		valueType = sqltypes.Int64
-	case sqltoken.Decimal:
+	case sqllexer.Decimal:
 		valueType = sqltypes.Decimal
 	}
 	start := len(n.values)
-	n.values = mode.AppendValue(n.values, token)
+	n.values = append(n.values, token.Unquote(mode)...)
 	n.parameters = append(n.parameters, sqltypes.MakeTrusted(valueType, n.values[start:len(n.values):len(n.values)]))
 }
 
-func (n *normalizer) trackPosition(previous, token sqltoken.Token) {
+func (n *normalizer) trackPosition(previous, token sqllexer.Token) {
 	switch {
-	case token.IsSymbol('('):
+	case token.Is("("):
 		n.listLevels &^= 1 << n.depth
-		if previous.IsWord("IN") || n.inRows && n.depth == 0 {
+		if previous.Is("IN") || n.inRows && n.depth == 0 {
 			n.listLevels |= 1 << n.depth
 		}
 		n.depth++
-	case token.IsSymbol(')'):
+	case token.Is(")"):
 		n.depth = max(0, n.depth-1)
-	case token.Kind != sqltoken.Word:
-	case token.IsWord("SELECT"):
+	case token.Kind != sqllexer.Word:
+	case token.Is("SELECT"):
 		n.sawSubquery = n.sawSubquery || n.inValueClause
-	case n.depth > 0, previous.IsSymbol('.'), previous.IsSymbol('@'):
-	case token.IsWord("WHERE"), token.IsWord("SET") && !previous.IsWord("CHARACTER"):
+	case n.depth > 0, previous.Is("."), previous.Is("@"):
+	case token.Is("WHERE"), token.Is("SET") && !previous.Is("CHARACTER"):
 		n.inValueClause, n.inRows = true, false
-	case token.IsWord("VALUES") && !n.inValueClause:
+	case token.Is("VALUES") && !n.inValueClause:
 		n.inValueClause, n.inRows = true, true
-	case token.IsWord("ON"), token.IsWord("AS"):
+	case token.Is("ON"), token.Is("AS"):
 		n.inRows = false
-	case token.IsWord("GROUP"), token.IsWord("HAVING"), token.IsWord("WINDOW"), token.IsWord("ORDER"), token.IsWord("LIMIT"), token.IsWord("INTO"):
+	case token.Is("GROUP"), token.Is("HAVING"), token.Is("WINDOW"), token.Is("ORDER"), token.Is("LIMIT"), token.Is("INTO"):
 		n.inValueClause = false
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 func TestNormalizeReplacesOnlyValues(t *testing.T) {
@@ -22,7 +22,7 @@ func TestNormalizeReplacesOnlyValues(t *testing.T) {
 		{"SELECT (SELECT 1 FROM t WHERE a = 1), t.set + 2, CHAR(1) FROM t", "", ""},
 	} {
 		var n normalizer
-		remainder, ok := n.normalize(testCase.text, sqltoken.Mode{})
+		remainder, ok := n.normalize(testCase.text, sqllexer.Mode{})
 		require.True(t, ok, testCase.text)
 		require.Empty(t, remainder)
 		if testCase.template == "" {
@@ -39,11 +39,11 @@ func TestNormalizeReplacesOnlyValues(t *testing.T) {
 
 func TestNormalizeStopsAtTheFirstStatement(t *testing.T) {
 	var n normalizer
-	remainder, ok := n.normalize("DELETE FROM t WHERE a = ';'; SELECT 2", sqltoken.Mode{})
+	remainder, ok := n.normalize("DELETE FROM t WHERE a = ';'; SELECT 2", sqllexer.Mode{})
 	require.True(t, ok)
 	require.Equal(t, "DELETE FROM t WHERE a = ?", string(n.template))
 	require.Equal(t, " SELECT 2", remainder)
-	remainder, _ = n.normalize("COMMIT; -- comment", sqltoken.Mode{})
+	remainder, _ = n.normalize("COMMIT; -- comment", sqllexer.Mode{})
 	require.Empty(t, remainder)
 }
 
@@ -53,7 +53,7 @@ func TestNormalizeLeavesMalformedAndLargeStatementsToTheParser(t *testing.T) {
 		"INSERT INTO t VALUES (1)" + strings.Repeat(",(1)", 300), "SELECT " + strings.Repeat("a,", maxTemplateSize),
 	} {
 		var n normalizer
-		_, ok := n.normalize(text, sqltoken.Mode{})
+		_, ok := n.normalize(text, sqllexer.Mode{})
 		require.False(t, ok, text)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // defaultCollation is utf8mb4_0900_ai_ci.
@@ -74,9 +74,9 @@ func (c *connection) decodeText(encoded []byte) (string, error) {
 	// A literal after an introducer such as _binary keeps its bytes. In a multibyte character set, a quote or a
 	// backslash can be the second byte of a character, so such text is not scanned before the conversion.
 	if source.MaxBytesPerCharacter() == 1 {
-		scanner := sqltoken.NewScanner(string(encoded), c.session.plans.GetMode())
-		for previous, token := (sqltoken.Token{}), scanner.Next(); token.Kind != sqltoken.End; previous, token = token, scanner.Next() {
-			if token.Kind != sqltoken.String || !isIntroducer(previous) {
+		lexer := sqllexer.NewLexer(string(encoded), c.session.plans.GetMode())
+		for previous, token := (sqllexer.Token{}), lexer.Next(); token.Kind != sqllexer.End; previous, token = token, lexer.Next() {
+			if token.Kind != sqllexer.String || !isIntroducer(previous) {
 				continue
 			}
 			if decoded, err = appendUTF8(decoded, source, encoded[converted:token.Offset]); err != nil {
@@ -89,9 +89,9 @@ func (c *connection) decodeText(encoded []byte) (string, error) {
 	return string(decoded), err
 }
 
-func isIntroducer(token sqltoken.Token) bool {
+func isIntroducer(token sqllexer.Token) bool {
 	name, hasPrefix := strings.CutPrefix(token.Text, "_")
-	if token.Kind != sqltoken.Word || !hasPrefix {
+	if token.Kind != sqllexer.Word || !hasPrefix {
 		return false
 	}
 	_, isCharset := catalog.LookupDefaultCollation(strings.ToLower(name))

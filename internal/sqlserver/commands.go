@@ -101,7 +101,7 @@ func (c *connection) parse(ctx context.Context, text string, isPrepared bool) (s
 	if err == nil && (c.passwordExpired || c.usedBootstrapPassword) {
 		err = c.checkLoginRestrictions(ctx, &parsed)
 	}
-	if err == nil && c.isCollationPending && !parsed.keyword.IsWord(adminKeyword) {
+	if err == nil && c.isCollationPending && !parsed.keyword.Is(adminKeyword) {
 		err = c.applyLoginCollation(ctx)
 	}
 	return parsed, remainder, err
@@ -121,7 +121,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		outcome.errorNumber = toSQLError(err).Number
 	}
 	duration := c.process.end(c.session.engine.GetCurrentDatabase(), outcome)
-	if duration >= c.server.config.SlowQueryThreshold && !parsed.keyword.IsWord(adminKeyword) && c.server.slowQueryLimiter.Allow() {
+	if duration >= c.server.config.SlowQueryThreshold && !parsed.keyword.Is(adminKeyword) && c.server.slowQueryLimiter.Allow() {
 		c.server.config.Logger.Warn("slow statement", "duration", duration, "connection_id", c.id, "user", c.process.User,
 			"database", c.session.engine.GetCurrentDatabase(), "forwarded", forwarded, "error_number", outcome.errorNumber,
 			"statement", redact(parsed.text, mode))
@@ -129,7 +129,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	if err != nil {
 		return err
 	}
-	if parsed.keyword.IsWord("SET") {
+	if parsed.keyword.Is("SET") {
 		c.refreshTimeouts()
 	}
 	completion := mysqlwire.Completion{AffectedRows: result.AffectedRows, LastInsertID: result.LastInsertID, Info: result.Info, Status: c.getStatusFlags()}
@@ -138,6 +138,12 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	if hasMore {
 		completion.Status |= mysql.ServerMoreResultsExists
+	}
+	if parsed.keyword.Is("CALL") {
+		// The procedure's own status follows its result sets.
+		if err := c.encoder.EndResultSet(); err != nil {
+			return err
+		}
 	}
 	if c.encoder.Started {
 		return mysqlwire.WriteEnd(c.writer, c.login.Capabilities, completion)

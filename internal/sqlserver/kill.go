@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const (
@@ -38,9 +38,9 @@ const (
 	killNotFound killOutcome = "not_found"
 )
 
-func (s *session) parseKill(scanner *sqltoken.Scanner) (localStatement, error) {
-	queryOnly := !scanner.AcceptWords("CONNECTION") && scanner.AcceptWords("QUERY")
-	connectionID, err := strconv.ParseUint(strings.Trim(scanner.Next().Text, `'"`), 10, 64)
+func (s *session) parseKill(cursor *sqllexer.Cursor) (localStatement, error) {
+	queryOnly := !cursor.Accept("CONNECTION") && cursor.Accept("QUERY")
+	connectionID, err := strconv.ParseUint(strings.Trim(cursor.Advance().Text, `'"`), 10, 64)
 	if err != nil {
 		return nil, newSyntaxError("a connection id")
 	}

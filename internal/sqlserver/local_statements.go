@@ -12,26 +12,26 @@ import (
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const adminKeyword = "TRANSLOAD"
 
 // parseLocalStatement returns a nil statement if the text is not one that the server executes itself.
-func (s *session) parseLocalStatement(scanner sqltoken.Scanner) (parsed localStatement, remainder string, err error) {
+func (s *session) parseLocalStatement(cursor sqllexer.Cursor) (parsed localStatement, remainder string, err error) {
 	switch {
-	case scanner.AcceptWords(adminKeyword):
-		parsed, err = s.parseAdmin(&scanner)
-	case scanner.AcceptWords("KILL"):
-		parsed, err = s.parseKill(&scanner)
-	case scanner.AcceptWords("SHOW", "BINARY", "LOG", "STATUS"), scanner.AcceptWords("SHOW", "MASTER", "STATUS"):
+	case cursor.Accept(adminKeyword):
+		parsed, err = s.parseAdmin(&cursor)
+	case cursor.Accept("KILL"):
+		parsed, err = s.parseKill(&cursor)
+	case cursor.Accept("SHOW", "BINARY", "LOG", "STATUS"), cursor.Accept("SHOW", "MASTER", "STATUS"):
 		parsed = s.showBinlogStatus
-	case scanner.AcceptWords("SHOW", "BINARY", "LOGS"), scanner.AcceptWords("SHOW", "MASTER", "LOGS"):
+	case cursor.Accept("SHOW", "BINARY", "LOGS"), cursor.Accept("SHOW", "MASTER", "LOGS"):
 		parsed = s.showBinlogFiles
 	default:
 		return nil, "", nil
 	}
-	remainder, ok := scanner.AcceptEnd()
+	remainder, ok := cursor.GetRemainder()
 	if err == nil && !ok {
 		err = newSyntaxError("the end of the statement")
 	}
@@ -44,9 +44,9 @@ func newSyntaxError(expected string) error {
 
 // parseAdmin splits at white space, because neither an operation such as "migrate-start" nor a hexadecimal
 // request such as "7e1" is one SQL token.
-func (s *session) parseAdmin(scanner *sqltoken.Scanner) (localStatement, error) {
-	isAdmin := scanner.AcceptWords("ADMIN")
-	operation, encodedRequest := readAdjacentTokens(scanner), readAdjacentTokens(scanner)
+func (s *session) parseAdmin(cursor *sqllexer.Cursor) (localStatement, error) {
+	isAdmin := cursor.Accept("ADMIN")
+	operation, encodedRequest := readAdjacentTokens(cursor), readAdjacentTokens(cursor)
 	request, err := hex.DecodeString(encodedRequest)
 	if !isAdmin || operation == "" || err != nil {
 		return nil, newSyntaxError("TRANSLOAD ADMIN <operation> <request in hexadecimal>")
@@ -66,13 +66,13 @@ func (s *session) parseAdmin(scanner *sqltoken.Scanner) (localStatement, error) 
 	}, nil
 }
 
-func readAdjacentTokens(scanner *sqltoken.Scanner) string {
+func readAdjacentTokens(cursor *sqllexer.Cursor) string {
 	var text strings.Builder
-	for token := scanner.Peek(); token.Kind != sqltoken.End && !token.IsSymbol(';'); token = scanner.Peek() {
-		if text.Len() > 0 && token.Offset != scanner.Offset() {
+	for token := cursor.Token; token.Kind != sqllexer.End && !token.Is(";"); token = cursor.Token {
+		if text.Len() > 0 && token.Offset != cursor.Previous.EndOffset() {
 			break
 		}
-		text.WriteString(scanner.Next().Text)
+		text.WriteString(cursor.Advance().Text)
 	}
 	return text.String()
 }

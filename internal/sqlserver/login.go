@@ -221,7 +221,7 @@ func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *stateme
 		}
 	}
 	if c.usedBootstrapPassword {
-		return c.confirmBootstrapLogin(ctx, parsed.keyword.IsWord(adminKeyword))
+		return c.confirmBootstrapLogin(ctx, parsed.keyword.Is(adminKeyword))
 	}
 	return nil
 }

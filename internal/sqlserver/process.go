@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/accounts"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // maxConnectionID keeps ids positive for clients that read them as signed integers.
@@ -182,6 +182,6 @@ func (v visibleProcesses) Processes() []sql.Process {
 // maxLoggedTextSize bounds the statement text in a log record.
 const maxLoggedTextSize = 1000
 
-func redact(text string, mode sqltoken.Mode) string {
-	return sqltoken.Redact(text, mode, maxLoggedTextSize)
+func redact(text string, mode sqllexer.Mode) string {
+	return sqllexer.Redact(text, mode, maxLoggedTextSize)
 }

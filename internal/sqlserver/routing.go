@@ -7,7 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/sqlengine"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // Routing rules:
@@ -125,21 +125,21 @@ func (c *connection) endsTransaction(parsed *statement) bool {
 
 func (c *connection) mayCommit(parsed *statement, inTransaction bool) bool {
 	switch keyword := parsed.keyword; {
-	case keyword.IsWord("ROLLBACK"):
+	case keyword.Is("ROLLBACK"):
 		return false
-	case keyword.IsWord("BEGIN"), keyword.IsWord("START"), keyword.IsWord("COMMIT"):
+	case keyword.Is("BEGIN"), keyword.Is("START"), keyword.Is("COMMIT"):
 		return inTransaction
 	}
 	return c.endsTransaction(parsed) || !inTransaction && c.session.engine.Autocommit()
 }
 
 func isPlainRollback(parsed *statement) bool {
-	scanner := sqltoken.NewScanner(parsed.text, sqltoken.Mode{})
-	if !scanner.AcceptWords("ROLLBACK") {
+	cursor := sqllexer.NewCursor(parsed.text, sqllexer.Mode{})
+	if !cursor.Accept("ROLLBACK") {
 		return false
 	}
-	scanner.AcceptWords("WORK")
-	_, isEnd := scanner.AcceptEnd()
+	cursor.Accept("WORK")
+	_, isEnd := cursor.GetRemainder()
 	return isEnd
 }
 

@@ -13,14 +13,14 @@ import (
 	"github.com/transload/transload/internal/plancache"
 	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqlerror"
-	"github.com/transload/transload/internal/sqltoken"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // statement is one parsed statement with its parameter values. Exactly one of engine, account and local is set.
 type statement struct {
 	// text is what a follower forwards. It has parameter markers only if isPrepared.
 	text       string
-	keyword    sqltoken.Token
+	keyword    sqllexer.Token
 	isPrepared bool
 	parameters []sqltypes.Value
 
@@ -33,9 +33,9 @@ type statement struct {
 type localStatement func(ctx context.Context, writer sqlengine.ResultWriter) error
 
 // getDisplayText returns the text for the process list. Statements that the engine does not parse may hold secrets.
-func (s *statement) getDisplayText(mode sqltoken.Mode) string {
+func (s *statement) getDisplayText(mode sqllexer.Mode) string {
 	switch {
-	case s.keyword.IsWord(adminKeyword):
+	case s.keyword.Is(adminKeyword):
 		return "TRANSLOAD ADMIN"
 	case s.engine == nil:
 		return redact(s.text, mode)
@@ -97,11 +97,11 @@ func (s *session) getAccountSession() accounts.Session {
 // parse parses the first statement of text. A prepared statement must be the only one.
 func (s *session) parse(text string, isPrepared bool) (parsed statement, remainder string, err error) {
 	defer s.recoverPanic(&err)
-	scanner := sqltoken.NewScanner(text, s.plans.GetMode())
-	parsed = statement{keyword: scanner.Peek(), isPrepared: isPrepared}
+	cursor := sqllexer.NewCursor(text, s.plans.GetMode())
+	parsed = statement{keyword: cursor.Token, isPrepared: isPrepared}
 	if !plancache.IsCacheable(parsed.keyword) {
 		if parsed.account, remainder, err = accounts.Parse(s.getAccountSession(), text); parsed.account == nil && err == nil {
-			parsed.local, remainder, err = s.parseLocalStatement(scanner)
+			parsed.local, remainder, err = s.parseLocalStatement(cursor)
 		} else if err == nil && parsed.account.IsQuery() {
 			parsed.local, parsed.account = s.newAccountQuery(parsed.account), nil
 		}
@@ -162,7 +162,7 @@ func (s *session) recoverPanic(err *error) {
 	}
 }
 
-func getStatusFlags(autocommit, inTransaction bool, mode sqltoken.Mode) (flags uint16) {
+func getStatusFlags(autocommit, inTransaction bool, mode sqllexer.Mode) (flags uint16) {
 	if autocommit {
 		flags |= mysql.ServerStatusAutocommit
 	}
