@@ -89,6 +89,12 @@ type TableSummary struct {
 
 // ListTables returns the tables and views of databases.
 func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSummary, error) {
+	if !c.isTransload {
+		// MySQL otherwise reports sizes that are up to a day old.
+		if err := c.Execute(ctx, "SET SESSION information_schema_stats_expiry = 0"); err != nil {
+			return nil, err
+		}
+	}
 	var tables []TableSummary
 	for _, database := range databases {
 		rows, err := c.Query(ctx, "SELECT TABLE_NAME, TABLE_TYPE, ENGINE, TABLE_ROWS, DATA_LENGTH, INDEX_LENGTH "+

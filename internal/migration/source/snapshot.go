@@ -34,6 +34,8 @@ type SnapshotOptions struct {
 type Snapshot struct {
 	GTIDSet     gtid.Set
 	Connections []*Conn
+
+	watcher *definitionWatcher
 }
 
 // OpenSnapshot makes one attempt to open a snapshot. Commits on the source are blocked for three
@@ -84,7 +86,11 @@ func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOpti
 	if err := locker.Execute(ctx, "UNLOCK TABLES"); err != nil {
 		return err
 	}
-	return s.runOnEach(func(i int) error { return s.Connections[i].Execute(ctx, "SAVEPOINT snapshot") })
+	if err := s.runOnEach(func(i int) error { return s.Connections[i].Execute(ctx, "SAVEPOINT snapshot") }); err != nil {
+		return err
+	}
+	s.watcher, err = startDefinitionWatcher(ctx, config, s.GTIDSet)
+	return err
 }
 
 func (s *Snapshot) runOnEach(run func(index int) error) error {
@@ -101,6 +107,9 @@ func (s *Snapshot) Close() {
 		if conn != nil {
 			conn.Close()
 		}
+	}
+	if s.watcher != nil {
+		s.watcher.close()
 	}
 }
 

@@ -1,0 +1,87 @@
+package load
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// copyPiece reads a piece into one or more chunks and commits each.
+func (l *loader) copyPiece(ctx context.Context, snapshot *source.Snapshot, piece *scan.Piece) error {
+	table, isOrdered := piece.Table, scan.IsOrdered(piece.Table)
+	current, lower := newChunk(l.epoch, table, isOrdered), piece.Range.Lower
+	defer func() { current.close() }()
+	commitCurrent := func(covered *scan.Range) error {
+		return l.commitChunk(ctx, current, covered, &snapshot.GTIDSet, func() error { return snapshot.ConfirmUnchanged(ctx, table) })
+	}
+	err := piece.Read(ctx, func(key []byte, row rowcodec.Row) error {
+		if current.byteCount >= maximumChunkBytes {
+			// The rows of a table that is not ordered cover no range before all are read.
+			var covered *scan.Range
+			if isOrdered {
+				covered = &scan.Range{Lower: lower, Upper: scan.NewBound(table, row)}
+				lower = covered.Upper
+			}
+			if err := commitCurrent(covered); err != nil {
+				return err
+			}
+			current.close()
+			current = newChunk(l.epoch, table, isOrdered)
+		}
+		return current.addRow(key, row)
+	})
+	if err != nil {
+		return err
+	}
+	return commitCurrent(&scan.Range{Lower: lower, Upper: piece.Range.Upper})
+}
+
+// commitChunk commits the rows of c together with the progress that they make. Apply refuses them
+// unless the load position is position. confirm runs last before the submission; it may be nil.
+func (l *loader) commitChunk(ctx context.Context, c *chunk, covered *scan.Range, position *gtid.Set, confirm func() error) error {
+	transaction, err := c.replicate(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.epoch.DiscardFiles(transaction.Files...)
+	if confirm != nil {
+		if err := confirm(); err != nil {
+			return err
+		}
+	}
+	transaction.Conditions.UpstreamGTIDs = position
+	ticket, err := l.submitWithProgress(ctx, transaction, c.table, func(record *tableRecord) {
+		record.CopiedRows += c.rowCount
+		record.CopiedBytes += c.byteCount
+		if covered != nil {
+			record.addRange(c.table, *covered)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := ticket.Wait(ctx); err != nil {
+		return err
+	}
+	failpoint.Trigger("load-after-chunk")
+	return nil
+}
+
+func (l *loader) submitWithProgress(ctx context.Context, transaction *command.Transaction, table *catalog.Table, update func(*tableRecord)) (*commit.Ticket, error) {
+	l.progressMutex.Lock()
+	defer l.progressMutex.Unlock()
+	record, err := readTableRecord(l.epoch.State(), table)
+	if err != nil {
+		return nil, err
+	}
+	update(&record)
+	transaction.Records = append(transaction.Records, record.encode(table))
+	return l.epoch.Submit(ctx, transaction)
+}

@@ -1,0 +1,156 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+const (
+	dumpFileConcurrency = 4
+	// dumpBatchConcurrency bounds the batches in memory, each with its text and its sort buffer.
+	dumpBatchConcurrency = 8
+)
+
+// loadDump loads the whole dump and makes its set the load position. An interrupted attempt is
+// discarded, since a dump has no key ranges to resume from.
+func (l *loader) loadDump(ctx context.Context, conn *source.Conn, currentStage stage) error {
+	content, err := dump.Open(ctx, l.options.DumpPath)
+	if err != nil {
+		return err
+	}
+	if err := l.startDump(ctx, conn, currentStage); err != nil {
+		return err
+	}
+	l.options.ReportRetry(nil)
+	batches, batchContext := errgroup.WithContext(ctx)
+	batches.SetLimit(dumpBatchConcurrency)
+	readError := content.Read(batchContext, dumpFileConcurrency, &dumpHandler{loader: l, batches: batches, batchContext: batchContext})
+	if err := batches.Wait(); err != nil {
+		return err
+	}
+	if readError != nil {
+		return readError
+	}
+
+	state := l.epoch.State()
+	transaction := &command.Transaction{ResetGTIDs: &content.GTIDSet, Records: []command.RecordWrite{encodeStage(stageReconcile)}}
+	for _, table := range state.Catalog.AllTables() {
+		record, err := readTableRecord(state, table)
+		if err != nil {
+			return err
+		}
+		// A table without rows may have been dumped with --no-data. Copying it costs nothing if it is empty.
+		if record.CopiedRows > 0 {
+			record.Copied = []scan.Range{{}}
+			transaction.Records = append(transaction.Records, record.encode(table))
+		}
+	}
+	return l.epoch.Commit(ctx, transaction)
+}
+
+// startDump leaves the migrated databases empty. They get the source's definitions, which the dump
+// of a single database lacks.
+func (l *loader) startDump(ctx context.Context, conn *source.Conn, currentStage stage) error {
+	schema, err := conn.ReadSchema(ctx, l.options.Databases)
+	if err != nil {
+		return err
+	}
+	schema.Definitions = slices.DeleteFunc(schema.Definitions, func(definition source.Definition) bool { return definition.Kind != source.KindDatabase })
+	state := l.epoch.State()
+	removal := &catalog.Change{BaseVersion: state.Catalog.Version}
+	for _, table := range state.Catalog.AllTables() {
+		if l.includesDatabase(table.Database) {
+			removal.DropTables = append(removal.DropTables, table.ID)
+		}
+	}
+	for _, object := range state.Catalog.AllObjects() {
+		if l.includesDatabase(object.Database) {
+			removal.DropObjects = append(removal.DropObjects, object.Key())
+		}
+	}
+	emptied, err := state.Catalog.Apply(removal)
+	if err != nil {
+		return err
+	}
+	plan := PlanSchema(emptied, schema)
+	if len(plan.Failures) > 0 {
+		return fmt.Errorf("create %s: %w", plan.Failures[0].Definition.Describe(), plan.Failures[0].Err)
+	}
+	records := slices.DeleteFunc(DeleteRecords(state), func(write command.RecordWrite) bool { return write.Name == stageRecordName })
+	return l.epoch.Commit(ctx, &command.Transaction{
+		Conditions: command.Conditions{NoTables: currentStage == stageNone},
+		Catalog:    catalog.Diff(state.Catalog, plan.Catalog),
+		Records:    append(records, encodeStage(stageDump)),
+	})
+}
+
+func (l *loader) includesDatabase(name string) bool {
+	return !source.IsSystemDatabase(name) && (len(l.options.Databases) == 0 || slices.Contains(l.options.Databases, name))
+}
+
+// dumpHandler implements dump.Handler.
+type dumpHandler struct {
+	loader       *loader
+	batches      *errgroup.Group
+	batchContext context.Context
+}
+
+func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) error {
+	l := h.loader
+	if statement.Database == "" && len(l.options.Databases) == 1 {
+		statement.Database = l.options.Databases[0]
+	}
+	session, err := newDefinitionSession(statement.Database, statement.SQLMode, statement.Collation)
+	if err != nil {
+		return err
+	}
+	classification, err := ddl.Classify(session, statement.SQL)
+	if err != nil {
+		return err
+	}
+	// Accounts come from the source, and so do the databases that it still has.
+	if classification.Action == ddl.ActionNone || len(classification.Targets) == 0 {
+		return nil
+	}
+	state, target := l.epoch.State(), classification.Targets[0]
+	if !l.includesDatabase(target.Database) || (classification.Object == ddl.ObjectDatabase && state.Catalog.Database(target.Database) != nil) {
+		return nil
+	}
+	result, err := ddl.Plan(state.Catalog, session, statement.SQL)
+	if err != nil {
+		return err
+	}
+	if result.Work != nil {
+		return fmt.Errorf("the statement rebuilds table %s; dump without options that add keys after the rows", catalog.QuoteIdentifier(target.Name))
+	}
+	_, err = l.epoch.Submit(ctx, &command.Transaction{Catalog: result.Change, Counters: appendCounters(nil, result)})
+	return err
+}
+
+func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
+	l := h.loader
+	if batch.Database == "" && len(l.options.Databases) == 1 {
+		batch.Database = l.options.Databases[0]
+	}
+	if batch.Database != "" && !l.includesDatabase(batch.Database) {
+		return nil
+	}
+	table := l.epoch.State().Catalog.Table(batch.Database, batch.Table)
+	if table == nil {
+		return fmt.Errorf("the dump has rows but no definition of table %s.%s", catalog.QuoteIdentifier(batch.Database), catalog.QuoteIdentifier(batch.Table))
+	}
+	if IsExactInDump(table) {
+		h.batches.Go(func() error { return l.loadBatch(h.batchContext, table, batch) })
+	}
+	return nil
+}

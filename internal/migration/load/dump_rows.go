@@ -1,0 +1,125 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// IsExactInDump reports whether a dump has the exact values of table. Any other table is copied from
+// the source after the dump is loaded.
+func IsExactInDump(table *catalog.Table) bool {
+	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+		switch t := &column.Type; {
+		case column.Generated != nil:
+			// A dump omits these values.
+			return true
+		case t.Kind == catalog.KindFloat || t.Kind == catalog.KindJSON || (t.Kind == catalog.KindDouble && t.Precision > 0):
+			// It rounds these numbers, and drops the types inside JSON.
+			return true
+		case t.Kind.HasLabels():
+			return slices.Contains(t.Labels, "")
+		case t.Kind.IsText():
+			// Other character sets do not survive the conversion to UTF-8 and back.
+			return !slices.Contains([]string{"utf8mb4", "utf8mb3", "latin1", "ascii"}, t.Collation.CharsetName())
+		default:
+			return false
+		}
+	})
+}
+
+func (l *loader) loadBatch(ctx context.Context, table *catalog.Table, batch *dump.Batch) error {
+	positions, err := findBatchColumns(table, batch.Columns)
+	if err != nil {
+		return err
+	}
+	c := newChunk(l.epoch, table, false)
+	defer c.close()
+	row := make(rowcodec.Row, len(table.Columns))
+	var key []byte
+	var converter cellConverter
+	err = batch.VisitRows(func(cells []dump.Cell) error {
+		if len(cells) != len(positions) {
+			return fmt.Errorf("row has %d values, but table %s has %d columns", len(cells), table.QualifiedName(), len(positions))
+		}
+		converter.buffer = converter.buffer[:0]
+		for i, cell := range cells {
+			column := &table.Columns[positions[i]]
+			if row[positions[i]], err = converter.convert(column, cell); err != nil {
+				return fmt.Errorf("column %s: %w", catalog.QuoteIdentifier(column.Name), err)
+			}
+		}
+		if !table.HasRowID() {
+			key = rowcodec.AppendPrimaryKey(key[:0], table, row)
+		}
+		return c.addRow(key, row)
+	})
+	if err != nil {
+		return err
+	}
+	return l.commitChunk(ctx, c, nil, nil, nil)
+}
+
+// findBatchColumns returns the position of each named column; names must be empty or list every column once.
+func findBatchColumns(table *catalog.Table, names []string) ([]int, error) {
+	if names == nil {
+		for _, column := range table.Columns {
+			names = append(names, column.Name)
+		}
+	}
+	positions, _ := table.FindColumns(names)
+	distinct := map[int]bool{}
+	for _, position := range positions {
+		distinct[position] = true
+	}
+	if len(positions) != len(table.Columns) || len(distinct) != len(positions) {
+		return nil, fmt.Errorf("the dump lists the columns %q for table %s, which are not exactly its columns", names, table.QualifiedName())
+	}
+	return positions, nil
+}
+
+// cellConverter turns the cells of one row into values, which stay valid until buffer is truncated.
+type cellConverter struct{ buffer, transcoded []byte }
+
+func (c *cellConverter) convert(column *catalog.Column, cell dump.Cell) (rowcodec.Value, error) {
+	t, text := &column.Type, cell.Data
+	switch {
+	case cell.Kind == dump.CellNull && column.Nullable:
+		return nil, nil
+	case cell.Kind == dump.CellNull:
+		return nil, errNullValue
+	case cell.Kind == dump.CellNumber && t.Kind == catalog.KindBit:
+		number, err := strconv.ParseUint(string(text), 10, 64)
+		if err != nil {
+			return nil, err
+		}
+		c.transcoded = binary.BigEndian.AppendUint64(c.transcoded[:0], number)
+		text = c.transcoded
+	case cell.Kind == dump.CellUTF8 && (t.Kind.IsText() || t.Kind.HasLabels()):
+		isExact := utf8.Valid(text)
+		if isExact && (t.Kind.HasLabels() || t.Collation.MaxBytesPerCharacter() != utf8.UTFMax) {
+			c.transcoded, isExact = rowcodec.Transcode(c.transcoded[:0], t.Collation, catalog.CollationDefault, text)
+			text = c.transcoded
+		}
+		if !isExact {
+			return nil, fmt.Errorf("the value is not UTF-8 text that %s can hold; the dump may have been re-encoded", t.Collation.CharsetName())
+		}
+	}
+	start := len(c.buffer)
+	buffer, err := rowcodec.ParseText(c.buffer, t, text)
+	if err != nil {
+		return nil, err
+	}
+	c.buffer = buffer
+	return buffer[start:len(buffer):len(buffer)], nil
+}
+
+var errNullValue = errors.New("NULL in a NOT NULL column")

@@ -1,0 +1,244 @@
+// Package load copies a live source into the cluster.
+//
+// Invariant: the copied key ranges equal the source's rows at the load position, which is the stored
+// upstream GTID set. The load runs in rounds. Each round opens a snapshot, has the stream advance the
+// copied ranges to exactly that snapshot's set, and copies more ranges until the snapshot is lost or
+// old. So a load resumes after any failure, and the source need only keep the binlog of one round.
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	// maximumSnapshotAge bounds the undo log that a snapshot makes the source keep.
+	maximumSnapshotAge = 5 * time.Minute
+	// roundsPerRetention leaves most of the retention window for catching up and for failures.
+	roundsPerRetention = 4
+	minimumRetryDelay  = 50 * time.Millisecond
+	maximumRetryDelay  = 5 * time.Second
+)
+
+// Options configures Run. Source, CatchUp and Logger are required.
+type Options struct {
+	Source source.Config
+	// Databases is empty to load every user database.
+	Databases []string
+	// DumpPath names a dump to load before anything is read from the source.
+	DumpPath string
+	// Throttle grants bytes read from the source. Its limit may change at any time. Nil is unlimited.
+	Throttle *rate.Limiter
+	// CatchUp applies the stream, restricted by filter, and returns once the committed set contains until.
+	CatchUp func(ctx context.Context, until gtid.Set, filter follow.Filter) error
+	// ReportRetry, if set, receives each error that is retried, and nil when the load runs again.
+	ReportRetry func(error)
+	Logger      *slog.Logger
+
+	// Zero selects the default for each of the following.
+	ConnectionCount int
+	SnapshotAge     time.Duration
+	PieceBytes      int64
+}
+
+type loader struct {
+	epoch   *commit.Epoch
+	options Options
+	// progressMutex makes reading a table's record and submitting its successor one step.
+	progressMutex sync.Mutex
+}
+
+// Run starts or resumes the load, and returns nil once the tables are published, which changes the
+// gate from Loading to Following. It retries failures of the source that may pass. Any other error
+// comes from the log or needs an operator; calling Run again is always safe.
+func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
+	if options.ConnectionCount == 0 {
+		options.ConnectionCount = scan.GetDefaultConnectionCount()
+	}
+	if options.ReportRetry == nil {
+		options.ReportRetry = func(error) {}
+	}
+	l := &loader{epoch: epoch, options: options}
+	for delay := minimumRetryDelay; ; {
+		// Transactions of a failed round or of an earlier call may still be in flight.
+		if err := epoch.Barrier(ctx); err != nil {
+			return err
+		}
+		if epoch.State().Gate.Mode != command.GateLoading {
+			return nil
+		}
+		startTime := time.Now()
+		err := l.runRound(ctx)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err != nil && !source.IsTransient(err) {
+			return err
+		}
+		if err == nil || time.Since(startTime) > maximumRetryDelay {
+			delay = minimumRetryDelay
+		}
+		if err != nil {
+			options.Logger.Warn("load interrupted; it continues with a new snapshot", "error", err, "delay", delay)
+			options.ReportRetry(err)
+			if err := poll.Sleep(ctx, delay); err != nil {
+				return err
+			}
+			delay = min(2*delay, maximumRetryDelay)
+		}
+	}
+}
+
+func (l *loader) runRound(ctx context.Context) error {
+	currentStage, err := readStage(l.epoch.State())
+	if err != nil {
+		return err
+	}
+	conn, err := source.Connect(ctx, l.options.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if currentStage == stageDump || (currentStage == stageNone && l.options.DumpPath != "") {
+		return l.loadDump(ctx, conn, currentStage)
+	}
+	snapshotAge, err := l.chooseSnapshotAge(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if currentStage != stageNone {
+		if err := l.prepareRenewal(ctx, conn, snapshotAge); err != nil {
+			return err
+		}
+	}
+	snapshot, err := source.OpenSnapshot(ctx, l.options.Source, source.SnapshotOptions{
+		ConnectionCount: l.options.ConnectionCount, Databases: l.options.Databases, RefusePreparedXA: currentStage == stageNone,
+	})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	l.options.Logger.Info("load snapshot opened", "gtid_set", snapshot.GTIDSet.String())
+	if currentStage != stageNone {
+		if err := l.advanceToSnapshot(ctx, snapshot); err != nil {
+			return err
+		}
+	}
+	if currentStage != stageCopy {
+		if err := l.createSchema(ctx, conn, snapshot, currentStage); err != nil {
+			return err
+		}
+	}
+	l.options.ReportRetry(nil)
+
+	jobs, err := planJobs(l.epoch.State())
+	if err != nil {
+		return err
+	}
+	scanOptions := scan.Options{Limiter: l.options.Throttle, MaximumAge: snapshotAge, PieceBytes: l.options.PieceBytes}
+	err = scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
+		return l.copyPiece(ctx, snapshot, piece)
+	})
+	if err != nil {
+		return err
+	}
+	return l.publishIfComplete(ctx, snapshot.GTIDSet)
+}
+
+func (l *loader) chooseSnapshotAge(ctx context.Context, conn *source.Conn) (time.Duration, error) {
+	if l.options.SnapshotAge > 0 {
+		return l.options.SnapshotAge, nil
+	}
+	retention, err := conn.ReadRetention(ctx)
+	if err != nil || retention == 0 {
+		return maximumSnapshotAge, err
+	}
+	return min(maximumSnapshotAge, retention/roundsPerRetention), nil
+}
+
+// prepareRenewal removes rows that belong to no copied range, and follows the stream until little
+// is left, so that the next snapshot spends its age on copying.
+func (l *loader) prepareRenewal(ctx context.Context, conn *source.Conn, snapshotAge time.Duration) error {
+	state := l.epoch.State()
+	for _, table := range state.Catalog.AllTables() {
+		record, err := readTableRecord(state, table)
+		if err == nil && record.CopiedRows > 0 && len(record.Copied) == 0 {
+			err = discardTable(ctx, l.epoch, table, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// Each pass is shorter than the last unless the stream is outrun, and then more do not help.
+	const maximumPassCount = 4
+	for range maximumPassCount {
+		executed, err := conn.ReadExecutedGTIDSet(ctx)
+		if err != nil {
+			return err
+		}
+		startTime := time.Now()
+		if err := l.catchUp(ctx, executed); err != nil || time.Since(startTime) < snapshotAge/4 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loader) catchUp(ctx context.Context, until gtid.Set) error {
+	copied, err := newFilter(l.epoch)
+	if err != nil {
+		return err
+	}
+	if err := l.options.CatchUp(ctx, until, copied); err != nil {
+		return err
+	}
+	return l.epoch.Barrier(ctx)
+}
+
+func (l *loader) advanceToSnapshot(ctx context.Context, snapshot *source.Snapshot) error {
+	if err := l.catchUp(ctx, snapshot.GTIDSet); err != nil {
+		return err
+	}
+	failpoint.Trigger("load-after-renewal")
+	position := l.epoch.State().UpstreamGTIDSet()
+	if position.Equal(snapshot.GTIDSet) {
+		return nil
+	}
+	if err := follow.CheckPosition(ctx, l.options.Source, position); err != nil {
+		return err
+	}
+	return fmt.Errorf("the load position has %s beyond the snapshot, which is no prefix of the binlog: %w",
+		position.Subtract(snapshot.GTIDSet), source.ErrRetry)
+}
+
+func (l *loader) publishIfComplete(ctx context.Context, position gtid.Set) error {
+	state := l.epoch.State()
+	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 {
+		return err
+	}
+	failpoint.Trigger("load-before-publish")
+	transaction := &command.Transaction{
+		Conditions: command.Conditions{UpstreamGTIDs: &position, CatalogVersion: &state.Catalog.Version},
+		Gate:       &command.Gate{Mode: command.GateFollowing, Databases: state.Gate.Databases},
+		Records:    DeleteRecords(state),
+	}
+	if err := l.epoch.Commit(ctx, transaction); err != nil {
+		return err
+	}
+	l.options.Logger.Info("load published", "table_count", state.Catalog.TableCount(), "gtid_set", position.String())
+	return nil
+}

@@ -1,0 +1,191 @@
+package load
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+const (
+	recordPrefix      = "load/"
+	stageRecordName   = recordPrefix + "stage"
+	tableRecordPrefix = recordPrefix + "table/"
+	// recordVersion is the format of all records of this package. Storage provides their checksum.
+	recordVersion = 1
+)
+
+// stage is the step that a load has reached.
+type stage string
+
+const (
+	// stageNone has no record: nothing is created, and there is no load position.
+	stageNone stage = ""
+	// stageDump: a dump is being read, and there is no load position yet.
+	stageDump stage = "dump"
+	// stageReconcile: a dump is loaded, and what it lacks has yet to be created from the source.
+	stageReconcile stage = "reconcile"
+	stageCopy      stage = "copy"
+)
+
+type stageRecord struct {
+	Version int   `json:"version"`
+	Stage   stage `json:"stage"`
+}
+
+// tableRecord is the progress of one table. It is named after the ID of the primary index, so a
+// table that the stream creates, truncates or rebuilds has none and counts as not copied.
+type tableRecord struct {
+	Version int `json:"version"`
+	// Copied is sorted, and no range touches the next. A table is complete only when this is the one
+	// unbounded range, which no read error can produce.
+	Copied []scan.Range `json:"copied,omitempty"`
+	// NeedsSingleSnapshot is set once the stream has failed to maintain a part of the table.
+	NeedsSingleSnapshot bool `json:"needs_single_snapshot,omitempty"`
+
+	CopiedRows     int64 `json:"copied_rows"`
+	CopiedBytes    int64 `json:"copied_bytes"`
+	EstimatedRows  int64 `json:"estimated_rows"`
+	EstimatedBytes int64 `json:"estimated_bytes"`
+}
+
+type storedRecord interface {
+	stageRecord | tableRecord | carriedAccountsRecord
+}
+
+func getTableRecordName(table *catalog.Table) string {
+	return tableRecordPrefix + strconv.FormatUint(uint64(table.Primary.ID), 10)
+}
+
+func encodeRecord[T storedRecord](name string, record T) command.RecordWrite {
+	value, err := json.Marshal(record)
+	if err != nil {
+		panic(err) // The types consist of numbers, strings and byte slices.
+	}
+	return command.RecordWrite{Name: name, Value: value}
+}
+
+// decodeRecord leaves record unchanged if it is absent. version points into record.
+func decodeRecord[T storedRecord](state *statemachine.State, name string, record *T, version *int) error {
+	value := state.Record(name)
+	if value == nil {
+		return nil
+	}
+	if err := json.Unmarshal(value, record); err != nil {
+		return fmt.Errorf("decode record %s: %w", name, err)
+	}
+	if *version != recordVersion {
+		return fmt.Errorf("record %s has version %d; this build reads version %d", name, *version, recordVersion)
+	}
+	return nil
+}
+
+func readStage(state *statemachine.State) (stage, error) {
+	var record stageRecord
+	err := decodeRecord(state, stageRecordName, &record, &record.Version)
+	return record.Stage, err
+}
+
+func encodeStage(value stage) command.RecordWrite {
+	return encodeRecord(stageRecordName, stageRecord{Version: recordVersion, Stage: value})
+}
+
+func readTableRecord(state *statemachine.State, table *catalog.Table) (tableRecord, error) {
+	var record tableRecord
+	err := decodeRecord(state, getTableRecordName(table), &record, &record.Version)
+	return record, err
+}
+
+func (r tableRecord) encode(table *catalog.Table) command.RecordWrite {
+	r.Version = recordVersion
+	return encodeRecord(getTableRecordName(table), r)
+}
+
+func (r tableRecord) isComplete() bool {
+	return len(r.Copied) == 1 && r.Copied[0].Lower == nil && r.Copied[0].Upper == nil
+}
+
+// addRange records a range that overlaps no copied one.
+func (r *tableRecord) addRange(table *catalog.Table, added scan.Range) {
+	ranges := append(r.Copied, added)
+	slices.SortFunc(ranges, func(a, b scan.Range) int {
+		lowerA, _ := a.EncodeKeys(table)
+		lowerB, _ := b.EncodeKeys(table)
+		return bytes.Compare(lowerA, lowerB)
+	})
+	r.Copied = nil
+	var previousUpper []byte
+	for _, next := range ranges {
+		lower, upper := next.EncodeKeys(table)
+		if bytes.Equal(lower, upper) {
+			continue
+		}
+		if bytes.Equal(lower, previousUpper) {
+			r.Copied[len(r.Copied)-1].Upper = next.Upper
+		} else {
+			r.Copied = append(r.Copied, next)
+		}
+		previousUpper = upper
+	}
+}
+
+// listMissingRanges returns the complement of Copied.
+func (r tableRecord) listMissingRanges() []scan.Range {
+	var missing []scan.Range
+	var lower scan.Bound
+	for _, copied := range r.Copied {
+		if copied.Lower != nil {
+			missing = append(missing, scan.Range{Lower: lower, Upper: copied.Lower})
+		}
+		if lower = copied.Upper; lower == nil {
+			return missing
+		}
+	}
+	return append(missing, scan.Range{Lower: lower})
+}
+
+// TableProgress is the committed progress of one table's copy.
+type TableProgress struct {
+	Database, Name          string
+	CopiedRows, CopiedBytes int64
+	// The estimates are the source's, raised to the copied amounts, and equal them once IsComplete.
+	EstimatedRows, EstimatedBytes int64
+	IsComplete                    bool
+}
+
+// ReadProgress returns the progress of every table of a running load, on any node.
+func ReadProgress(state *statemachine.State) ([]TableProgress, error) {
+	var tables []TableProgress
+	for _, table := range state.Catalog.AllTables() {
+		record, err := readTableRecord(state, table)
+		if err != nil {
+			return nil, err
+		}
+		progress := TableProgress{
+			Database: table.Database, Name: table.Name, IsComplete: record.isComplete(),
+			CopiedRows: record.CopiedRows, CopiedBytes: record.CopiedBytes,
+			EstimatedRows: record.CopiedRows, EstimatedBytes: record.CopiedBytes,
+		}
+		if !progress.IsComplete {
+			progress.EstimatedRows = max(record.CopiedRows, record.EstimatedRows)
+			progress.EstimatedBytes = max(record.CopiedBytes, record.EstimatedBytes)
+		}
+		tables = append(tables, progress)
+	}
+	return tables, nil
+}
+
+// DeleteRecords returns the writes that make the cluster forget a load, for discarding it.
+func DeleteRecords(state *statemachine.State) []command.RecordWrite {
+	var writes []command.RecordWrite
+	for name := range state.ScanRecords(recordPrefix) {
+		writes = append(writes, command.RecordWrite{Name: name})
+	}
+	return writes
+}

@@ -1,0 +1,123 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// SchemaPlan is a catalog with the objects of a source.
+type SchemaPlan struct {
+	Catalog  *catalog.Catalog
+	Counters []command.CounterAdvance
+	// Failures are the objects that could not be created.
+	Failures []DefinitionFailure
+}
+
+// DefinitionFailure is an object that the cluster cannot hold, and the reason.
+type DefinitionFailure struct {
+	Definition source.Definition
+	Err        error
+}
+
+// PlanSchema adds to base the objects of schema that it lacks. The databases always take the source's definition.
+func PlanSchema(base *catalog.Catalog, schema *source.Schema) *SchemaPlan {
+	plan := &SchemaPlan{Catalog: base}
+	for _, definition := range schema.Definitions {
+		if definition.Kind != source.KindDatabase && definition.ExistsIn(plan.Catalog) {
+			continue
+		}
+		if err := plan.add(definition); err != nil {
+			plan.Failures = append(plan.Failures, DefinitionFailure{definition, err})
+		}
+	}
+	return plan
+}
+
+func (p *SchemaPlan) add(definition source.Definition) error {
+	basis := p.Catalog
+	if definition.Kind == source.KindDatabase {
+		basis = catalog.New()
+	}
+	session, err := newDefinitionSession(definition.Database, definition.SQLMode, definition.Collation)
+	if err != nil {
+		return err
+	}
+	result, err := ddl.Plan(basis, session, definition.SQL)
+	if err != nil {
+		return err
+	}
+	change := *result.Change
+	change.BaseVersion = p.Catalog.Version
+	next, err := p.Catalog.Apply(&change)
+	if err != nil {
+		return err
+	}
+	p.Catalog, p.Counters = next, appendCounters(p.Counters, result)
+	return nil
+}
+
+func appendCounters(counters []command.CounterAdvance, result *ddl.Result) []command.CounterAdvance {
+	for _, counter := range result.Counters {
+		counters = append(counters, command.CounterAdvance(counter))
+	}
+	return counters
+}
+
+// newDefinitionSession returns the session for the text that SHOW CREATE prints. collationName may be empty.
+func newDefinitionSession(database, sqlMode, collationName string) (ddl.Session, error) {
+	session := ddl.Session{Database: database, SQLMode: sqlMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition}
+	if collationName != "" {
+		var isSupported bool
+		if session.Collation, isSupported = catalog.LookupCollation(collationName); !isSupported {
+			return session, fmt.Errorf("collation_connection %s is not supported", collationName)
+		}
+	}
+	return session, nil
+}
+
+// createSchema creates, in one transaction, what the catalog lacks of the snapshot's objects,
+// takes over accounts and settings, and makes the snapshot's set the load position.
+func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {
+	schema, err := snapshot.ReadSchema(ctx, l.options.Databases)
+	if err != nil {
+		return err
+	}
+	transaction := &command.Transaction{
+		Conditions: command.Conditions{NoTables: currentStage == stageNone},
+		ResetGTIDs: &snapshot.GTIDSet,
+		Records:    []command.RecordWrite{encodeStage(stageCopy)},
+	}
+	state := l.epoch.State()
+	if err := AddAccountsAndSettings(ctx, conn, state, transaction); err != nil {
+		return err
+	}
+	plan := PlanSchema(state.Catalog, schema)
+	if len(plan.Failures) > 0 {
+		failure := plan.Failures[0]
+		return fmt.Errorf("create %s: %w; `transload migrate check` lists every such object", failure.Definition.Describe(), failure.Err)
+	}
+	transaction.Catalog, transaction.Counters = catalog.Diff(state.Catalog, plan.Catalog), plan.Counters
+	for _, summary := range schema.Tables {
+		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
+			record, err := readTableRecord(state, table)
+			if err != nil {
+				return err
+			}
+			record.EstimatedRows, record.EstimatedBytes = summary.RowCount, summary.DataBytes
+			transaction.Records = append(transaction.Records, record.encode(table))
+		}
+	}
+	err = l.epoch.Commit(ctx, transaction)
+	if errors.Is(err, statemachine.ErrConditionFailed) && !errors.Is(err, statemachine.ErrNotEmpty) {
+		// A client changed an account or another database meanwhile.
+		return fmt.Errorf("%w: %w", err, source.ErrRetry)
+	}
+	return err
+}

@@ -1,0 +1,139 @@
+package preflight
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strings"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// grantPattern matches a row of SHOW GRANTS up to the name of the account.
+var grantPattern = regexp.MustCompile("^GRANT .*? ON (?:\\*|`(?:[^`]|``)*`)\\.\\* TO ")
+
+// readOwnAccess returns the global and database privileges of the migration's account, with those
+// of its active roles, and the rows that restrict them.
+func (c *checker) readOwnAccess(ctx context.Context) (access *accounts.Access, revocations []string, err error) {
+	rows, err := c.conn.Query(ctx, "SHOW GRANTS")
+	if err != nil {
+		return nil, nil, err
+	}
+	// The grants are given to another name, because the account's own may be reserved.
+	name := accounts.Name{User: "checked", Host: "%"}
+	statements := []string{"CREATE USER " + name.Quote()}
+	for _, row := range rows {
+		if prefix := grantPattern.FindString(row[0]); prefix != "" {
+			statements = append(statements, prefix+name.Quote())
+		} else if strings.HasPrefix(row[0], "REVOKE ") {
+			revocations = append(revocations, row[0])
+		}
+	}
+	set, err := accounts.Decode(nil)
+	for _, statement := range statements {
+		if err == nil {
+			set, err = set.ApplyReplicated(accounts.Session{}, statement)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return set.GetAccess(name), revocations, nil
+}
+
+// checkPrivileges reports whether the account can read the whole schema.
+func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
+	access, revocations, err := c.readOwnAccess(ctx)
+	if err != nil {
+		return false, err
+	}
+	canReadSchema := true
+	formatGrant := func(privileges, object string) string {
+		return "GRANT " + privileges + " ON " + object + " TO the account " + catalog.QuoteString(c.options.Source.User)
+	}
+	for _, required := range []struct {
+		privilege accounts.Privilege
+		purpose   string
+	}{
+		{accounts.ReplicationSlave, "to read the change stream"},
+		{accounts.ReplicationClient, "to see binlog filters and replication channels"},
+		{accounts.Process, "to see the long statements that a snapshot's lock must not queue behind"},
+	} {
+		if !access.HasGlobal(required.privilege) {
+			c.addError(required.privilege.String(), "the account needs this privilege "+required.purpose, formatGrant(required.privilege.String(), "*.*"))
+		}
+	}
+	if !access.HasGlobal(accounts.Select) && len(c.options.Databases) == 0 {
+		c.addError("SELECT", "without it on *.* the account may not see every database", formatGrant("SELECT", "*.*")+", or pass --databases")
+	}
+	if !access.HasGlobal(accounts.Select, "SHOW_ROUTINE") {
+		c.addError("SHOW_ROUTINE", "without it MySQL hides stored routines", formatGrant("SHOW_ROUTINE", "*.*"))
+		canReadSchema = false
+	}
+	for _, database := range c.report.Databases {
+		quoted := catalog.QuoteIdentifier(database)
+		required := accounts.Select | accounts.ShowView | accounts.Trigger | accounts.Event
+		if !access.HasGlobal(accounts.Reload) {
+			// Without the global lock, a snapshot locks the tables.
+			required |= accounts.LockTables
+		}
+		isRevoked := false
+		for _, revocation := range revocations {
+			isRevoked = isRevoked || strings.Contains(revocation, " ON "+quoted+".* ")
+		}
+		if isRevoked || access.CheckDatabase(required, database) != nil {
+			c.addError("DATABASE "+quoted, "the account needs "+required.String()+" on it; MySQL hides the objects that an account may not use",
+				formatGrant(required.String(), quoted+".*"))
+			canReadSchema = false
+		}
+	}
+	if !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") {
+		c.addWarning("SYSTEM_VARIABLES_ADMIN", "without it the cutover cannot fence the source",
+			formatGrant("SYSTEM_VARIABLES_ADMIN", "*.*")+", or stop all writes yourself and cut over with --external-fence")
+	}
+	if _, err := c.conn.CountPreparedXA(ctx); errors.Is(err, source.ErrXARecoverDenied) {
+		c.addWarning("XA_RECOVER_ADMIN", "without it the load cannot wait for prepared XA transactions, and the stream stops if one commits later",
+			formatGrant("XA_RECOVER_ADMIN", "*.*")+" if the application uses XA")
+	} else if err != nil {
+		return false, err
+	}
+	return canReadSchema, nil
+}
+
+func (c *checker) checkAccounts(ctx context.Context) error {
+	sourceAccounts, err := c.conn.ReadAccounts(ctx)
+	if source.IsAccessDenied(err) {
+		c.addWarning("accounts", "the account cannot read the mysql database, so no account is carried",
+			"GRANT SELECT ON mysql.*, or create the accounts on the cluster")
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var administrators []string
+	for _, account := range sourceAccounts {
+		if account.Name.IsReserved() && !strings.HasPrefix(account.Name.User, "mysql.") {
+			administrators = append(administrators, account.Name.String())
+		}
+		if !account.Name.IsReserved() && account.Name.NeedsNameResolution() {
+			c.addWarning("account "+account.Name.String(), "the cluster does not resolve host names, so no connection matches it",
+				"RENAME USER to an address or an address pattern")
+		}
+	}
+	if len(administrators) > 0 {
+		c.addWarning("account "+strings.Join(administrators, ", "), "it is not carried, because the cluster keeps its own root",
+			"if an application connects as root, give it its own account or the cluster's password")
+	}
+	empty, err := accounts.Decode(nil)
+	if err != nil {
+		return err
+	}
+	_, problems, err := load.ApplyAccounts(empty, sourceAccounts)
+	for _, problem := range problems {
+		c.addWarning("account "+problem.Name.String(), "it is not carried: "+problem.Err.Error(), "change it on the source, or create an account for it on the cluster")
+	}
+	return err
+}

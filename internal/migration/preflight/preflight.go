@@ -1,0 +1,117 @@
+// Package preflight finds, before anything is loaded, what would keep a migration from being exact.
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// Severity says whether a finding prevents the migration.
+type Severity string
+
+// The severities.
+const (
+	// SeverityError prevents the migration.
+	SeverityError Severity = "error"
+	// SeverityWarning names something that the cluster will lack or do differently.
+	SeverityWarning Severity = "warning"
+)
+
+// Finding is one problem with its remedy.
+type Finding struct {
+	Severity Severity `json:"severity"`
+	// Subject is the variable, privilege, object or account.
+	Subject string `json:"subject"`
+	Problem string `json:"problem"`
+	Remedy  string `json:"remedy"`
+}
+
+func (f Finding) String() string {
+	return fmt.Sprintf("%s: %s: %s. Remedy: %s.", f.Severity, f.Subject, f.Problem, f.Remedy)
+}
+
+// Report is the result of Run. It never contains a password.
+type Report struct {
+	// Findings has the errors first.
+	Findings      []Finding `json:"findings"`
+	SourceVersion string    `json:"source_version,omitempty"`
+	Databases     []string  `json:"databases,omitempty"`
+	TableCount    int       `json:"table_count"`
+	// The estimates rest on the source's statistics and an assumed load rate.
+	EstimatedRows    int64   `json:"estimated_rows"`
+	EstimatedBytes   int64   `json:"estimated_bytes"`
+	EstimatedSeconds float64 `json:"estimated_seconds"`
+	// RetentionSeconds is zero if the source never purges by age.
+	RetentionSeconds float64 `json:"retention_seconds"`
+}
+
+// Err returns an error that lists the findings of SeverityError, or nil if there are none.
+func (r *Report) Err() error {
+	var lines []string
+	for _, finding := range r.Findings {
+		if finding.Severity == SeverityError {
+			lines = append(lines, finding.String())
+		}
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the source cannot be migrated yet:\n%s", strings.Join(lines, "\n"))
+}
+
+// Options configures Run.
+type Options struct {
+	Source source.Config
+	// Databases is empty to check every user database.
+	Databases []string
+	// DumpPath names the dump that will be loaded, if any.
+	DumpPath string
+	// DataDirectory is a directory on the file system that will hold the data. Empty skips the check of free space.
+	DataDirectory string
+	// MaxBytesPerSecond is the throttle of the load. Zero is unlimited.
+	MaxBytesPerSecond int64
+}
+
+type checker struct {
+	options Options
+	conn    *source.Conn
+	report  Report
+}
+
+// Run checks the source. It changes nothing and takes no lasting lock. An error means that the
+// checks could not be run.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	conn, err := source.Connect(ctx, options.Source)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	c := &checker{options: options, conn: conn, report: Report{Findings: []Finding{}, SourceVersion: conn.ServerVersion()}}
+	if !c.checkVersion() {
+		return &c.report, nil
+	}
+	if c.report.Databases, err = conn.ListDatabases(ctx, options.Databases); err != nil {
+		return nil, err
+	}
+	for _, check := range []func(context.Context) error{
+		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkTimeZone, c.checkAccounts, c.checkPrivilegesAndSchema, c.checkDump,
+	} {
+		if err := check(ctx); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(c.report.Findings, func(a, b Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
+	return &c.report, nil
+}
+
+func (c *checker) addError(subject, problem, remedy string) {
+	c.report.Findings = append(c.report.Findings, Finding{SeverityError, subject, problem, remedy})
+}
+
+func (c *checker) addWarning(subject, problem, remedy string) {
+	c.report.Findings = append(c.report.Findings, Finding{SeverityWarning, subject, problem, remedy})
+}

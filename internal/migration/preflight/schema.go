@@ -1,0 +1,118 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
+	if canReadSchema, err := c.checkPrivileges(ctx); err != nil || !canReadSchema {
+		return err
+	}
+	schema, err := c.readSchema(ctx)
+	if err != nil {
+		return err
+	}
+	plan := load.PlanSchema(catalog.New(), schema)
+	for _, failure := range plan.Failures {
+		c.addError(failure.Definition.Describe(), "it cannot be created: "+failure.Err.Error(),
+			"change or drop it on the source, or leave its database out with --databases")
+	}
+	for _, object := range plan.Catalog.AllObjects() {
+		if object.Kind == catalog.ObjectEvent {
+			c.addWarning(source.Definition{Kind: string(object.Kind), Database: object.Database, Name: object.Name}.Describe(),
+				"the cluster stores events but does not run them", "run its statement from a scheduler after the cutover")
+		}
+	}
+	for _, summary := range schema.Tables {
+		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
+			c.checkTable(table, summary)
+			if err := c.checkLabels(ctx, table); err != nil {
+				return err
+			}
+		}
+	}
+	return c.checkSize(ctx, schema, plan.Catalog)
+}
+
+// readSchema starts over if an object is dropped between its listing and its definition.
+func (c *checker) readSchema(ctx context.Context) (*source.Schema, error) {
+	const maximumAttemptCount = 10
+	vanished := []uint16{mysql.ER_NO_SUCH_TABLE, mysql.ER_BAD_DB_ERROR, mysql.ER_SP_DOES_NOT_EXIST, mysql.ER_TRG_DOES_NOT_EXIST, mysql.ER_EVENT_DOES_NOT_EXIST}
+	for attempt := 1; ; attempt++ {
+		schema, err := c.conn.ReadSchema(ctx, c.options.Databases)
+		if attempt == maximumAttemptCount || !slices.Contains(vanished, source.GetErrorNumber(err)) {
+			return schema, err
+		}
+	}
+}
+
+func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) {
+	subject := "TABLE " + table.QualifiedName()
+	if !strings.EqualFold(summary.Engine, "InnoDB") && !c.conn.IsTransload() {
+		c.addError(subject, "its engine "+summary.Engine+" has no consistent snapshots", "ALTER TABLE "+table.QualifiedName()+" ENGINE=InnoDB")
+	}
+	for _, index := range table.DeclaredIndexes {
+		name := "index " + catalog.QuoteIdentifier(index.Name)
+		switch index.Kind {
+		case catalog.IndexFullText:
+			c.addWarning(subject, name+" is FULLTEXT; the cluster keeps its definition and refuses MATCH ... AGAINST", "move such queries elsewhere before the cutover")
+		default:
+			c.addWarning(subject, name+" is spatial or functional; the cluster keeps its definition, and queries scan the table instead",
+				"index a generated column if a query depends on it")
+		}
+	}
+	for _, foreignKey := range table.ForeignKeys {
+		if load.HasReferentialAction(foreignKey) && !slices.Contains(c.report.Databases, foreignKey.ReferencedDatabase) {
+			c.addError(subject, fmt.Sprintf("foreign key %s cascades from database %s, whose changes the cluster would not see",
+				catalog.QuoteIdentifier(foreignKey.Name), catalog.QuoteIdentifier(foreignKey.ReferencedDatabase)), "add that database to --databases")
+		}
+	}
+	if c.options.DumpPath != "" && !load.IsExactInDump(table) {
+		c.addWarning(subject, "a dump does not hold its values exactly, so it is copied from the source", "none is needed")
+	}
+}
+
+// checkLabels looks for ENUM and SET labels with characters beyond U+FFFF, which MySQL prints as
+// question marks in every definition. Only a row shows the true label.
+func (c *checker) checkLabels(ctx context.Context, table *catalog.Table) error {
+	const queryTimeout = 3024
+	for _, column := range table.Columns {
+		if !column.Type.Kind.HasLabels() || column.Type.Collation.MaxBytesPerCharacter() < 4 || c.conn.IsTransload() {
+			continue
+		}
+		name := catalog.QuoteIdentifier(column.Name)
+		subject := "TABLE " + table.QualifiedName()
+		for i, label := range column.Type.Labels {
+			if !strings.Contains(label, "?") {
+				continue
+			}
+			condition := fmt.Sprintf("CAST(%s AS UNSIGNED) = %d", name, i+1)
+			if column.Type.Kind == catalog.KindSet {
+				condition = fmt.Sprintf("CAST(%s AS UNSIGNED) & %d", name, uint64(1)<<i)
+			}
+			rows, err := c.conn.Query(ctx, "SELECT /*+ MAX_EXECUTION_TIME(1500) */ CONVERT("+name+" USING utf8mb4) FROM "+
+				table.QualifiedName()+" WHERE "+condition+" LIMIT 1")
+			if err != nil && source.GetErrorNumber(err) != queryTimeout {
+				return err
+			}
+			problem := fmt.Sprintf("label %d of column %s ", i+1, name)
+			remedy := "change the column to VARCHAR on the source"
+			if len(rows) == 0 {
+				c.addWarning(subject, problem+"is shown as "+catalog.QuoteString(label)+", and MySQL shows a character beyond U+FFFF in the same way",
+					"if it has such a character, "+remedy)
+			} else if rows[0][0] != label && !slices.Contains(strings.Split(rows[0][0], ","), label) {
+				c.addError(subject, problem+"has a character beyond U+FFFF, which MySQL does not print in its definition", remedy)
+			}
+		}
+	}
+	return nil
+}

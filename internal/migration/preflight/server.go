@@ -1,0 +1,129 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// checkVersion reports whether the other checks can run.
+func (c *checker) checkVersion() bool {
+	version := c.report.SourceVersion
+	var major, minor, patch int
+	// A version that does not parse stays zero and is refused.
+	_, _ = fmt.Sscanf(version, "%d.%d.%d", &major, &minor, &patch)
+	if strings.Contains(version, "MariaDB") || slices.Compare([]int{major, minor, patch}, []int{8, 0, 17}) < 0 {
+		c.addError("version", "the source is "+version, "upgrade it to MySQL 8.0.17 or later")
+		return false
+	}
+	return true
+}
+
+var requiredVariables = []struct {
+	name string
+	// accepted has each form in which the required value is printed.
+	accepted            []string
+	severity            Severity
+	consequence, remedy string
+}{
+	{"log_bin", []string{"1", "ON"}, SeverityError, "there is no change stream", "restart the source with --log-bin"},
+	{"gtid_mode", []string{"ON"}, SeverityError, "transactions have no GTID",
+		"SET PERSIST enforce_gtid_consistency = ON, then raise gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn"},
+	{"binlog_format", []string{"ROW"}, SeverityError, "the stream has statements in place of rows",
+		"SET PERSIST binlog_format = ROW, and reconnect the application"},
+	{"sync_binlog", []string{"1"}, SeverityError, "after a power loss the source may lose streamed transactions and reuse their GTIDs",
+		"SET PERSIST sync_binlog = 1"},
+	{"innodb_flush_log_at_trx_commit", []string{"1"}, SeverityWarning,
+		"after a power loss the source may lack rows that the cluster has, and the migration must then start over",
+		"SET PERSIST innodb_flush_log_at_trx_commit = 1"},
+	{"lower_case_table_names", []string{"0"}, SeverityError, "the source ignores the case of table names, which Transload does not",
+		"migrate from a replica that was initialized with lower_case_table_names=0, and make the application use exact names"},
+	{"show_gipk_in_create_table_and_information_schema", []string{"1", "ON"}, SeverityError, "generated primary keys are hidden",
+		"SET PERSIST show_gipk_in_create_table_and_information_schema = ON"},
+}
+
+func (c *checker) checkVariables(ctx context.Context) error {
+	for _, variable := range requiredVariables {
+		value, err := c.conn.ReadVariable(ctx, variable.name)
+		if source.GetErrorNumber(err) == mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
+			// A version without the variable behaves as required.
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(variable.accepted, strings.ToUpper(value)) {
+			c.report.Findings = append(c.report.Findings,
+				Finding{variable.severity, variable.name, "it is " + value + ", so " + variable.consequence, variable.remedy})
+		}
+	}
+	return nil
+}
+
+// queryEither runs the current form of a statement, or the form of older versions. It returns no rows
+// without the privilege, which checkPrivileges reports.
+func (c *checker) queryEither(ctx context.Context, current, older string) ([][]string, error) {
+	rows, err := c.conn.Query(ctx, current)
+	if source.GetErrorNumber(err) == mysql.ER_PARSE_ERROR {
+		rows, err = c.conn.Query(ctx, older)
+	}
+	if source.IsAccessDenied(err) {
+		return nil, nil
+	}
+	return rows, err
+}
+
+func (c *checker) checkBinlogFilters(ctx context.Context) error {
+	const includedColumn, ignoredColumn = 2, 3
+	if c.conn.IsTransload() {
+		return nil
+	}
+	rows, err := c.queryEither(ctx, "SHOW BINARY LOG STATUS", "SHOW MASTER STATUS")
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	// A filter applies to DDL by the session's default database, so any filter can hide DDL on any table.
+	if included, ignored := rows[0][includedColumn], rows[0][ignoredColumn]; included != "" || ignored != "" {
+		c.addError("binlog filter", fmt.Sprintf("binlog-do-db is %q and binlog-ignore-db is %q, so the stream may lack changes", included, ignored),
+			"restart the source without these options")
+	}
+	return nil
+}
+
+func (c *checker) checkReplication(ctx context.Context) error {
+	if c.conn.IsTransload() {
+		return nil
+	}
+	channels, err := c.queryEither(ctx, "SHOW REPLICA STATUS", "SHOW SLAVE STATUS")
+	if err != nil || len(channels) == 0 {
+		return err
+	}
+	logsUpdates, err := c.conn.ReadVariable(ctx, "log_replica_updates")
+	if source.GetErrorNumber(err) == mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
+		logsUpdates, err = c.conn.ReadVariable(ctx, "log_slave_updates")
+	}
+	if err != nil {
+		return err
+	}
+	if logsUpdates != "1" {
+		c.addError("log_replica_updates", "the source is a replica and does not log the changes that it receives",
+			"restart it with --log-replica-updates, or migrate from its primary")
+	}
+	c.addWarning("replication", "the source is a replica, and a running applier bypasses the fence, so the cutover refuses it",
+		"before the cutover, point the migration at the primary with `transload migrate resume --source URL`, or run STOP REPLICA")
+	return nil
+}
+
+func (c *checker) checkTimeZone(ctx context.Context) error {
+	settings, err := c.conn.ReadSettings(ctx)
+	if err == nil && settings["time_zone"] == source.SystemTimeZone {
+		c.addError("time_zone", "it is SYSTEM, which is not UTC, and MySQL does not tell which zone it is; NOW() and TIMESTAMP would change at the cutover",
+			"name the same zone, as in SET PERSIST time_zone = 'Europe/Berlin' (load the zone tables with mysql_tzinfo_to_sql first)")
+	}
+	return err
+}

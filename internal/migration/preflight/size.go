@@ -1,0 +1,110 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// The assumed rates are about half of the measured ones.
+const (
+	assumedBytesPerSecond              = 200e6
+	assumedBytesPerSecondPerConnection = 40e6
+	// bestCompressionRatio is what the data would need at least; shortRetention is a plausible outage.
+	bestCompressionRatio = 3
+	shortRetention       = time.Hour
+)
+
+func (c *checker) estimateDuration(byteCount int64, bytesPerSecond float64) time.Duration {
+	if c.options.MaxBytesPerSecond > 0 {
+		bytesPerSecond = min(bytesPerSecond, float64(c.options.MaxBytesPerSecond))
+	}
+	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
+}
+
+func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned *catalog.Catalog) error {
+	retention, err := c.conn.ReadRetention(ctx)
+	if err != nil {
+		return err
+	}
+	const raiseRetention = "raise binlog_expire_logs_seconds"
+	var storedBytes int64
+	for _, summary := range schema.Tables {
+		table := planned.Table(summary.Database, summary.Name)
+		if table == nil {
+			continue
+		}
+		c.report.TableCount++
+		c.report.EstimatedRows += summary.RowCount
+		c.report.EstimatedBytes += summary.DataBytes
+		storedBytes += summary.DataBytes + summary.IndexBytes
+		duration := c.estimateDuration(summary.DataBytes, assumedBytesPerSecondPerConnection)
+		if retention > 0 && duration > retention && load.NeedsSingleSnapshot(planned, table) {
+			c.addError("TABLE "+table.QualifiedName(), fmt.Sprintf("it has no key to resume from, or is in a cycle of cascades, so one snapshot "+
+				"must copy it; that takes about %s, and the source purges its binlog after %s", duration.Round(time.Second), retention),
+				"add a primary key, or "+raiseRetention)
+		}
+	}
+	duration := c.estimateDuration(c.report.EstimatedBytes, assumedBytesPerSecond)
+	c.report.EstimatedSeconds, c.report.RetentionSeconds = duration.Seconds(), retention.Seconds()
+	if retention > 0 && retention < shortRetention {
+		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("a pause or an outage of more than %s forces a new load", retention), raiseRetention)
+	}
+	if retention > 0 && c.options.DumpPath != "" && duration > retention/2 {
+		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("the dump takes about %s to load, and the source must keep its binlog since the dump "+
+			"until then, but purges after %s", duration.Round(time.Second), retention), raiseRetention+", or load without --dump")
+	}
+	return c.checkFreeSpace(storedBytes)
+}
+
+func (c *checker) checkFreeSpace(storedBytes int64) error {
+	if c.options.DataDirectory == "" {
+		return nil
+	}
+	var status unix.Statfs_t
+	if err := unix.Statfs(c.options.DataDirectory, &status); err != nil {
+		return fmt.Errorf("read the free space of %s: %w", c.options.DataDirectory, err)
+	}
+	freeBytes := int64(status.Bavail) * int64(status.Bsize) //nolint:unconvert // Bsize is narrower on some systems.
+	problem := fmt.Sprintf("the source has %.1f GB of rows and indexes, and the leader has %.1f GB free", float64(storedBytes)/1e9, float64(freeBytes)/1e9)
+	const remedy = "give every node at least 1.5 times the size of the data"
+	if freeBytes < storedBytes/bestCompressionRatio {
+		c.addError("disk", problem, remedy)
+	} else if freeBytes < storedBytes*3/2 {
+		c.addWarning("disk", problem+", which suffices only if the data compresses", remedy)
+	}
+	return nil
+}
+
+func (c *checker) checkDump(ctx context.Context) error {
+	if c.options.DumpPath == "" {
+		return nil
+	}
+	const remedy = "make a new dump of this source, or load without --dump"
+	content, err := dump.Open(ctx, c.options.DumpPath)
+	if err != nil {
+		c.addError("dump", err.Error(), remedy)
+		return nil
+	}
+	executed, err := c.conn.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	purged, err := c.conn.ReadPurgedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	if unknown := content.GTIDSet.Subtract(executed); !unknown.IsEmpty() {
+		c.addError("dump", "it contains the transactions "+unknown.String()+", which the source has not executed", remedy)
+	} else if missing := purged.Subtract(content.GTIDSet); !missing.IsEmpty() {
+		c.addError("dump", "the source has purged the transactions "+missing.String()+", which came after it", remedy)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+// Package scan reads the rows of a source snapshot exactly, in parallel and in bounded pieces.
+// The load and verification share it.
+package scan
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// Bound is a position in a primary index: the values of its leading parts. It lies just before the
+// first key that starts with them. A nil Bound is the start or the end of the index.
+type Bound []rowcodec.Value
+
+// Range is the keys from Lower up to, and without, Upper. The zero Range is the whole table.
+type Range struct {
+	Lower Bound `json:"lower,omitempty"`
+	Upper Bound `json:"upper,omitempty"`
+}
+
+// NewBound returns the position of row, in memory of its own.
+func NewBound(table *catalog.Table, row rowcodec.Row) Bound {
+	bound := make(Bound, len(table.Primary.Parts))
+	for i, part := range table.Primary.Parts {
+		bound[i] = bytes.Clone(row[part.Column])
+	}
+	return bound
+}
+
+// EncodeKeys returns the storage keys that bound r.
+func (r Range) EncodeKeys(table *catalog.Table) (lower, upper []byte) {
+	lower, upper = rowcodec.IndexBounds(table.Primary.ID)
+	if r.Lower != nil {
+		lower = rowcodec.AppendIndexPrefix(nil, table, table.Primary, r.Lower...)
+	}
+	if r.Upper != nil {
+		upper = rowcodec.AppendIndexPrefix(nil, table, table.Primary, r.Upper...)
+	}
+	return lower, upper
+}
+
+// IsOrdered reports whether the source can return a Range of table in key order with an index range
+// scan. Any other table is read whole, in no particular order.
+func IsOrdered(table *catalog.Table) bool {
+	if table.HasRowID() {
+		return false
+	}
+	for i, part := range table.Primary.Parts {
+		kind := table.Columns[part.Column].Type.Kind
+		isComparable := kind.IsInteger() || kind.IsTemporal() || kind.IsString() || kind == catalog.KindDecimal ||
+			// An inequality on these compares correctly but selects no index range, so it must not lead.
+			(i > 0 && (kind == catalog.KindEnum || kind == catalog.KindYear))
+		if !isComparable || part.PrefixLength > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// formatClauses returns the text after the select list that reads r in key order, or in reverse.
+func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error) {
+	text := " FROM " + table.QualifiedName() + " AS t"
+	if !IsOrdered(table) {
+		return text, nil
+	}
+	text += " FORCE INDEX (" + catalog.QuoteIdentifier(table.Primary.Name) + ")"
+	var conditions, order []string
+	for i, bound := range []Bound{r.Lower, r.Upper} {
+		if bound == nil {
+			continue
+		}
+		condition, err := formatComparison(table, bound, i == 0)
+		if err != nil {
+			return "", err
+		}
+		conditions = append(conditions, condition)
+	}
+	if len(conditions) > 0 {
+		text += " WHERE " + strings.Join(conditions, " AND ")
+	}
+	for _, part := range table.Primary.Parts {
+		name := formatColumn(&table.Columns[part.Column])
+		if part.Descending != isReverse {
+			name += " DESC"
+		}
+		order = append(order, name)
+	}
+	return text + " ORDER BY " + strings.Join(order, ", "), nil
+}
+
+// formatComparison expands a tuple comparison, because MySQL derives no index range from one.
+func formatComparison(table *catalog.Table, bound Bound, isLower bool) (string, error) {
+	var alternatives, equalities []string
+	for i, value := range bound {
+		part := table.Primary.Parts[i]
+		column := &table.Columns[part.Column]
+		literal, err := FormatLiteral(&column.Type, value)
+		if err != nil {
+			return "", err
+		}
+		operator := " <"
+		if isLower != part.Descending {
+			operator = " >"
+		}
+		if isLower && i == len(bound)-1 {
+			operator += "="
+		}
+		terms := append(slices.Clone(equalities), formatColumn(column)+operator+" "+literal)
+		alternatives = append(alternatives, "("+strings.Join(terms, " AND ")+")")
+		equalities = append(equalities, formatColumn(column)+" = "+literal)
+	}
+	return "(" + strings.Join(alternatives, " OR ") + ")", nil
+}
+
+func formatColumn(column *catalog.Column) string { return "t." + catalog.QuoteIdentifier(column.Name) }
+
+// FormatLiteral returns value as SQL that compares under the collation of its column.
+func FormatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
+	switch {
+	case value == nil:
+		return "NULL", nil
+	case t.Kind.HasLabels() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear:
+		return strconv.FormatUint(rowcodec.DecodeUint(t, value), 10), nil
+	case t.Kind.IsText() && strings.HasPrefix(t.Collation.CharsetName(), "utf8") && utf8.Valid(value):
+		return catalog.QuoteString(string(value)), nil
+	case t.Kind.IsText():
+		return "_" + t.Collation.CharsetName() + " X'" + hex.EncodeToString(value) + "'", nil
+	case t.Kind.IsBinary() || t.Kind == catalog.KindGeometry || t.Kind == catalog.KindVector:
+		return "X'" + hex.EncodeToString(value) + "'", nil
+	}
+	text, err := rowcodec.AppendText(nil, t, value)
+	if t.Kind.IsNumeric() {
+		return string(text), err
+	}
+	return catalog.QuoteString(string(text)), err
+}

@@ -1,0 +1,143 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// throttleStepBytes is the amount that is requested from the limiter at once.
+const throttleStepBytes = 64 << 10
+
+// Piece is the work of one query: the first rows of a Range, or a whole table that is not ordered.
+type Piece struct {
+	Table *catalog.Table
+	// Range ends, once Read has returned, where the rows that were visited end.
+	Range Range
+
+	conn     *source.Conn
+	limiter  *rate.Limiter
+	rowLimit int
+
+	// remainder is the part of the original Range that was not read.
+	remainder           *Range
+	rowCount, byteCount int64
+	throttledByteCount  int64
+	readDuration        time.Duration
+}
+
+// Read passes the rows of the piece to visit. key is the storage key, or nil for a table that has
+// row IDs. Both arguments are valid only during the call. Rows of an ordered table are checked to
+// ascend within Range, so a source that orders keys differently causes an error, not a gap.
+//
+// The rows are those of the snapshot only if source.Snapshot.ConfirmUnchanged succeeds afterward.
+func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Row) error) error {
+	table, isOrdered := p.Table, IsOrdered(p.Table)
+	columns := make([]int, len(table.Columns))
+	for i := range columns {
+		columns[i] = i
+	}
+	decoder := newDecoder(table, columns, p.conn.IsTransload())
+	clauses, err := formatClauses(table, p.Range, false)
+	if err != nil {
+		return err
+	}
+	if isOrdered {
+		// The extra row is the first of the remainder.
+		clauses += " LIMIT " + strconv.Itoa(p.rowLimit+1)
+	}
+	previousKey, upperKey := p.Range.EncodeKeys(table)
+	var key []byte
+	startTime := time.Now()
+	err = p.conn.VisitRows(ctx, decoder.selectList+clauses, func(cells [][]byte) error {
+		row, err := decoder.decode(cells)
+		if err != nil {
+			return err
+		}
+		if !table.HasRowID() {
+			key = rowcodec.AppendPrimaryKey(key[:0], table, row)
+		}
+		if isOrdered {
+			order := bytes.Compare(key, previousKey)
+			if order < 0 || (order == 0 && p.rowCount > 0) || bytes.Compare(key, upperKey) >= 0 {
+				return fmt.Errorf("the source returned key %s of %s out of order; its ordering of the key columns differs from Transload's, "+
+					"or its index is corrupt (run CHECK TABLE)", DescribeKey(table, row), table.QualifiedName())
+			}
+			previousKey = append(previousKey[:0], key...)
+			if p.rowCount == int64(p.rowLimit) {
+				p.remainder = &Range{Lower: NewBound(table, row), Upper: p.Range.Upper}
+				p.Range.Upper = p.remainder.Lower
+				return nil
+			}
+		}
+		p.rowCount++
+		for _, cell := range cells {
+			p.byteCount += int64(len(cell)) + 1
+		}
+		// An ordered piece is throttled after it is read, when it no longer holds a metadata lock.
+		if !isOrdered && p.byteCount-p.throttledByteCount >= throttleStepBytes {
+			if err := p.throttle(ctx); err != nil {
+				return err
+			}
+		}
+		return visit(key, row)
+	})
+	p.readDuration = time.Since(startTime)
+	if err != nil {
+		return err
+	}
+	return p.conn.ReleaseMetadataLocks(ctx)
+}
+
+// throttle waits until the limiter has granted the bytes read so far.
+func (p *Piece) throttle(ctx context.Context) error {
+	for p.limiter != nil && p.limiter.Limit() != rate.Inf && p.throttledByteCount < p.byteCount {
+		step := min(p.byteCount-p.throttledByteCount, throttleStepBytes, max(1, int64(p.limiter.Burst())))
+		// A reservation fails only if the burst was lowered meanwhile; the step is then not waited for.
+		if reservation := p.limiter.ReserveN(time.Now(), int(step)); reservation.OK() {
+			select {
+			case <-time.After(reservation.Delay()):
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		p.throttledByteCount += step
+	}
+	p.throttledByteCount = p.byteCount
+	return nil
+}
+
+// DescribeKey returns the primary key of row, or all its columns if the table has row IDs, for a message.
+func DescribeKey(table *catalog.Table, row rowcodec.Row) string {
+	const maximumLiteralLength = 200
+	var positions []int
+	for _, part := range table.Primary.Parts {
+		positions = append(positions, part.Column)
+	}
+	if table.HasRowID() {
+		for position := range table.Columns {
+			positions = append(positions, position)
+		}
+	}
+	text := []byte{'('}
+	for i, position := range positions {
+		column := &table.Columns[position]
+		literal, err := FormatLiteral(&column.Type, row[position])
+		if err != nil {
+			literal = fmt.Sprintf("X'%x'", []byte(row[position]))
+		}
+		if i > 0 {
+			text = append(text, ", "...)
+		}
+		text = fmt.Appendf(text, "%s=%.*s", column.Name, maximumLiteralLength, literal)
+	}
+	return string(append(text, ')'))
+}

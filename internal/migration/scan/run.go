@@ -1,0 +1,282 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+const (
+	// DefaultPieceBytes amortizes the syncs of a commit and still ends within a fraction of a second.
+	DefaultPieceBytes = 32 << 20
+	minimumPieceBytes = 2 << 20
+	// maximumPieceRows bounds the index entries that a piece buffers.
+	maximumPieceRows = 250_000
+	// maximumPieceDuration bounds how long DDL on the source waits for a piece.
+	maximumPieceDuration = 2 * time.Second
+	defaultRowBytes      = 1024
+)
+
+// GetDefaultConnectionCount returns the number of connections that read the source in parallel.
+// A connection is idle while its chunk replicates, so there are more of them than busy cores.
+func GetDefaultConnectionCount() int { return min(max(2*runtime.GOMAXPROCS(0), 4), 16) }
+
+// Target is the part of one table that is to be read.
+type Target struct {
+	Table *catalog.Table
+	// Ranges is the one zero Range for a table that is not ordered.
+	Ranges []Range
+	// EstimatedRows and EstimatedBytes size the first pieces. They may be zero or wrong.
+	EstimatedRows, EstimatedBytes int64
+
+	// The last piece's measurements, guarded by scheduler.mutex.
+	rowBytes      float64
+	rowsPerSecond float64
+}
+
+// Job is a group of targets that become ready together. Run consumes it.
+type Job struct {
+	Targets []*Target
+	// After are the jobs that must be processed entirely before this one starts.
+	After []*Job
+	// IsAtomic makes a job that has started run to its end regardless of Options.MaximumAge.
+	IsAtomic bool
+
+	isStarted   bool
+	activeCount int
+}
+
+// Options configures Run.
+type Options struct {
+	// Limiter grants bytes. Nil is unlimited.
+	Limiter *rate.Limiter
+	// MaximumAge is the time after which no more pieces start. Zero is unlimited.
+	MaximumAge time.Duration
+	// PieceBytes is the size that pieces aim for. Zero is DefaultPieceBytes.
+	PieceBytes int64
+}
+
+type scheduler struct {
+	options     Options
+	workerCount int
+	// stopContext ends when no more pieces are to start, except those of started atomic jobs.
+	stopContext context.Context
+	stop        context.CancelFunc
+
+	mutex       sync.Mutex
+	changed     *sync.Cond
+	jobs        []*Job
+	activeCount int
+}
+
+// Run calls process concurrently, once per connection at a time, with pieces that together cover
+// the jobs; earlier jobs have priority. process must call Piece.Read once. Run returns nil when all
+// pieces are processed or the snapshot has reached MaximumAge.
+//
+// If the source's definition of a table changed after the snapshot, Run lets the running pieces and
+// atomic jobs end and returns an error that wraps source.ErrDefinitionChanged.
+func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Options, process func(context.Context, *Piece) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	s := &scheduler{options: options, workerCount: len(snapshot.Connections), jobs: slices.Clone(jobs)}
+	s.changed = sync.NewCond(&s.mutex)
+	s.stopContext, s.stop = context.WithCancel(ctx)
+	defer s.stop()
+	if options.MaximumAge > 0 {
+		defer time.AfterFunc(options.MaximumAge, s.stop).Stop()
+	}
+	s.options.PieceBytes = choosePieceBytes(jobs, options.PieceBytes, s.workerCount)
+
+	changeErrors := make([]error, s.workerCount)
+	for i, conn := range snapshot.Connections {
+		group.Go(func() error {
+			err := s.runWorker(ctx, snapshot, conn, process)
+			if errors.Is(err, source.ErrDefinitionChanged) {
+				changeErrors[i] = err
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(changeErrors, func(err error) bool { return err != nil }); index >= 0 {
+		return changeErrors[index]
+	}
+	return nil
+}
+
+// choosePieceBytes makes the pieces of a small database small enough to occupy every connection.
+func choosePieceBytes(jobs []*Job, configured int64, workerCount int) int64 {
+	if configured > 0 {
+		return configured
+	}
+	var totalBytes int64
+	for _, job := range jobs {
+		for _, target := range job.Targets {
+			totalBytes += target.EstimatedBytes
+		}
+	}
+	return min(DefaultPieceBytes, max(minimumPieceBytes, totalBytes/int64(4*workerCount)))
+}
+
+func (s *scheduler) runWorker(ctx context.Context, snapshot *source.Snapshot, conn *source.Conn, process func(context.Context, *Piece) error) error {
+	for ctx.Err() == nil {
+		job, target, piece, idleCount := s.takePiece()
+		if piece == nil {
+			break
+		}
+		piece.conn = conn
+		err := s.splitPiece(ctx, target, piece, idleCount)
+		if err == nil {
+			err = process(ctx, piece)
+		}
+		if err != nil {
+			s.abandonJob(job)
+			// DDL explains a missing table or column, and values that do not fit their type.
+			conn.Close()
+			if changeError := snapshot.ConfirmUnchanged(ctx, piece.Table); errors.Is(changeError, source.ErrDefinitionChanged) {
+				return changeError
+			}
+			return err
+		}
+		s.finishPiece(job, target, piece)
+		throttleContext := s.stopContext
+		if job.IsAtomic {
+			throttleContext = ctx
+		}
+		// The end of throttleContext is seen by the next iteration.
+		_ = piece.throttle(throttleContext)
+	}
+	return context.Cause(ctx)
+}
+
+// takePiece waits for work and returns it with the number of other workers that have none. It
+// returns a nil piece when there will be no more.
+func (s *scheduler) takePiece() (*Job, *Target, *Piece, int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		var chosenJob *Job
+		var chosen *Target
+		availableCount := 0
+		for _, job := range s.jobs {
+			if availableCount >= s.workerCount {
+				break
+			}
+			if !s.isReady(job) {
+				continue
+			}
+			for _, target := range job.Targets {
+				if chosen == nil && len(target.Ranges) > 0 {
+					chosenJob, chosen = job, target
+				}
+				availableCount += len(target.Ranges)
+			}
+		}
+		if chosen != nil {
+			piece := &Piece{Table: chosen.Table, Range: chosen.Ranges[0], limiter: s.options.Limiter, rowLimit: s.chooseRowLimit(chosen)}
+			idleCount := s.workerCount - s.activeCount - availableCount
+			chosen.Ranges = chosen.Ranges[1:]
+			chosenJob.isStarted = true
+			chosenJob.activeCount++
+			s.activeCount++
+			return chosenJob, chosen, piece, idleCount
+		}
+		if s.activeCount == 0 {
+			return nil, nil, nil, 0
+		}
+		s.changed.Wait()
+	}
+}
+
+func (s *scheduler) isReady(job *Job) bool {
+	if s.stopContext.Err() != nil && (!job.IsAtomic || !job.isStarted) {
+		return false
+	}
+	return !slices.ContainsFunc(job.After, func(earlier *Job) bool { return !earlier.isDone() })
+}
+
+func (j *Job) isDone() bool {
+	return j.activeCount == 0 && !slices.ContainsFunc(j.Targets, func(target *Target) bool { return len(target.Ranges) > 0 })
+}
+
+func (s *scheduler) chooseRowLimit(target *Target) int {
+	rowBytes := target.rowBytes
+	if rowBytes == 0 {
+		rowBytes = defaultRowBytes
+		if target.EstimatedRows > 0 && target.EstimatedBytes > 0 {
+			rowBytes = float64(target.EstimatedBytes) / float64(target.EstimatedRows)
+		}
+	}
+	duration := maximumPieceDuration
+	if s.options.MaximumAge > 0 {
+		duration = min(duration, s.options.MaximumAge/2)
+	}
+	pieceBytes := float64(s.options.PieceBytes)
+	if s.options.Limiter != nil {
+		pieceBytes = min(pieceBytes, float64(s.options.Limiter.Limit())/float64(s.workerCount)*duration.Seconds()/2)
+	}
+	rowLimit := min(pieceBytes/rowBytes, maximumPieceRows)
+	if target.rowsPerSecond > 0 {
+		rowLimit = min(rowLimit, target.rowsPerSecond*duration.Seconds())
+	}
+	return max(1, int(rowLimit))
+}
+
+// splitPiece hands the later part of the piece's range to idle workers.
+func (s *scheduler) splitPiece(ctx context.Context, target *Target, piece *Piece, idleCount int) error {
+	if idleCount <= 0 || !IsOrdered(piece.Table) {
+		return nil
+	}
+	bounds, err := findSplitBounds(ctx, piece.conn, piece.Table, piece.Range, idleCount, piece.rowLimit)
+	if err != nil || len(bounds) == 0 {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	bounds = append(bounds, piece.Range.Upper)
+	piece.Range.Upper = bounds[0]
+	for i := range len(bounds) - 1 {
+		target.Ranges = append(target.Ranges, Range{Lower: bounds[i], Upper: bounds[i+1]})
+	}
+	s.changed.Broadcast()
+	return nil
+}
+
+func (s *scheduler) finishPiece(job *Job, target *Target, piece *Piece) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if piece.remainder != nil {
+		target.Ranges = append(target.Ranges, *piece.remainder)
+	}
+	if piece.rowCount == int64(piece.rowLimit) {
+		target.rowBytes = float64(piece.byteCount) / float64(piece.rowCount)
+		target.rowsPerSecond = float64(piece.rowCount) / piece.readDuration.Seconds()
+	}
+	job.activeCount--
+	s.activeCount--
+	if job.isDone() {
+		s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+	}
+	s.changed.Broadcast()
+}
+
+// abandonJob stops the run. The job keeps its activeCount, so it never counts as done.
+func (s *scheduler) abandonJob(job *Job) {
+	s.stop()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+	s.activeCount--
+	s.changed.Broadcast()
+}

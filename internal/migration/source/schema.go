@@ -1,0 +1,149 @@
+package source
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// The kinds of a Definition besides those of catalog.ObjectKind.
+const (
+	KindDatabase = "DATABASE"
+	KindTable    = "TABLE"
+)
+
+// Definition is the CREATE statement of one schema object, with the session state that it needs.
+type Definition struct {
+	// Kind is the keyword after CREATE.
+	Kind string
+	// Database is the default database of SQL. Name equals it for KindDatabase.
+	Database, Name string
+	SQL            string
+	SQLMode        string
+	// Collation is the name of collation_connection, or empty if SQL does not depend on it.
+	Collation string
+}
+
+// Describe names the object in a message.
+func (d Definition) Describe() string {
+	if d.Kind == KindDatabase {
+		return d.Kind + " " + catalog.QuoteIdentifier(d.Name)
+	}
+	return d.Kind + " " + qualifyName(d.Database, d.Name)
+}
+
+// ExistsIn reports whether schema has an object of this kind and name.
+func (d Definition) ExistsIn(schema *catalog.Catalog) bool {
+	switch d.Kind {
+	case KindDatabase:
+		return schema.Database(d.Name) != nil
+	case KindTable:
+		return schema.Table(d.Database, d.Name) != nil
+	default:
+		return schema.Object(catalog.ObjectKind(d.Kind), d.Database, d.Name) != nil
+	}
+}
+
+// Schema is the content of some databases, without rows.
+type Schema struct {
+	Databases []string
+	// Definitions are in an order in which they can be executed without foreign key checks.
+	Definitions []Definition
+	Tables      []TableSummary
+}
+
+// showCreateColumns gives, for each kind, the result columns of SHOW CREATE. Zero is no column.
+var showCreateColumns = map[string]struct{ sql, sqlMode, collation int }{
+	KindDatabase:                    {sql: 1},
+	KindTable:                       {sql: 1},
+	string(catalog.ObjectView):      {sql: 1, collation: 3},
+	string(catalog.ObjectTrigger):   {sql: 2, sqlMode: 1, collation: 4},
+	string(catalog.ObjectProcedure): {sql: 2, sqlMode: 1, collation: 4},
+	string(catalog.ObjectFunction):  {sql: 2, sqlMode: 1, collation: 4},
+	string(catalog.ObjectEvent):     {sql: 3, sqlMode: 1, collation: 5},
+}
+
+// ReadSchema reads the definitions of everything in the selected databases, or in all user
+// databases if selected is empty. Definitions are not transactional: the caller must rule out
+// concurrent DDL. c must not be in a transaction, which would keep a lock on every table.
+func (c *Conn) ReadSchema(ctx context.Context, selected []string) (*Schema, error) {
+	schema := &Schema{}
+	var err error
+	if schema.Databases, err = c.ListDatabases(ctx, selected); err != nil {
+		return nil, err
+	}
+	if schema.Tables, err = c.ListTables(ctx, schema.Databases); err != nil {
+		return nil, err
+	}
+	if schema.Definitions, err = c.listObjects(ctx, schema); err != nil {
+		return nil, err
+	}
+	// A table's text is exact only without conversion, which replaces 4-byte characters. The text
+	// of the other objects, which follow, is stored in the character set of the client that wrote it.
+	isConverting := false
+	for i := range schema.Definitions {
+		definition := &schema.Definitions[i]
+		if !isConverting && definition.Kind != KindDatabase && definition.Kind != KindTable {
+			isConverting = true
+			if err := c.Execute(ctx, "SET SESSION character_set_results = 'utf8mb4'"); err != nil {
+				return nil, err
+			}
+		}
+		if err := c.readDefinition(ctx, definition); err != nil {
+			return nil, err
+		}
+	}
+	return schema, c.Execute(ctx, "SET SESSION character_set_results = 'binary'")
+}
+
+func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, error) {
+	var definitions, views []Definition
+	for _, database := range schema.Databases {
+		definitions = append(definitions, Definition{Kind: KindDatabase, Database: database, Name: database})
+	}
+	for _, table := range schema.Tables {
+		if table.IsView {
+			views = append(views, Definition{Kind: string(catalog.ObjectView), Database: table.Database, Name: table.Name})
+		} else {
+			definitions = append(definitions, Definition{Kind: KindTable, Database: table.Database, Name: table.Name})
+		}
+	}
+	for _, database := range schema.Databases {
+		for _, query := range []string{
+			"SELECT ROUTINE_TYPE, ROUTINE_NAME FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = %s",
+			"SELECT 'TRIGGER', TRIGGER_NAME FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = %s ORDER BY ACTION_ORDER",
+			"SELECT 'EVENT', EVENT_NAME FROM information_schema.EVENTS WHERE EVENT_SCHEMA = %s",
+		} {
+			rows, err := c.Query(ctx, fmt.Sprintf(query, catalog.QuoteString(database)))
+			if err != nil {
+				return nil, err
+			}
+			for _, row := range rows {
+				definitions = append(definitions, Definition{Kind: row[0], Database: database, Name: row[1]})
+			}
+		}
+	}
+	return append(definitions, views...), nil
+}
+
+func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error {
+	columns, ok := showCreateColumns[definition.Kind]
+	if !ok {
+		return fmt.Errorf("%s has an unknown object type", definition.Describe())
+	}
+	row, err := c.QueryRow(ctx, "SHOW CREATE "+definition.Describe(), max(columns.sql, columns.collation)+1)
+	if err != nil {
+		return err
+	}
+	if definition.SQL = row[columns.sql]; definition.SQL == "" {
+		return fmt.Errorf("the source hides the body of %s; grant SHOW_ROUTINE to the account", definition.Describe())
+	}
+	if columns.sqlMode > 0 {
+		definition.SQLMode = row[columns.sqlMode]
+	}
+	if columns.collation > 0 {
+		definition.Collation = row[columns.collation]
+	}
+	return nil
+}
