@@ -98,7 +98,7 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 			return literal, nil
 		}
 	case *expression.DefaultColumn:
-		return nil, sqlerror.NewUnsupported("DEFAULT inside an expression")
+		return nil, sqlerror.NewUnsupported("DEFAULT(column)")
 	}
 	return e, nil
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )
 
@@ -206,4 +208,13 @@ func toTime(ctx *sql.Context, value any, t sql.Type) (duration time.Duration, sy
 func getTimeOfDay(fields scalar.DateTime) time.Duration {
 	return time.Duration(fields.Hour)*time.Hour + time.Duration(fields.Minute)*time.Minute +
 		time.Duration(fields.Second)*time.Second + time.Duration(fields.Microsecond)*time.Microsecond
+}
+
+// GetCurrentTimestamp returns the statement's start time as a cell of a DATETIME or TIMESTAMP column.
+func GetCurrentTimestamp(ctx *sql.Context, column *catalog.Type) rowcodec.Value {
+	location := GetState(ctx).Location
+	if column.Kind == catalog.KindTimestamp {
+		location = time.UTC
+	}
+	return rowcodec.AppendDateTime(nil, column, scalar.NewDateTime(ctx.QueryTime().In(location)))
 }

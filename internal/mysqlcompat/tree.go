@@ -23,6 +23,8 @@ type TableOptions struct {
 	NoWait, SkipLocked bool
 	// IsTarget is true for a table that UPDATE or DELETE may change.
 	IsTarget bool
+	// IsUpdated is true for the targets of UPDATE, whose scans are semi-consistent in READ COMMITTED.
+	IsUpdated bool
 	// OnlyIndexes comes from USE INDEX and FORCE INDEX, and IgnoredIndexes from IGNORE INDEX.
 	OnlyIndexes, IgnoredIndexes []string
 }
@@ -129,6 +131,7 @@ func (p *TreePreparer) prepareNode(node any) {
 				return assignment.Name.Qualifier.IsEmpty() || strings.EqualFold(assignment.Name.Qualifier.Name.String(), name)
 			})
 		})
+		p.visitTables(node.TableExprs, func(_ string, options *TableOptions) { options.IsUpdated = options.IsTarget })
 	case *sqlparser.Delete:
 		p.refuseIf(node.Returning != nil, "RETURNING")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")

@@ -1,0 +1,276 @@
+package dml
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/txn"
+)
+
+// Input is one value of an inserted row. A nil Type stands for DEFAULT.
+type Input struct {
+	Value any
+	Type  sql.Type
+}
+
+// Source produces the rows of an INSERT.
+type Source interface {
+	// VisitRows passes each row, aligned with Insert.Columns. visit does not retain it.
+	VisitRows(ctx *sql.Context, builder sql.NodeExecBuilder, visit func(row []Input) error) error
+	// GetRowCount returns the number of rows, or 0 if it is unknown.
+	GetRowCount() int
+}
+
+// Insert is INSERT, REPLACE or LOAD DATA.
+type Insert struct {
+	Table *catalog.Table
+	// Columns are the positions that the source's values go to.
+	Columns                 []int
+	Source                  Source
+	Replaces, IgnoresErrors bool
+	// onDuplicate is evaluated on the existing row followed by the refused one.
+	onDuplicate []assignment
+}
+
+// insertion is the state of one execution of an Insert.
+type insertion struct {
+	*Insert
+	writer   *Writer
+	rules    *Rules
+	sequence sequence
+	outcome  Outcome
+	// duplicateCount counts the rows that were skipped, replaced or updated.
+	duplicateCount int
+	// isAssigned marks the columns for which the current row has a value.
+	isAssigned []bool
+}
+
+// Execute implements Statement.
+func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error) {
+	writer.ignoresErrors = i.IgnoresErrors
+	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
+	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), nextCount: uint64(max(i.Source.GetRowCount(), 1))}
+	if run.rules, err = writer.Host.GetRules(ctx, i.Table); err != nil {
+		return Outcome{}, err
+	}
+	err = i.Source.VisitRows(ctx, writer.Builder, func(inputs []Input) error {
+		writer.rowNumber++
+		isWritten, err := writer.writeRow(ctx, func() error { return run.insertRow(ctx, inputs) })
+		if !isWritten {
+			run.duplicateCount++
+		}
+		return err
+	})
+	if i.Source.GetRowCount() != 1 {
+		run.outcome.Info = fmt.Sprintf("Records: %d  Duplicates: %d", writer.rowNumber, run.duplicateCount)
+	}
+	return run.outcome, err
+}
+
+func (r *insertion) buildRow(ctx *sql.Context, inputs []Input) (row rowcodec.Row, err error) {
+	row = make(rowcodec.Row, len(r.Table.Columns))
+	clear(r.isAssigned)
+	for i, input := range inputs {
+		position := r.Columns[i]
+		if input.Type == nil {
+			continue
+		}
+		if r.isAssigned[position] = true; r.Table.Columns[position].Generated != nil {
+			return nil, newGeneratedColumnError(r.Table, position)
+		}
+		if row[position], err = r.writer.store(ctx, r.Table, position, input.Value, input.Type); err != nil {
+			return nil, err
+		}
+	}
+	// A default expression may refer to any column with a constant default, so those come first.
+	for _, isExpression := range []bool{false, true} {
+		for position := 0; position < len(row) && err == nil; position++ {
+			if !r.isAssigned[position] && isExpression == (r.rules.columns[position] != nil) {
+				row[position], err = r.writer.getDefault(ctx, r.rules, position, row)
+			}
+		}
+	}
+	if position := r.sequence.position; position >= 0 && row[position] == nil && !mysqlcompat.GetState(ctx).Mode.NoAutoValueOnZero {
+		row[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
+	}
+	if err == nil {
+		err = r.writer.fireTriggers(ctx, r.Table, "BEFORE", "INSERT", nil, row)
+	}
+	for position := 0; position < len(row) && err == nil; position++ {
+		if !r.isAssigned[position] {
+			err = r.writer.replaceMissingDefault(ctx, &r.Table.Columns[position], &row[position])
+		}
+	}
+	return row, err
+}
+
+func (r *insertion) insertRow(ctx *sql.Context, inputs []Input) error {
+	row, err := r.buildRow(ctx, inputs)
+	if err != nil {
+		return err
+	}
+	var generated uint64
+	if r.sequence.position >= 0 {
+		if generated, err = r.sequence.fill(ctx, r.writer, row); err != nil {
+			return err
+		}
+	}
+	isLenient := r.IgnoresErrors || !r.writer.isStrict(ctx) && r.Source.GetRowCount() != 1
+	if err := r.writer.validateRow(ctx, r.rules, row, isLenient); err != nil {
+		return err
+	}
+	isInserted, err := r.storeRow(ctx, row)
+	if isInserted && r.outcome.GeneratedID == 0 {
+		r.outcome.GeneratedID = generated
+	} else if !isInserted && generated != 0 {
+		// The next row gets the value that this one did not use.
+		r.sequence.last = generated - 1
+	}
+	return err
+}
+
+// storeRow reports whether row itself was stored, as opposed to an update of an existing row.
+func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
+	w, duplicateLock := r.writer, txn.LockShared
+	if r.Replaces || r.onDuplicate != nil {
+		duplicateLock = txn.LockExclusive
+	}
+	for isStored := false; !isStored; {
+		_, err := w.Transaction.Insert(ctx, r.Table, row, duplicateLock)
+		if err == nil {
+			break
+		}
+		duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
+		if !isDuplicate || duplicateLock == txn.LockShared {
+			return false, err
+		}
+		existing, err := rowcodec.DecodeRow(nil, r.Table, duplicate.ExistingRow)
+		if err != nil {
+			return false, err
+		}
+		if !r.Replaces {
+			return false, r.updateDuplicate(ctx, duplicate.PrimaryKey, existing, row)
+		}
+		if isStored, err = r.replaceDuplicate(ctx, duplicate, existing, row); err != nil {
+			return false, err
+		}
+	}
+	if w.ForeignKeyChecks {
+		if err := w.checkParents(ctx, r.Table, nil, row); err != nil {
+			return false, err
+		}
+	}
+	r.countRows(1, row)
+	return true, w.fireTriggers(ctx, r.Table, "AFTER", "INSERT", nil, row)
+}
+
+func (r *insertion) countRows(count uint64, row rowcodec.Row) {
+	if r.outcome.AffectedRows += count; r.sequence.position >= 0 && row[r.sequence.position] != nil {
+		r.outcome.LastID = commit.GetAutoIncrementValue(&r.Table.Columns[r.sequence.position].Type, row[r.sequence.position])
+	}
+}
+
+// replaceDuplicate deletes the existing row, unless that already is row and nothing could observe the deletion. MySQL then
+// counts one affected row instead of two.
+func (r *insertion) replaceDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError, existing, row rowcodec.Row) (isStored bool, err error) {
+	schema := r.writer.Catalog
+	if rowcodec.EqualRows(r.Table, existing, row) && len(schema.ReferencingForeignKeys(r.Table)) == 0 &&
+		!slices.ContainsFunc(r.Table.Indexes, func(index *catalog.Index) bool { return index.Unique && index != duplicate.Index }) &&
+		!slices.ContainsFunc(schema.Triggers(r.Table), func(trigger *catalog.Object) bool { return trigger.Event == "DELETE" }) {
+		return true, nil
+	}
+	r.outcome.AffectedRows++
+	r.duplicateCount++
+	return false, r.writer.deleteRowWithTriggers(ctx, r.Table, duplicate.PrimaryKey, existing)
+}
+
+func (r *insertion) updateDuplicate(ctx *sql.Context, primaryKey []byte, existing, refused rowcodec.Row) (err error) {
+	values := make(sql.Row, 2*len(existing))
+	for i, cell := range slices.Concat(existing, refused) {
+		if values[i], err = mysqlcompat.GetState(ctx).Decode(&r.Table.Columns[i%len(existing)].Type, cell); err != nil {
+			return err
+		}
+	}
+	updated, assigned, err := r.writer.applyAssignments(ctx, r.rules, r.onDuplicate, values, existing)
+	if err != nil {
+		return err
+	}
+	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned)
+	if isChanged && err == nil {
+		r.duplicateCount++
+		r.countRows(2, updated)
+	} else if r.writer.CountsFoundRows && err == nil {
+		r.outcome.AffectedRows++
+	}
+	return err
+}
+
+// valuesSource is a VALUES list. A nil expression is DEFAULT.
+type valuesSource struct {
+	tuples [][]sql.Expression
+	// outer is the row on which the expressions are evaluated.
+	outer sql.Row
+}
+
+func (s *valuesSource) GetRowCount() int { return len(s.tuples) }
+
+func (s *valuesSource) VisitRows(ctx *sql.Context, _ sql.NodeExecBuilder, visit func(row []Input) error) (err error) {
+	inputs := make([]Input, len(s.tuples[0]))
+	for _, tuple := range s.tuples {
+		for i, e := range tuple {
+			if inputs[i] = (Input{}); e == nil {
+				continue
+			}
+			if inputs[i].Value, err = e.Eval(ctx, s.outer); err != nil {
+				return err
+			}
+			inputs[i].Type = e.Type(ctx)
+		}
+		if err := visit(inputs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// querySource is the SELECT of an INSERT.
+type querySource struct{ query sql.Node }
+
+// NewQuerySource returns the source for an analyzed query.
+func NewQuerySource(query sql.Node) Source { return &querySource{query} }
+
+func (*querySource) GetRowCount() int { return 0 }
+
+func (s *querySource) VisitRows(ctx *sql.Context, builder sql.NodeExecBuilder, visit func(row []Input) error) error {
+	schema := s.query.Schema(ctx)
+	inputs := make([]Input, len(schema))
+	return visitBufferedRows(ctx, builder, s.query, func(row sql.Row) error {
+		for i, column := range schema {
+			inputs[i] = Input{Value: row[i], Type: column.Type}
+		}
+		return visit(inputs)
+	})
+}
+
+// visitBufferedRows reads all rows before the first visit, so that a statement never reads its own writes.
+func visitBufferedRows(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, visit func(row sql.Row) error) error {
+	var rows []sql.Row
+	memory, byteCount := &mysqlcompat.GetState(ctx).Memory, 0
+	defer func() { memory.Release(byteCount) }()
+	err := mysqlcompat.VisitNode(ctx, builder, node, nil, func(row sql.Row) error {
+		size := mysqlcompat.EstimateRowSize(row)
+		rows, byteCount = append(rows, row), byteCount+size
+		return memory.Reserve(size)
+	})
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = visit(rows[i])
+	}
+	return err
+}

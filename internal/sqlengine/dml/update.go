@@ -1,0 +1,134 @@
+package dml
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlengine/access"
+)
+
+// assignment is column = value.
+type assignment struct {
+	// position is the column's place in its table, and index its place in the row that value is evaluated on.
+	position, index int
+	// value is nil for DEFAULT.
+	value sql.Expression
+}
+
+// applyAssignments returns the new row and the positions assigned. As in MySQL, each assignment sees the earlier ones.
+func (w *Writer) applyAssignments(ctx *sql.Context, rules *Rules, assignments []assignment, values sql.Row,
+	before rowcodec.Row) (after rowcodec.Row, assigned []int, err error) {
+	table := rules.table
+	after, assigned = slices.Clone(before), make([]int, len(assignments))
+	for i, a := range assignments {
+		column := &table.Columns[a.position]
+		switch assigned[i] = a.position; {
+		case column.Generated != nil && a.value != nil:
+			err = newGeneratedColumnError(table, a.position)
+		case column.Generated != nil:
+		case a.value == nil:
+			if after[a.position], err = w.getDefault(ctx, rules, a.position, after); err == nil {
+				err = w.replaceMissingDefault(ctx, column, &after[a.position])
+			}
+		default:
+			var value any
+			if value, err = a.value.Eval(ctx, values); err == nil {
+				after[a.position], err = w.store(ctx, table, a.position, value, a.value.Type(ctx))
+			}
+		}
+		if err == nil && i < len(assignments)-1 {
+			values[a.index], err = mysqlcompat.GetState(ctx).Decode(&column.Type, after[a.position])
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return after, assigned, nil
+}
+
+// target is a table that UPDATE or DELETE changes.
+type target struct {
+	// index is the place of the table's access.StoredRowColumn in the input row.
+	index       int
+	assignments []assignment
+}
+
+// rowChange is UPDATE, or DELETE if its targets have no assignments.
+type rowChange struct {
+	input         sql.Node
+	targets       []target
+	ignoresErrors bool
+	// mayRepeat is true if a join can yield a row more than once.
+	mayRepeat bool
+}
+
+// Execute implements Statement.
+func (c *rowChange) Execute(ctx *sql.Context, writer *Writer) (Outcome, error) {
+	writer.ignoresErrors = c.ignoresErrors
+	var matchedCount, changedCount uint64
+	var visited map[string]bool
+	if c.mayRepeat {
+		visited = map[string]bool{}
+	}
+	err := visitBufferedRows(ctx, writer.Builder, c.input, func(values sql.Row) error {
+		writer.rowNumber++
+		for _, current := range c.targets {
+			row, _ := values[current.index].(*access.StoredRow)
+			if row == nil || visited[string(row.PrimaryKey)] {
+				continue
+			}
+			if visited != nil {
+				visited[string(row.PrimaryKey)] = true
+			}
+			var isChanged bool
+			isWritten, err := writer.writeRow(ctx, func() (err error) {
+				isChanged, err = c.changeRow(ctx, writer, &current, row, values)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if matchedCount++; isWritten && isChanged {
+				changedCount++
+			}
+		}
+		return nil
+	})
+	outcome := Outcome{AffectedRows: changedCount}
+	if c.targets[0].assignments != nil {
+		if outcome.Info = fmt.Sprintf("Rows matched: %d  Changed: %d", matchedCount, changedCount); writer.CountsFoundRows {
+			outcome.AffectedRows = matchedCount
+		}
+	}
+	return outcome, err
+}
+
+func (c *rowChange) changeRow(ctx *sql.Context, w *Writer, current *target, row *access.StoredRow, values sql.Row) (isChanged bool, err error) {
+	before := row.Cells
+	// A cascade from an earlier row may have changed or deleted this one.
+	if len(row.Table.ForeignKeys) > 0 && w.hasCascaded {
+		if before, err = w.rereadRow(ctx, row.Table, row.PrimaryKey); before == nil || err != nil {
+			return false, err
+		}
+	}
+	if current.assignments == nil {
+		return true, w.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, before)
+	}
+	rules, err := w.Host.GetRules(ctx, row.Table)
+	if err != nil {
+		return false, err
+	}
+	// The assignments of one table of a join do not see those of another.
+	if len(c.targets) > 1 {
+		values = slices.Clone(values)
+	}
+	after, assigned, err := w.applyAssignments(ctx, rules, current.assignments, values, before)
+	if err != nil {
+		return false, err
+	}
+	return w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned)
+}

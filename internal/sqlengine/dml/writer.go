@@ -1,0 +1,195 @@
+// Package dml holds the executors of INSERT, REPLACE, UPDATE and DELETE. go-mysql-server binds and plans these statements and
+// produces their input rows. The stock executors are replaced because they compare and rebuild rows from Go values, which
+// drops a change of letter case, ignores strict mode in UPDATE, and rewrites columns that the statement does not assign.
+package dml
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+// Host is the session's part of a write.
+type Host interface {
+	// GetRules returns the compiled expressions of a table.
+	GetRules(ctx *sql.Context, table *catalog.Table) (*Rules, error)
+	// FireTrigger runs a trigger. before and after may be nil, and a BEFORE trigger may replace the cells of after.
+	FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error
+}
+
+// Settings are the session variables that affect writes.
+type Settings struct {
+	ForeignKeyChecks                            bool
+	AutoIncrementIncrement, AutoIncrementOffset uint64
+	// CountsFoundRows is the client's CLIENT_FOUND_ROWS.
+	CountsFoundRows bool
+}
+
+// Writer executes one statement.
+type Writer struct {
+	Settings
+	Host        Host
+	Builder     sql.NodeExecBuilder
+	Transaction *txn.Transaction
+	Catalog     *catalog.Catalog
+
+	ignoresErrors, hasCascaded bool
+	rowNumber                  int
+}
+
+// Outcome counts what a statement did.
+type Outcome struct {
+	AffectedRows uint64
+	// GeneratedID is the first AUTO_INCREMENT value that was generated and stored, and LastID that of the last row written.
+	GeneratedID, LastID uint64
+	// Info is the text of the OK packet, without its count of warnings.
+	Info string
+}
+
+// Statement is a planned write.
+type Statement interface {
+	Execute(ctx *sql.Context, writer *Writer) (Outcome, error)
+}
+
+func (w *Writer) isStrict(ctx *sql.Context) bool {
+	return mysqlcompat.GetState(ctx).Mode.Strict && !w.ignoresErrors
+}
+
+func (w *Writer) store(ctx *sql.Context, table *catalog.Table, position int, value any, t sql.Type) (rowcodec.Value, error) {
+	destination := mysqlcompat.Destination{Table: table.Name, Column: &table.Columns[position], RowNumber: w.rowNumber, Strict: w.isStrict(ctx)}
+	return mysqlcompat.Store(ctx, destination, value, t)
+}
+
+func (w *Writer) fireTriggers(ctx *sql.Context, table *catalog.Table, timing, event string, before, after rowcodec.Row) error {
+	for _, trigger := range w.Catalog.Triggers(table) {
+		if trigger.Timing == timing && trigger.Event == event {
+			if err := w.Host.FireTrigger(ctx, trigger, table, before, after); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// validateRow computes the generated columns, and enforces NOT NULL and CHECK. A lenient caller gets the implicit default
+// and a warning instead of an error for NULL.
+func (w *Writer) validateRow(ctx *sql.Context, rules *Rules, row rowcodec.Row, isLenient bool) error {
+	if err := w.computeGeneratedColumns(ctx, rules, row); err != nil {
+		return err
+	}
+	for i := range row {
+		if column := &rules.table.Columns[i]; row[i] == nil && !column.Nullable {
+			problem := sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
+			if !isLenient {
+				return problem
+			}
+			mysqlcompat.Warn(ctx, problem)
+			row[i] = rowcodec.AppendZero(nil, &column.Type)
+		}
+	}
+	return rules.checkConstraints(ctx, row)
+}
+
+// updateRow applies a changed row and its referential actions.
+func (w *Writer) updateRow(ctx *sql.Context, table *catalog.Table, primaryKey []byte, before, after rowcodec.Row, chain []cascadeStep) error {
+	if err := w.Transaction.Update(ctx, table, primaryKey, after); err != nil || !w.ForeignKeyChecks {
+		return err
+	}
+	if err := w.applyToChildren(ctx, table, before, after, chain); err != nil {
+		return err
+	}
+	return w.checkParents(ctx, table, before, after)
+}
+
+// modifyRow completes and writes a row that UPDATE or ON DUPLICATE KEY UPDATE has assigned, and reports whether it changed.
+func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, before, after rowcodec.Row, assigned []int) (bool, error) {
+	table := rules.table
+	if err := w.fireTriggers(ctx, table, "BEFORE", "UPDATE", before, after); err != nil {
+		return false, err
+	}
+	isChanged := !rowcodec.EqualRows(table, before, after)
+	if isChanged {
+		for i := range table.Columns {
+			if table.Columns[i].OnUpdateCurrentTimestamp && !slices.Contains(assigned, i) && bytes.Equal(before[i], after[i]) {
+				after[i] = mysqlcompat.GetCurrentTimestamp(ctx, &table.Columns[i].Type)
+			}
+		}
+		if err := w.validateRow(ctx, rules, after, !w.isStrict(ctx)); err != nil {
+			return false, err
+		}
+		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {
+			if err := w.updateRow(ctx, table, primaryKey, before, after, nil); err != nil {
+				return false, err
+			}
+		}
+	}
+	return isChanged, w.fireTriggers(ctx, table, "AFTER", "UPDATE", before, after)
+}
+
+func (w *Writer) deleteRow(ctx *sql.Context, table *catalog.Table, primaryKey []byte, row rowcodec.Row, chain []cascadeStep) error {
+	if err := w.Transaction.Delete(ctx, table, primaryKey); err != nil || !w.ForeignKeyChecks {
+		return err
+	}
+	return w.applyToChildren(ctx, table, row, nil, chain)
+}
+
+func (w *Writer) deleteRowWithTriggers(ctx *sql.Context, table *catalog.Table, primaryKey []byte, row rowcodec.Row) error {
+	if err := w.fireTriggers(ctx, table, "BEFORE", "DELETE", row, nil); err != nil {
+		return err
+	}
+	if err := w.deleteRow(ctx, table, primaryKey, row, nil); err != nil {
+		return err
+	}
+	return w.fireTriggers(ctx, table, "AFTER", "DELETE", row, nil)
+}
+
+// writeRow runs the write of one row, and reports whether it took effect. With IGNORE, a violated constraint undoes the row
+// and becomes a warning.
+func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	mark := w.Transaction.Mark()
+	err := write()
+	if duplicate, ok := errors.AsType[*txn.DuplicateKeyError](err); ok {
+		err = describeDuplicate(ctx, duplicate)
+	}
+	if err == nil || !w.ignoresErrors {
+		return err == nil, err
+	}
+	problem, ok := sqlerror.As(err)
+	if !ok || !slices.Contains(ignorableErrors, problem.Number) {
+		return false, err
+	}
+	w.Transaction.RollbackTo(mark)
+	mysqlcompat.Warn(ctx, problem)
+	return false, nil
+}
+
+var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated}
+
+func describeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
+	state := mysqlcompat.State{Location: mysqlcompat.GetState(ctx).Location, ResultCollation: catalog.CollationDefault}
+	values := make([]string, len(duplicate.Index.Parts))
+	for i, part := range duplicate.Index.Parts {
+		columnType, cell := &duplicate.Table.Columns[part.Column].Type, duplicate.Row[part.Column]
+		if part.PrefixLength != 0 {
+			cell = rowcodec.TruncateCharacters(columnType.Collation, cell, part.PrefixLength)
+		}
+		text, err := state.AppendResultCell(nil, columnType, cell)
+		if err != nil {
+			return err
+		}
+		values[i] = strings.ToValidUTF8(string(text), "?")
+	}
+	return sqlerror.New(sqlerror.DuplicateEntry, "Duplicate entry '%.192s' for key '%s.%s'", strings.Join(values, "-"), duplicate.Table.Name, duplicate.Index.Name)
+}
