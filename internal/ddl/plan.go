@@ -28,6 +28,8 @@ type Result struct {
 	// BinlogSQL is the statement for a replica, in UTF-8. It names the definer of a stored program,
 	// and the columns of CREATE TABLE ... SELECT.
 	BinlogSQL string
+	// UsesTime tells that existing rows may get Session.Time, which a replica must then use as well.
+	UsesTime bool
 	// NewIDs are the IDs that the plan assigned, in order.
 	NewIDs []uint32
 }

@@ -22,6 +22,8 @@ type Work struct {
 	Columns []ColumnSource
 	// Indexes must be filled. If they include New.Primary, the rows are written again.
 	Indexes []*catalog.Index
+	// KeepsPrimaryKeys tells that each row's key stays the same after its index prefix.
+	KeepsPrimaryKeys bool
 	// DeleteCondition, unless empty, is true for the rows of New that are dropped.
 	DeleteCondition string
 	// Conditions and ForeignKeys must hold for every row of New.
@@ -35,7 +37,7 @@ type Work struct {
 }
 
 // RewritesRows reports whether the rows get new keys or values.
-func (w *Work) RewritesRows() bool { return slices.Contains(w.Indexes, w.New.Primary) }
+func (w *Work) RewritesRows() bool { return w.New.Primary.ID != w.Old.Primary.ID }
 
 // ColumnSource derives the value of a column from an old row.
 type ColumnSource struct {
@@ -75,7 +77,10 @@ func (b *tableBuilder) planStorage() {
 		work.Columns = append(work.Columns, b.planColumn(position))
 	}
 	b.planConditions()
-	rewrites := work.DeleteCondition != "" || work.NumbersRows || !b.hasSameEntries(b.old.Primary, b.table.Primary) ||
+	work.KeepsPrimaryKeys = b.hasSameEntries(b.old.Primary, b.table.Primary) && !slices.ContainsFunc(b.table.Primary.Parts, func(part catalog.IndexPart) bool {
+		return work.Columns[part.Column].changesValue() || (work.NumbersRows && b.table.Columns[part.Column].AutoIncrement)
+	})
+	rewrites := work.DeleteCondition != "" || work.NumbersRows || !work.KeepsPrimaryKeys ||
 		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.changesValue() })
 	if rewrites || b.removesAllRows {
 		b.replaceStorage(b.table)
@@ -185,7 +190,8 @@ func (b *tableBuilder) planCounter() {
 	if position < 0 {
 		return
 	}
-	if !b.isCreate() && (b.nextAutoIncrement != nil || b.removesAllRows || b.old.FindAutoIncrementColumn() < 0) {
+	oldPosition := b.old.FindAutoIncrementColumn()
+	if !b.isCreate() && (b.nextAutoIncrement != nil || b.removesAllRows || oldPosition < 0 || b.findNewPosition(oldPosition) < 0) {
 		b.table.AutoIncrementCounterID, b.result.RecountTable = b.allocateID(), b.table
 	}
 	if b.work.NumbersRows {
@@ -253,6 +259,7 @@ func (b *tableBuilder) hasChangedInput(expression string) bool {
 
 func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 	source, t := ColumnSource{Position: NewColumn, Expression: getExpression(column)}, &column.Type
+	b.result.UsesTime = b.result.UsesTime || (column.Default != nil && (column.Default.CurrentTimestamp || source.Expression != ""))
 	switch {
 	case column.AutoIncrement:
 		b.work.NumbersRows = true

@@ -1,0 +1,244 @@
+package schemachange
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
+)
+
+const (
+	// maxWorkerCount leaves processors to the other work of the node.
+	maxWorkerCount = 8
+	spansPerWorker = 4
+	// filesPerTransaction bounds the duration of one ingestion.
+	filesPerTransaction = 16
+)
+
+// counterFunction returns the counters to commit with the final definition of the table.
+type counterFunction = func(*catalog.Table) ([]command.CounterAdvance, error)
+
+// build does the work of p for the rows of view, and commits the new index entries.
+func (e *execution) build(ctx context.Context, p plan, view *statemachine.View) (counterFunction, error) {
+	// A statement that the gate or a condition refuses should fail before its work, not after.
+	probe := e.newTransaction(p)
+	if state := e.epoch.State(); state.Catalog.Version == p.base.Version {
+		if _, err := state.Advance(probe); err != nil {
+			return nil, err
+		}
+	}
+	first, _, err := readEdge(view, getIndexSpan(p.Work.Old.Primary), false)
+	if err != nil {
+		return nil, err
+	}
+	if first == nil && e.isOffline {
+		return nil, nil
+	}
+	if err := e.reserveIDs(ctx, p); err != nil {
+		return nil, err
+	}
+	rowCount, err := e.buildIndexes(ctx, p, view)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.validateForeignKeys(ctx, p); err != nil {
+		return nil, err
+	}
+	return func(table *catalog.Table) (counters []command.CounterAdvance, err error) {
+		if !table.HasRowID() || !p.Work.RewritesRows() {
+			return nil, nil
+		}
+		lastRowID := uint64(rowCount)
+		if p.Work.KeepsPrimaryKeys {
+			lastRowID, err = e.epoch.Counter(p.Work.Old.Primary.ID)
+		}
+		return []command.CounterAdvance{{ID: table.Primary.ID, Value: lastRowID}}, err
+	}, nil
+}
+
+// buildWorker transforms spans of the old table. Rows whose order is kept go straight into sstables,
+// and every other entry into the sorter of its index.
+type buildWorker struct {
+	*transformer
+	sorters    map[uint32]*storage.Sorter
+	key, value []byte
+}
+
+func (e *execution) buildIndexes(ctx context.Context, p plan, view *statemachine.View) (rowCount int64, err error) {
+	work := p.Work
+	spans, workerCount := []command.Span{getIndexSpan(work.Old.Primary)}, min(maxWorkerCount, runtime.GOMAXPROCS(0))
+	if !isSequential(work) {
+		if spans, err = splitSpan(e.epoch.Machine(), view, spans[0], workerCount*spansPerWorker); err != nil {
+			return 0, err
+		}
+	}
+	sorted := slices.DeleteFunc(slices.Clone(work.Indexes), func(index *catalog.Index) bool {
+		return index.ID == work.New.Primary.ID && (work.KeepsPrimaryKeys || work.New.HasRowID())
+	})
+	workers := make([]*buildWorker, min(workerCount, len(spans)))
+	sorters := map[uint32][]*storage.Sorter{}
+	for i := range workers {
+		workers[i] = &buildWorker{sorters: map[uint32]*storage.Sorter{}}
+		if workers[i].transformer, err = e.newTransformer(ctx, p); err != nil {
+			return 0, err
+		}
+		for _, index := range sorted {
+			sorter := storage.NewSorter(filepath.Dir(e.epoch.NewFilePath()), e.MemoryBudget/len(workers)/len(sorted))
+			defer sorter.Close()
+			workers[i].sorters[index.ID], sorters[index.ID] = sorter, append(sorters[index.ID], sorter)
+		}
+	}
+
+	var takenCount atomic.Int64
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, worker := range workers {
+		group.Go(func() (err error) {
+			for next := takenCount.Add(1); next <= int64(len(spans)) && err == nil; next = takenCount.Add(1) {
+				err = e.ingest(groupContext, func(output storage.Writer) error {
+					return worker.transformSpan(groupContext, view, spans[next-1], output)
+				})
+			}
+			for _, sorter := range worker.sorters {
+				if err == nil && len(workers) > 1 {
+					err = sorter.Flush()
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+
+	group, groupContext = errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	for _, index := range sorted {
+		group.Go(func() error {
+			return e.ingest(groupContext, func(output storage.Writer) error {
+				return storage.MergeSorters(groupContext, &mergeWriter{Writer: output, isUnique: index.Unique}, sorters[index.ID]...)
+			})
+		})
+	}
+	err = group.Wait()
+	if duplicate, isDuplicate := errors.AsType[*duplicateError](err); isDuplicate {
+		return 0, e.describeDuplicate(ctx, p, view, duplicate.prefix)
+	}
+	return workers[0].rowCount, err
+}
+
+func (w *buildWorker) transformSpan(ctx context.Context, view *statemachine.View, span command.Span, output storage.Writer) error {
+	var oldKey []byte
+	addEntry := func(e entry) error {
+		sorter := w.sorters[e.index.ID]
+		switch {
+		case sorter == nil:
+			return output.Set(e.key, e.value)
+		case !e.index.Unique:
+			return sorter.Set(e.key, e.value)
+		}
+		prefix, err := w.getUniquePrefix(e)
+		if err != nil {
+			return err
+		}
+		// The old key keeps duplicates apart in the sorter.
+		w.key = append(append(w.key[:0], e.key...), oldKey[rowcodec.IndexPrefixSize:]...)
+		w.value = binary.AppendUvarint(binary.AppendUvarint(w.value[:0], uint64(len(prefix))), uint64(len(e.key)))
+		w.value = append(w.value, e.value...)
+		return sorter.Set(w.key, w.value)
+	}
+	return visitSpan(ctx, view, span, func(key, value []byte) error {
+		oldKey = key
+		return w.visitEntries(key, value, addEntry)
+	})
+}
+
+// mergeWriter receives the sorted entries of one index. For a unique index, each value starts with the
+// lengths of the unique prefix (0 if the entry is exempt) and of the real key.
+type mergeWriter struct {
+	storage.Writer
+	isUnique       bool
+	previousPrefix []byte
+}
+
+// duplicateError carries the unique prefix that two entries share.
+type duplicateError struct{ prefix []byte }
+
+func (*duplicateError) Error() string { return "duplicate entry in a unique index" }
+
+func (w *mergeWriter) Set(key, value []byte) error {
+	if !w.isUnique {
+		return w.Writer.Set(key, value)
+	}
+	prefixLength, size := binary.Uvarint(value)
+	keyLength, secondSize := binary.Uvarint(value[size:])
+	if prefixLength > 0 && bytes.Equal(key[:prefixLength], w.previousPrefix) {
+		return &duplicateError{prefix: w.previousPrefix}
+	}
+	w.previousPrefix = append(w.previousPrefix[:0], key[:prefixLength]...)
+	return w.Writer.Set(key[:keyLength], value[size+secondSize:])
+}
+
+// describeDuplicate scans for a row with prefix, because a key cannot be decoded into its values.
+func (e *execution) describeDuplicate(ctx context.Context, p plan, view *statemachine.View, prefix []byte) error {
+	t, err := e.newTransformer(ctx, p)
+	if err != nil {
+		return err
+	}
+	err = visitSpan(ctx, view, getIndexSpan(p.Work.Old.Primary), func(key, value []byte) error {
+		return t.visitEntries(key, value, func(candidate entry) error {
+			if bytes.HasPrefix(candidate.key, prefix) {
+				return t.newDuplicateError(candidate.index)
+			}
+			return nil
+		})
+	})
+	if err == nil {
+		return &duplicateError{prefix: prefix}
+	}
+	return err
+}
+
+// ingest commits the ascending keys that write produces, as sstables.
+func (e *execution) ingest(ctx context.Context, write func(output storage.Writer) error) error {
+	output := storage.NewSplitWriter(func() (string, error) { return e.epoch.NewFilePath(), nil })
+	var paths []string
+	err := write(output)
+	if err == nil {
+		paths, err = output.Finish()
+	}
+	if err != nil {
+		output.Abort()
+		return err
+	}
+	defer func() {
+		for _, path := range paths {
+			_ = os.Remove(path)
+		}
+	}()
+	for len(paths) > 0 {
+		batch := paths[:min(len(paths), filesPerTransaction)]
+		paths = paths[len(batch):]
+		files, err := e.epoch.ReplicateFiles(ctx, batch)
+		if err != nil {
+			return err
+		}
+		if err := commitInternal(ctx, e.epoch, &command.Transaction{Files: files}); err != nil {
+			e.epoch.DiscardFiles(files...)
+			return err
+		}
+	}
+	return nil
+}
