@@ -41,16 +41,6 @@ func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name,
 // taken from a source nor written to the binlog: a source's root@localhost would hide the cluster's administrator.
 func (n Name) IsReserved() bool { return n.User == Root.User || strings.HasPrefix(n.User, "mysql.") }
 
-// TLSRequirement is the REQUIRE clause of an account.
-type TLSRequirement string
-
-// The supported REQUIRE clauses.
-const (
-	RequireNone TLSRequirement = ""
-	RequireSSL  TLSRequirement = "SSL"
-	RequireX509 TLSRequirement = "X509"
-)
-
 // RoleGrant makes a role available to an account.
 type RoleGrant struct {
 	Role        Name `json:"role"`
@@ -62,10 +52,10 @@ type Account struct {
 	Name
 	Plugin string `json:"plugin"`
 	// Credential is mysql.user.authentication_string. It is empty for an empty password.
-	Credential      []byte         `json:"credential,omitempty"`
-	Locked          bool           `json:"locked,omitempty"`
-	PasswordExpired bool           `json:"password_expired,omitempty"`
-	Require         TLSRequirement `json:"require,omitempty"`
+	Credential      []byte `json:"credential,omitempty"`
+	Locked          bool   `json:"locked,omitempty"`
+	PasswordExpired bool   `json:"password_expired,omitempty"`
+	RequiresTLS     bool   `json:"requires_tls,omitempty"`
 	// MaxConnections limits the account's connections to each node. Zero is no limit.
 	MaxConnections int     `json:"max_connections,omitempty"`
 	Grants         []Grant `json:"grants,omitempty"`

@@ -88,7 +88,11 @@ func (a *Account) formatCreateUser(identified string) string {
 	if len(a.DefaultRoles) > 0 {
 		text += " DEFAULT ROLE " + quoteNames(a.DefaultRoles)
 	}
-	text += " REQUIRE " + cmp.Or(string(a.Require), "NONE")
+	if a.RequiresTLS {
+		text += " REQUIRE SSL"
+	} else {
+		text += " REQUIRE NONE"
+	}
 	if a.MaxConnections > 0 {
 		text += fmt.Sprintf(" WITH MAX_USER_CONNECTIONS %d", a.MaxConnections)
 	}

@@ -136,17 +136,11 @@ func (p *parser) acceptDisabledPasswordPolicy() bool {
 }
 
 func (p *parser) parseRequire() accountOption {
-	requirement := RequireNone
-	switch {
-	case p.Accept("NONE"):
-	case p.Accept("SSL"):
-		requirement = RequireSSL
-	case p.Accept("X509"):
-		requirement = RequireX509
-	default:
-		p.refuse("REQUIRE CIPHER, ISSUER or SUBJECT")
+	requiresTLS := p.Accept("SSL")
+	if !requiresTLS && !p.Accept("NONE") {
+		p.refuse("client certificates (REQUIRE X509, CIPHER, ISSUER or SUBJECT)")
 	}
-	return func(account *Account) { account.Require = requirement }
+	return func(account *Account) { account.RequiresTLS = requiresTLS }
 }
 
 func (p *parser) parseResourceLimits() (options []accountOption) {

@@ -24,13 +24,13 @@ const (
 	CapabilityHandlesExpiredPassword = 1 << 22
 )
 
-// ServerCapabilities are offered to every client. TLS is added when it is configured.
+// ServerCapabilities are offered to every client.
 const ServerCapabilities Capabilities = mysql.CapabilityClientLongPassword | mysql.CapabilityClientFoundRows |
 	mysql.CapabilityClientLongFlag | mysql.CapabilityClientConnectWithDB | CapabilityLocalFiles | mysql.CapabilityClientProtocol41 |
 	capabilityInteractive | mysql.CapabilityClientTransactions | mysql.CapabilityClientSecureConnection |
 	mysql.CapabilityClientMultiStatements | mysql.CapabilityClientMultiResults | capabilityPreparedMultiResults |
 	mysql.CapabilityClientPluginAuth | mysql.CapabilityClientConnAttr | mysql.CapabilityClientPluginAuthLenencClientData |
-	CapabilityHandlesExpiredPassword | mysql.CapabilityClientDeprecateEOF
+	CapabilityHandlesExpiredPassword | mysql.CapabilityClientSSL | mysql.CapabilityClientDeprecateEOF
 
 const (
 	protocolVersion  = 10
@@ -46,7 +46,6 @@ func NewNonce() []byte { return []byte(rand.Text()[:nonceSize]) }
 type Greeting struct {
 	ServerVersion string
 	ConnectionID  uint32
-	Capabilities  Capabilities
 	Nonce         []byte
 	Plugin        string
 }
@@ -56,9 +55,9 @@ func (g Greeting) Encode() []byte {
 	payload := append(append([]byte{protocolVersion}, g.ServerVersion...), 0)
 	payload = binary.LittleEndian.AppendUint32(payload, g.ConnectionID)
 	payload = append(append(payload, g.Nonce[:8]...), 0)
-	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(g.Capabilities)), defaultCollation)
+	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities&0xffff)), defaultCollation)
 	payload = binary.LittleEndian.AppendUint16(payload, mysql.ServerStatusAutocommit)
-	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(g.Capabilities>>16)), nonceSize+1)
+	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities>>16)), nonceSize+1)
 	payload = append(payload, make([]byte, 10)...)
 	payload = append(append(payload, g.Nonce[8:]...), 0)
 	return append(append(payload, g.Plugin...), 0)

@@ -46,16 +46,11 @@ func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.
 // greet exchanges the first packets and starts TLS if the client asks for it.
 func (c *connection) greet() (mysqlwire.Login, error) {
 	greeting := mysqlwire.Greeting{
-		ServerVersion: sqlengine.ServerVersion, ConnectionID: c.id, Capabilities: mysqlwire.ServerCapabilities,
-		Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
-	}
-	tlsConfig := c.server.config.TLS
-	if tlsConfig != nil {
-		greeting.Capabilities |= mysql.CapabilityClientSSL
+		ServerVersion: sqlengine.ServerVersion, ConnectionID: c.id, Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
 	}
 	payload, err := c.exchange(greeting.Encode())
-	if err == nil && tlsConfig != nil && mysqlwire.IsTLSRequest(payload) {
-		c.tls = tls.Server(bufferedSocket{Conn: c.socket, reader: c.reader}, tlsConfig)
+	if err == nil && mysqlwire.IsTLSRequest(payload) {
+		c.tls = tls.Server(bufferedSocket{Conn: c.socket, reader: c.reader}, c.server.config.TLS)
 		c.reader, c.writer = mysqlwire.NewReader(c.tls), mysqlwire.NewWriter(c.tls)
 		payload, err = c.readPacket(maxLoginPacketSize)
 	}
@@ -154,7 +149,7 @@ func (c *connection) authenticate(set *accounts.Set, login mysqlwire.Login) (*ac
 	switch {
 	case err != nil:
 		return nil, err
-	case !isValid || !c.meetsTLSRequirement(account.Require):
+	case !isValid || account.RequiresTLS && c.tls == nil:
 		usingPassword := map[bool]string{true: "YES", false: "NO"}[hasPassword]
 		return nil, sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s' (using password: %s)", login.User, c.address, usingPassword)
 	case account.Locked:
@@ -163,11 +158,6 @@ func (c *connection) authenticate(set *accounts.Set, login mysqlwire.Login) (*ac
 		return nil, sqlerror.New(1862, "Your password has expired. To log in you must change it using a client that supports expired passwords.")
 	}
 	return account, nil
-}
-
-func (c *connection) meetsTLSRequirement(requirement accounts.TLSRequirement) bool {
-	return requirement == accounts.RequireNone ||
-		c.tls != nil && (requirement == accounts.RequireSSL || len(c.tls.ConnectionState().VerifiedChains) > 0)
 }
 
 func (c *connection) verifyCachingSHA2(account *accounts.Account, scramble []byte) (bool, error) {
@@ -243,7 +233,7 @@ func (c *connection) confirmBootstrapLogin(ctx context.Context, isAdmin bool) er
 		return newNoLeaderError()
 	}
 	root := set.Lookup(accounts.Root)
-	if root == nil || root.Locked || !c.meetsTLSRequirement(root.Require) || !c.server.config.Accounts.VerifyPassword(root, c.server.config.BootstrapPassword) {
+	if root == nil || root.Locked || root.RequiresTLS && c.tls == nil || !c.server.config.Accounts.VerifyPassword(root, c.server.config.BootstrapPassword) {
 		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user 'root'@'%s' (using password: YES)", c.address)}
 	}
 	c.usedBootstrapPassword = false

@@ -58,7 +58,7 @@ type Cluster interface {
 type Config struct {
 	// Listener accepts clients. The server closes it.
 	Listener net.Listener
-	// TLS, if not nil, is offered to clients.
+	// TLS is offered to clients. The default has a self-signed certificate.
 	TLS      *tls.Config
 	Engine   *sqlengine.Engine
 	Accounts *accounts.Registry
@@ -114,8 +114,13 @@ func New(config Config) (*Server, error) {
 		getRSAKey:        sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, rsaKeyBits) }),
 		slowQueryLimiter: rate.NewLimiter(slowQueryLogRate, slowQueryLogRate),
 	}
+	var err error
+	if config.TLS == nil {
+		if s.config.TLS, err = newSelfSignedTLSConfig(); err != nil {
+			return nil, fmt.Errorf("create a TLS certificate: %w", err)
+		}
+	}
 	if config.BootstrapPassword != "" {
-		var err error
 		if s.bootstrapAccounts, err = accounts.NewBootstrapSet(config.BootstrapPassword); err != nil {
 			return nil, fmt.Errorf("bootstrap password: %w", err)
 		}
