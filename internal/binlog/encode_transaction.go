@@ -162,8 +162,7 @@ func appendStatusVariables(dst []byte, statement *Statement) []byte {
 	dst = appendUint(append(dst, statusFlags), options, 4)
 	dst = appendUint(append(dst, statusSQLMode), statement.SQLMode, 8)
 	dst = appendString(append(dst, statusCatalog), "std")
-	// Statement.SQL is in UTF-8 whatever the client sent.
-	dst = appendCollation(append(dst, statusCharacterSets), defaultCollation)
+	dst = appendCollation(append(dst, statusCharacterSets), statement.ClientCollation)
 	dst = appendCollation(appendCollation(dst, statement.ConnectionCollation), statement.ServerCollation)
 	dst = appendCollation(append(dst, statusUTF8MB4Collation), statement.UTF8MB4Collation)
 	if statement.SQL == "" {

@@ -3,16 +3,12 @@ package binlog
 import (
 	"bytes"
 	"time"
-
-	"vitess.io/vitess/go/mysql/collations"
-	"vitess.io/vitess/go/mysql/collations/charset"
-	"vitess.io/vitess/go/mysql/collations/colldata"
 )
 
 // Statement is a statement that is logged as text, with the session settings that it ran under.
 // Collations are MySQL collation ids, and 0 where the source did not log them.
 type Statement struct {
-	// SQL is in UTF-8, unless the client's character set was binary.
+	// SQL has the bytes that the client sent, in the character set of ClientCollation.
 	SQL string
 	// Database is the default database, and may be empty.
 	Database string
@@ -88,7 +84,7 @@ func parseQueryEvent(header Header, body []byte) (queryEvent, error) {
 
 func (e queryEvent) decodeStatement() (*Statement, error) {
 	statement := &Statement{
-		Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
+		SQL: string(e.text), Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
 		AutoIncrementIncrement: 1, AutoIncrementOffset: 1, ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true,
 	}
 	fields := cursor{data: e.statusVariables}
@@ -97,12 +93,7 @@ func (e queryEvent) decodeStatement() (*Statement, error) {
 			return nil, err
 		}
 	}
-	if err := fields.check("status variable list"); err != nil {
-		return nil, err
-	}
-	text, err := convertToUTF8(e.text, statement.ClientCollation)
-	statement.SQL = string(text)
-	return statement, err
+	return statement, fields.check("status variable list")
 }
 
 func (s *Statement) readStatusVariable(fields *cursor) error {
@@ -143,23 +134,4 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 		return newUnsupportedError("Query event has unknown status variable %d", code)
 	}
 	return nil
-}
-
-func convertToUTF8(text []byte, collationID uint16) ([]byte, error) {
-	if !bytes.ContainsFunc(text, func(character rune) bool { return character >= 0x80 }) {
-		return text, nil
-	}
-	collation := colldata.Lookup(collations.ID(collationID))
-	if collation == nil {
-		return nil, newUnsupportedError("statement has non-ASCII text in unknown collation %d", collationID)
-	}
-	switch collation.Charset().(type) {
-	case charset.Charset_utf8mb4, charset.Charset_utf8mb3, charset.Charset_binary:
-		return text, nil
-	}
-	converted, err := charset.Convert(nil, charset.Charset_utf8mb4{}, text, collation.Charset())
-	if err != nil {
-		return nil, newUnsupportedError("statement is not valid %s text", collation.Charset().Name())
-	}
-	return converted, nil
 }

@@ -34,16 +34,21 @@ func (w *writeSet) addKey(key []byte) {
 	w.slots = append(w.slots, uint32(xxhash.Sum64(key)%dependencySlotCount))
 }
 
-// addUniqueKeys adds the secondary keys of a row image, by collation weight.
-func (w *writeSet) addUniqueKeys(table *catalog.Table, row rowcodec.Row) {
+// addUniqueKeys adds the secondary keys that a change frees or takes, by collation weight. An absent image is nil.
+func (w *writeSet) addUniqueKeys(table *catalog.Table, before, after rowcodec.Row) {
 	// A replica finds rows without a key by scanning, and functional indexes have no keys here.
 	if table.HasRowID() || slices.ContainsFunc(table.DeclaredIndexes, func(index *catalog.Index) bool { return index.Unique }) {
 		w.isBarrier = true
 	}
 	for _, index := range table.Indexes {
-		if index.Unique && !rowcodec.HasNullPart(index, row) {
-			w.keyBuffer = rowcodec.AppendRowPrefix(w.keyBuffer[:0], table, index, row)
-			w.addKey(w.keyBuffer)
+		if !index.Unique || before != nil && after != nil && rowcodec.EqualParts(index, before, after) {
+			continue
+		}
+		for _, row := range [...]rowcodec.Row{before, after} {
+			if row != nil && !rowcodec.HasNullPart(index, row) {
+				w.keyBuffer = rowcodec.AppendRowPrefix(w.keyBuffer[:0], table, index, row)
+				w.addKey(w.keyBuffer)
+			}
 		}
 	}
 }

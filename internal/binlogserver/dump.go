@@ -83,7 +83,7 @@ func (s *stream) openFirstFile(state *statemachine.State) error {
 	log := s.server.log
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if err := s.server.ensureFile(state); err != nil {
+	if err := log.checkReadable(); err != nil {
 		return err
 	}
 	s.source = gtid.Source{UUID: log.serverUUID}

@@ -79,7 +79,7 @@ type Log struct {
 	err        error
 	serverUUID [16]byte
 	nextNumber uint64
-	// files is empty until the cluster's UUID is known. Its last element is open in writer, except
+	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
 	// for the bytes in buffer.
 	files        []*file
 	writer       vfs.File
@@ -105,7 +105,7 @@ func Open(directory string, options Options) (*Log, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	log := &Log{
-		directory: directory, options: options, nextNumber: 1, stopPurge: make(chan struct{}),
+		directory: directory, options: options, stopPurge: make(chan struct{}),
 		rotationInterval: min(max(options.Retention/8, minRotationInterval), maxRotationInterval),
 	}
 	if err := log.recoverFiles(); err != nil {
@@ -160,15 +160,6 @@ func (l *Log) notifyStreams() {
 		close(l.changed)
 		l.changed = nil
 	}
-}
-
-// createFirstFile does nothing if the log has a file.
-func (l *Log) createFirstFile(serverUUID [16]byte) error {
-	if l.err != nil || len(l.files) > 0 {
-		return l.err
-	}
-	l.serverUUID, l.encoder = serverUUID, binlog.NewEncoder(GetServerID(serverUUID))
-	return l.createFile()
 }
 
 func (l *Log) createFile() error {

@@ -129,7 +129,6 @@ func (l *Log) recoverFiles() error {
 		return err
 	}
 	if err := l.removeUnlistedFiles(); err != nil || len(l.files) == 0 {
-		l.nextNumber = 1
 		return err
 	}
 	l.encoder = binlog.NewEncoder(GetServerID(l.serverUUID))

@@ -20,29 +20,38 @@ type rowScratch struct {
 	writeSet      writeSet
 }
 
-// Restore discards the files if state is beyond them, as it is after a snapshot installation.
+// Restore discards the files if state is beyond them, as it is after a snapshot installation, or
+// if it has another UUID. A state without a UUID has yet to replay its first entries.
 func (l *Log) Restore(state *statemachine.State) error {
+	if state.ServerUUID == [16]byte{} {
+		return nil
+	}
 	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1)
 }
 
-// continueAt makes number the next transaction unless the files have it or end just before it.
-// A zero serverUUID belongs to a state machine that has yet to replay its first entries.
+// continueAt starts a new log at number, unless the files have that transaction or end just before it.
 func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
 	l.mutex.Lock()
-	isContinuous := number <= l.nextNumber && (len(l.files) == 0 || serverUUID == l.serverUUID || serverUUID == [16]byte{})
-	if isContinuous {
-		l.mutex.Unlock()
-		return nil
-	}
 	if len(l.files) > 0 {
+		if serverUUID == l.serverUUID && number <= l.nextNumber {
+			l.mutex.Unlock()
+			return nil
+		}
 		l.options.Logger.Warn("discarded the binlog, which does not continue at the applied state",
 			"next_in_binlog", l.nextNumber, "next_in_state", number)
 	}
 	l.dropFiles(len(l.files))
 	l.retireWriter()
-	l.buffer, l.nextNumber = l.buffer[:0], number
+	l.buffer = l.buffer[:0]
 	l.mutex.Unlock()
-	return l.Sync()
+	// The old files are removed first, because under another UUID the new one may have the same name.
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.serverUUID, l.nextNumber, l.encoder = serverUUID, number, binlog.NewEncoder(GetServerID(serverUUID))
+	return l.createFile()
 }
 
 // Observe appends a transaction, unless the files have it from before a restart.
@@ -57,8 +66,8 @@ func (l *Log) Observe(t *command.Transaction, before, after *statemachine.State)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.createFirstFile(id.UUID); err != nil || id.Number < l.nextNumber {
-		return err
+	if l.err != nil || id.Number < l.nextNumber {
+		return l.err
 	}
 	commitTime, interval := t.CommitTime.UnixMicro(), l.rotationInterval.Microseconds()
 	if active := l.getActiveFile(); active.FirstNumber < id.Number &&
@@ -123,29 +132,29 @@ func (l *Log) encodeRows(rows []command.RowChange, schema *catalog.Catalog) erro
 			change.After = rows[i].After
 			scratch.writeSet.addKey(rows[i].Key)
 		}
-		before, err := scratch.decodeImage(&scratch.before, table, change.Before)
+		before, err := decodeImage(&scratch.before, table, change.Before)
 		if err != nil {
 			return err
 		}
-		after, err := scratch.decodeImage(&scratch.after, table, change.After)
+		after, err := decodeImage(&scratch.after, table, change.After)
 		if err != nil {
 			return err
 		}
 		if before != nil || after != nil {
+			scratch.writeSet.addUniqueKeys(table, before, after)
 			l.encoder.AddRow(table, before, after)
 		}
 	}
 	return nil
 }
 
-// decodeImage decodes a row into buffer and adds its keys to the write set. An absent row is nil.
-func (s *rowScratch) decodeImage(buffer *rowcodec.Row, table *catalog.Table, encoded []byte) (row rowcodec.Row, err error) {
+// decodeImage decodes a row into buffer. An absent row is nil.
+func decodeImage(buffer *rowcodec.Row, table *catalog.Table, encoded []byte) (row rowcodec.Row, err error) {
 	if encoded == nil {
 		return nil, nil
 	}
 	if *buffer, err = rowcodec.DecodeRow(*buffer, table, encoded); err != nil {
 		return nil, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
 	}
-	s.writeSet.addUniqueKeys(table, *buffer)
 	return *buffer, nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/transload/transload/internal/statemachine"
 )
 
-var errNotInitialized = errors.New("the cluster has not committed its first entry")
+var errNotInitialized = errors.New("the node has not applied the cluster's first entry")
 
 // Server answers replicas and SHOW statements from a Log.
 type Server struct {
@@ -34,11 +34,11 @@ func (s *Server) PurgedGTIDSet() gtid.Set {
 
 // getPurgedGTIDSet requires the log's mutex.
 func (s *Server) getPurgedGTIDSet(state *statemachine.State) gtid.Set {
-	firstNumber := s.log.nextNumber
-	if len(s.log.files) > 0 {
-		firstNumber = s.log.files[0].FirstNumber
+	var logged gtid.Set
+	if log := s.log; len(log.files) > 0 {
+		logged.AddInterval(gtid.Source{UUID: log.serverUUID}, gtid.Interval{First: log.files[0].FirstNumber, Last: gtid.MaxNumber})
 	}
-	return buildOwnGTIDSet(state.ServerUUID, min(firstNumber-1, state.ClientTransactionCount)).Union(state.AppliedGTIDSet())
+	return state.ExecutedGTIDSet().Subtract(logged)
 }
 
 // FileInfo is one row of SHOW BINARY LOGS.
@@ -50,10 +50,9 @@ type FileInfo struct {
 // ListFiles returns the files from oldest to newest. There is at least one, and the last is the
 // file and position of SHOW BINARY LOG STATUS.
 func (s *Server) ListFiles() ([]FileInfo, error) {
-	state := s.getState()
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
-	if err := s.ensureFile(state); err != nil {
+	if err := s.log.checkReadable(); err != nil {
 		return nil, err
 	}
 	files := make([]FileInfo, len(s.log.files))
@@ -63,10 +62,10 @@ func (s *Server) ListFiles() ([]FileInfo, error) {
 	return files, nil
 }
 
-// ensureFile creates the first file of a log that has observed nothing. It requires the log's mutex.
-func (s *Server) ensureFile(state *statemachine.State) error {
-	if state.ServerUUID == [16]byte{} {
+// checkReadable requires l.mutex.
+func (l *Log) checkReadable() error {
+	if l.err == nil && len(l.files) == 0 {
 		return errNotInitialized
 	}
-	return s.log.createFirstFile(state.ServerUUID)
+	return l.err
 }
