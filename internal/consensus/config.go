@@ -13,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/witness"
 )
 
 // Member is one node of the cluster.
@@ -87,12 +88,16 @@ type Config struct {
 	// FS is the filesystem of Directory. The default is vfs.Default.
 	FS     vfs.FS
 	Logger *slog.Logger
+
+	// segmentSize is the size of a log segment. Tests reduce it.
+	segmentSize int64
 }
 
 const (
 	defaultElectionTimeout        = 500 * time.Millisecond
 	minimumElectionTimeout        = 50 * time.Millisecond
 	defaultSnapshotBytesPerSecond = 400 << 20
+	defaultSegmentSize            = 32 << 20
 )
 
 // resolveConfig validates config and fills in its defaults.
@@ -100,6 +105,8 @@ func resolveConfig(config Config) (Config, error) {
 	config.ListenAddress = cmp.Or(config.ListenAddress, config.PeerAddress)
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, defaultElectionTimeout)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	config.WitnessDirectory = cmp.Or(config.WitnessDirectory, witness.DefaultDirectory())
+	config.segmentSize = cmp.Or(config.segmentSize, defaultSegmentSize)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.FS == nil {
 		config.FS = vfs.Default

@@ -60,3 +60,30 @@ type SnapshotStatus struct {
 	ReceivedBytes int64  `json:"received_bytes"`
 	TotalBytes    int64  `json:"total_bytes"`
 }
+
+// Status returns this node's view of the cluster. It does not use the network.
+func (n *Node) Status() Status {
+	current, state := n.views.load(), n.log.State()
+	own := n.buildReport()
+	status := Status{
+		ClusterID: current.clusterID(), ID: current.id, Role: current.role, Term: current.term, LeaderID: current.leaderID,
+		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: own.lastIndex,
+		CommitIndex: max(n.reads.loadCommitIndex(), own.appliedIndex), AppliedIndex: own.appliedIndex,
+		LogBytes: n.log.MeasureBytesAfter(0), LeaderChangeCount: current.leaderChangeCount,
+	}
+	if progress := n.snapshotReceiver.Progress(); progress.Source != "" {
+		status.Snapshot = new(SnapshotStatus(progress))
+	}
+	for _, member := range n.Members() {
+		last, reachable := own, true
+		if member.ID != current.id {
+			last, reachable = n.loadReport(member.ID)
+		}
+		role := last.role
+		if !reachable {
+			role = RoleUnreachable
+		}
+		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex})
+	}
+	return status
+}

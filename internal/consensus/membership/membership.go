@@ -143,10 +143,12 @@ func (c *Configuration) NextVersion() *Configuration {
 }
 
 // WithMember returns the next version, in which member replaces any member with
-// the same peer address.
+// the same id or peer address.
 func (c *Configuration) WithMember(member Member) *Configuration {
 	next := c.NextVersion()
-	index := slices.IndexFunc(next.Members, func(other Member) bool { return other.PeerAddress == member.PeerAddress })
+	index := slices.IndexFunc(next.Members, func(other Member) bool {
+		return other.ID == member.ID || other.PeerAddress == member.PeerAddress
+	})
 	if index >= 0 {
 		next.Members[index] = member
 	} else {

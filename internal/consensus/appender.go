@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/consensus/logstore"
+)
+
+// maximumGroupSize is the entry data after which a group of appends is written.
+const maximumGroupSize = 16 << 20
+
+// appender writes Raft's storage messages in groups, with one sync for each, and
+// then delivers their responses. Raft's flow control bounds its queue.
+type appender struct {
+	replica *replica
+	wake    chan struct{}
+
+	mutex sync.Mutex
+	// queue includes the messages that are being written.
+	queue []*raftpb.Message
+
+	// The goroutine owns these fields.
+	hardState       logstore.HardState
+	acknowledged    entryID
+	acknowledgeTime time.Time
+}
+
+func newAppender(owner *replica) *appender {
+	state := owner.node.log.State()
+	return &appender{
+		replica: owner, wake: make(chan struct{}, 1),
+		hardState: logstore.HardState{Term: state.Term, Vote: state.Vote, Commit: state.Commit},
+	}
+}
+
+func (a *appender) enqueue(message *raftpb.Message) {
+	a.mutex.Lock()
+	a.queue = append(a.queue, message)
+	a.mutex.Unlock()
+	notify(a.wake)
+}
+
+func (a *appender) isBusy() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.queue) > 0
+}
+
+// advanceQueue removes the first writtenCount messages and returns the rest.
+func (a *appender) advanceQueue(writtenCount int) []*raftpb.Message {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.queue[:writtenCount])
+	a.queue = a.queue[writtenCount:]
+	return a.queue
+}
+
+func (a *appender) writeAppends() error {
+	for writtenCount := 0; a.replica.ctx.Err() == nil; {
+		if err := a.clearReachedVoteFloor(); err != nil {
+			return err
+		}
+		queued := a.advanceQueue(writtenCount)
+		if writtenCount = 0; len(queued) == 0 {
+			select {
+			case <-a.wake:
+			case <-a.replica.ctx.Done():
+			}
+			continue
+		}
+		var err error
+		if writtenCount, err = a.writeGroup(queued); err != nil {
+			return err
+		}
+		a.deliverResponses(queued[:writtenCount])
+	}
+	return nil
+}
+
+// clearReachedVoteFloor declares the disk current once the log is as new as the floor.
+func (a *appender) clearReachedVoteFloor() error {
+	owner := a.replica
+	if floor := owner.voteFloor.Load(); floor == nil || owner.node.loadLastEntry().isOlderThan(*floor) {
+		return nil
+	}
+	defer owner.voteFloor.Store(nil)
+	return owner.node.activateWitness()
+}
+
+// writeGroup makes a prefix of messages durable and returns its length.
+func (a *appender) writeGroup(messages []*raftpb.Message) (count int, err error) {
+	var entries []*raftpb.Entry
+	previous := a.hardState
+	for size := 0; count < len(messages) && size < maximumGroupSize; count++ {
+		message := messages[count]
+		if message.Term != nil {
+			a.hardState = logstore.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
+		}
+		entries = append(entries, message.Entries...)
+		for _, entry := range message.Entries {
+			size += len(entry.Data)
+		}
+	}
+	// A new commit index alone needs no write: it is stored with the next entries.
+	if len(entries) == 0 && a.hardState.Term == previous.Term && a.hardState.Vote == previous.Vote {
+		return count, nil
+	}
+	node := a.replica.node
+	if err := node.log.Append(a.hardState, entries); err != nil {
+		return 0, err
+	}
+	return count, node.recordWitness()
+}
+
+func (a *appender) deliverResponses(messages []*raftpb.Message) {
+	owner := a.replica
+	// Of the acknowledgements for one leader only the highest carries information.
+	var highest *raftpb.Message
+	for _, message := range messages {
+		for _, response := range message.Responses {
+			switch {
+			case response.GetTo() == owner.id:
+				select {
+				case owner.inbox <- response:
+				case <-owner.ctx.Done():
+					return
+				}
+			case response.GetType() != raftpb.MsgAppResp || response.GetReject() || response.GetIndex() == 0:
+				owner.sendMessage(response)
+			case highest == nil || (entryID{highest.GetIndex(), highest.GetTerm()}).isOlderThan(entryID{response.GetIndex(), response.GetTerm()}):
+				highest = response
+			}
+		}
+	}
+	if highest != nil {
+		a.sendAcknowledgement(highest)
+	}
+}
+
+// sendAcknowledgement skips the answer to an append that only advanced the commit
+// index. If the earlier answer was lost, the next heartbeat causes another.
+func (a *appender) sendAcknowledgement(response *raftpb.Message) {
+	heartbeatInterval := a.replica.node.config.ElectionTimeout * heartbeatTickCount / electionTickCount
+	acknowledged, now := entryID{response.GetIndex(), response.GetTerm()}, time.Now()
+	if acknowledged != a.acknowledged || now.Sub(a.acknowledgeTime) > heartbeatInterval/2 {
+		a.acknowledged, a.acknowledgeTime = acknowledged, now
+		a.replica.sendMessage(response)
+	}
+}

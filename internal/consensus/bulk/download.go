@@ -1,0 +1,196 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/consensus/transport"
+)
+
+// readTimeout is how long a source may send nothing before the next one is tried.
+const readTimeout = 3 * time.Second
+
+// ErrNotFound means that every source answered that it lacks the file, or sent
+// a corrupt copy.
+var ErrNotFound = errors.New("no source has an intact copy of the file")
+
+// Source is a peer from which to download.
+type Source struct {
+	Address string `json:"address"`
+	// Upstream, if set, makes the source a relay: it downloads the file from
+	// Upstream and forwards each chunk as it arrives.
+	Upstream string `json:"upstream,omitempty"`
+}
+
+// Download is one attempt to obtain a file, shared by all who need it.
+type Download struct {
+	done chan struct{}
+	err  error // readable once done is closed
+
+	mutex sync.Mutex
+	// written is the number of bytes in the scratch file, and progress is closed
+	// and replaced when that changes.
+	written  int64
+	progress chan struct{}
+}
+
+// Wait returns nil once the file is verified and synced.
+func (d *Download) Wait(ctx context.Context) error {
+	select {
+	case <-d.done:
+		return d.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *Download) publishProgress(written int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.written = written
+	close(d.progress)
+	d.progress = make(chan struct{})
+}
+
+// waitForBytes returns the size of the scratch file once it exceeds offset.
+func (d *Download) waitForBytes(ctx context.Context, offset int64) (int64, error) {
+	for ended := false; ; {
+		d.mutex.Lock()
+		written, progress := d.written, d.progress
+		d.mutex.Unlock()
+		if written > offset {
+			return written, nil
+		}
+		if ended {
+			return 0, io.ErrUnexpectedEOF
+		}
+		select {
+		case <-progress:
+		case <-d.done:
+			ended = true
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// StartDownload tries each source in order, unless the file is stored or is
+// being downloaded already.
+func (s *Store) StartDownload(reference command.FileReference, sources []Source) *Download {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running := s.downloads[reference.ID]; running != nil {
+		return running
+	}
+	download := &Download{done: make(chan struct{}), progress: make(chan struct{})}
+	switch {
+	case !idPattern.MatchString(reference.ID):
+		download.err = fmt.Errorf("file id %q is invalid", reference.ID)
+	case s.containsLocked(reference.ID):
+		download.written = reference.Size
+	case s.ctx.Err() != nil:
+		download.err = s.ctx.Err()
+	default:
+		s.downloads[reference.ID] = download
+		s.group.Go(func() {
+			download.err = s.downloadFile(download, reference, sources)
+			s.mutex.Lock()
+			delete(s.downloads, reference.ID)
+			s.mutex.Unlock()
+			close(download.done)
+		})
+		return download
+	}
+	close(download.done)
+	return download
+}
+
+// diskError is a failure of the local disk, which no other source can remedy.
+type diskError struct{ error }
+
+func (s *Store) downloadFile(download *Download, reference command.FileReference, sources []Source) error {
+	failure := ErrNotFound
+	if len(sources) == 0 {
+		failure = errors.New("no source is reachable")
+	}
+	for _, source := range sources {
+		err := s.copyFromSource(download, reference, source)
+		if err == nil {
+			return nil
+		}
+		download.publishProgress(0)
+		_ = s.options.FS.Remove(s.formatScratchPath(reference.ID)) // Open removes what is left.
+		if fault, isFault := errors.AsType[diskError](err); isFault {
+			_ = s.Remove(reference.ID)
+			s.options.ReportFault(fmt.Errorf("store file %s: %w", reference.ID, fault.error))
+			return err
+		}
+		if !errors.Is(err, ErrNotFound) {
+			failure = fmt.Errorf("from %s: %w", source.Address, err)
+		}
+	}
+	return fmt.Errorf("download file %s: %w", reference.ID, failure)
+}
+
+func (s *Store) copyFromSource(download *Download, reference command.FileReference, source Source) error {
+	ctx, cancel := context.WithTimeout(s.ctx, readTimeout)
+	defer cancel()
+	stream, err := s.options.Dial(ctx, source.Address, readService)
+	if err != nil {
+		return err
+	}
+	defer transport.CloseWhenDone(s.ctx, stream)()
+	limited := transport.IdleLimitedStream{Stream: stream, Timeout: readTimeout}
+	found, err := transport.Exchange[bool](limited, readRequest{Reference: reference, Upstream: source.Upstream})
+	if err != nil {
+		return err
+	}
+	if !found {
+		return ErrNotFound
+	}
+
+	path := s.formatScratchPath(reference.ID)
+	file, err := diskfile.CreateLarge(s.options.FS, path)
+	if err != nil {
+		return diskError{err}
+	}
+	if err := receiveContent(download, reference, limited, file); err != nil {
+		_ = file.Close()
+		return err
+	}
+	if err = diskfile.SyncAndClose(file); err == nil {
+		err = diskfile.RenameDurably(s.options.FS, path, s.FormatPath(reference.ID))
+	}
+	if err != nil {
+		return diskError{err}
+	}
+	return nil
+}
+
+func receiveContent(download *Download, reference command.FileReference, stream io.Reader, file io.Writer) error {
+	buffer, digest := make([]byte, min(chunkSize, reference.Size)), xxhash.New()
+	for written := int64(0); written < reference.Size; {
+		chunk := buffer[:min(chunkSize, reference.Size-written)]
+		if _, err := io.ReadFull(stream, chunk); err != nil {
+			return err
+		}
+		_, _ = digest.Write(chunk)
+		if _, err := file.Write(chunk); err != nil {
+			return diskError{err}
+		}
+		written += int64(len(chunk))
+		download.publishProgress(written)
+	}
+	if digest.Sum64() != reference.Checksum {
+		return ErrNotFound
+	}
+	return nil
+}

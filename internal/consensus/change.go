@@ -1,0 +1,259 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	changeService = "change"
+	// changeTimeout, in election timeouts, bounds a membership request.
+	changeTimeout = 30
+)
+
+// operation is a kind of changeRequest. Each is idempotent.
+type operation string
+
+const (
+	// operationAdd reserves an address, as a learner whose id no node has.
+	operationAdd operation = "add"
+	// operationJoin replaces the member at an address with a learner.
+	operationJoin     operation = "join"
+	operationPromote  operation = "promote"
+	operationUpdate   operation = "update"
+	operationRemove   operation = "remove"
+	operationTransfer operation = "transfer"
+)
+
+type changeRequest struct {
+	Operation operation `json:"operation"`
+	Member    Member    `json:"member"`
+}
+
+// changeResponse has either the resulting configuration or a final refusal. A
+// failure that a retry may overcome is returned as an error instead.
+type changeResponse struct {
+	Configuration *membership.Configuration `json:"configuration,omitempty"`
+	Refusal       string                    `json:"refusal,omitempty"`
+}
+
+// AddMember admits an empty node at peerAddress as a learner, which is promoted
+// when it has caught up. It works on any node.
+func (n *Node) AddMember(ctx context.Context, peerAddress string) error {
+	if n.config.PeerAddress == "" {
+		return errors.New("this node has no peer address, so it cannot have other members")
+	}
+	if err := n.transport.CheckAddress(peerAddress); err != nil {
+		return err
+	}
+	return n.requestChange(ctx, changeRequest{operationAdd, Member{ID: newMemberID(), PeerAddress: peerAddress}})
+}
+
+// RemoveMember removes the member with a peer or SQL address, on any node. It is
+// refused if the remaining voters would have no reachable quorum.
+func (n *Node) RemoveMember(ctx context.Context, address string) error {
+	member, err := n.findMember(address)
+	if err != nil {
+		return err
+	}
+	err = n.requestChange(ctx, changeRequest{operationRemove, member})
+	if errors.Is(context.Cause(n.ctx), ErrRemoved) && member.ID == n.Self().ID {
+		return nil
+	}
+	return err
+}
+
+// TransferLeadership moves leadership to the member with a peer or SQL address,
+// or to the best voter if the address is empty. It works on any node.
+func (n *Node) TransferLeadership(ctx context.Context, address string) (err error) {
+	var member Member
+	if address != "" {
+		if member, err = n.findMember(address); err != nil {
+			return err
+		}
+	}
+	return n.requestChange(ctx, changeRequest{operationTransfer, member})
+}
+
+func (n *Node) findMember(address string) (Member, error) {
+	if configuration := n.views.load().configuration; configuration != nil {
+		if member, found := configuration.FindByAddress(address); found {
+			return member, nil
+		}
+	}
+	return Member{}, fmt.Errorf("no member has the address %q", address)
+}
+
+// requestChange sends request to the leader until it is carried out or refused.
+func (n *Node) requestChange(ctx context.Context, request changeRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout*n.config.ElectionTimeout)
+	defer cancel()
+	for lastErr := error(nil); ; {
+		leader, _, err := n.WaitForLeader(ctx)
+		switch {
+		case errors.Is(err, ErrClosed):
+			return err
+		case err != nil && lastErr == nil:
+			return fmt.Errorf("%s member: %w", request.Operation, ErrNoQuorum)
+		case ctx.Err() != nil:
+			return fmt.Errorf("%s member: %w; list the members to see the result: %w", request.Operation, ErrOutcomeUnknown, errors.Join(lastErr, ctx.Err()))
+		}
+		var response changeResponse
+		if leader.ID == n.Self().ID {
+			response, lastErr = n.serveChange(ctx, request)
+		} else {
+			response, lastErr = transport.Call[changeResponse](ctx, n.dialService, leader.PeerAddress, changeService, request)
+		}
+		if response.Refusal != "" {
+			return fmt.Errorf("%s member: %s", request.Operation, response.Refusal)
+		}
+		if lastErr == nil {
+			// The change is done. Waiting only lets the caller see it on this node.
+			_, _ = n.waitForView(ctx, func(current *view) bool {
+				return !response.Configuration.Supersedes(current.configuration) && current.leaderID != 0 &&
+					(request.Operation != operationTransfer || request.Member.ID == leader.ID || current.leaderID != leader.ID)
+			})
+			return nil
+		}
+		_ = poll.Sleep(ctx, n.config.ElectionTimeout/10) // The next iteration checks the context.
+	}
+}
+
+// serveChange carries out one request on the leader. A change is planned on the
+// committed configuration, and Raft refuses it while another is pending.
+func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeResponse, error) {
+	select {
+	case n.changeSlot <- struct{}{}:
+		defer func() { <-n.changeSlot }()
+	case <-ctx.Done():
+		return changeResponse{}, ctx.Err()
+	}
+	current := n.views.load()
+	if !current.isEstablishedLeader() {
+		return changeResponse{}, ErrNotLeader
+	}
+	next, err := n.planChange(current, request)
+	if err != nil {
+		return changeResponse{Refusal: err.Error()}, nil
+	}
+	response := changeResponse{Configuration: next}
+	switch {
+	case request.Operation == operationTransfer && request.Member.ID != current.id:
+		return response, n.transferLeadership(ctx, request.Member.ID)
+	case request.Operation == operationRemove && request.Member.ID == current.id:
+		// The successor removes this node, so the cluster is never without a leader.
+		return response, errors.Join(n.transferLeadership(ctx, 0), ErrNotLeader)
+	case next == current.configuration:
+		return response, nil
+	}
+	proposal := &Proposal{term: current.term, cost: proposalOverhead, configurationVersion: next.Version}
+	if proposal.entry, err = encodeConfigurationEntry(next.Encode()); err == nil {
+		err = n.submitProposal(ctx, proposal, nil)
+	}
+	if err == nil {
+		err = proposal.Wait(ctx)
+	}
+	return response, err
+}
+
+// planChange returns the configuration that request leads to, which is the
+// current one if there is nothing to change, or the reason to refuse it.
+func (n *Node) planChange(current *view, request changeRequest) (*membership.Configuration, error) {
+	configuration, member := current.configuration, request.Member
+	existing, hasID := configuration.FindByID(member.ID)
+	occupant, hasAddress := configuration.FindByAddress(member.PeerAddress)
+	switch request.Operation {
+	case operationAdd, operationJoin:
+		switch {
+		case hasID:
+			return configuration, nil
+		case request.Operation == operationAdd && hasAddress && occupant.Learner:
+			return configuration, nil
+		case hasAddress && (request.Operation == operationAdd || occupant.ID == current.id):
+			return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
+		case request.Operation == operationJoin && !hasAddress:
+			return nil, fmt.Errorf("%s has not been added", member.PeerAddress)
+		case !hasAddress && len(configuration.Members) >= membership.MaximumMemberCount:
+			return nil, fmt.Errorf("the cluster has the maximum of %d members", membership.MaximumMemberCount)
+		}
+		member.Learner = true
+		return configuration.WithMember(member), nil
+	case operationRemove:
+		if !hasID && slices.Contains(configuration.RemovedIDs, member.ID) {
+			return configuration, nil
+		}
+	case operationTransfer:
+		if member.ID == 0 && configuration.VoterCount() == 1 {
+			return nil, errors.New("there is no other voter")
+		}
+		if _, reachable := n.loadReport(member.ID); member.ID != 0 && member.ID != current.id && (!reachable || !configuration.IsVoter(member.ID)) {
+			return nil, fmt.Errorf("%s is not a reachable voter", member.PeerAddress)
+		}
+		return configuration, nil
+	}
+	if !hasID {
+		return nil, fmt.Errorf("%s is no longer the member %d", member.PeerAddress, member.ID)
+	}
+	switch request.Operation {
+	case operationPromote:
+		existing.Learner = false
+		return configuration.WithMember(existing), nil
+	case operationUpdate:
+		member.Learner = existing.Learner
+		return configuration.WithMember(member), nil
+	case operationRemove:
+		next := configuration.WithoutMember(member.ID)
+		return next, n.checkReachableQuorum(next)
+	}
+	return nil, fmt.Errorf("unknown operation %q", request.Operation)
+}
+
+func (n *Node) checkReachableQuorum(configuration *membership.Configuration) error {
+	reachableCount := 0
+	for _, member := range configuration.Members {
+		if _, reachable := n.loadReport(member.ID); !member.Learner && (reachable || member.ID == n.Self().ID) {
+			reachableCount++
+		}
+	}
+	if reachableCount < configuration.Quorum() {
+		return fmt.Errorf("only %d of the remaining %d voters are reachable, which is no quorum", reachableCount, configuration.VoterCount())
+	}
+	return nil
+}
+
+// transferLeadership makes one attempt to hand over to successor, or to the best
+// voter if that is zero. Proposals wait meanwhile.
+func (n *Node) transferLeadership(ctx context.Context, successor uint64) error {
+	running := n.replica.Load()
+	if running == nil {
+		return ErrNotLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
+	defer cancel()
+	err := running.runInLoop(ctx, func() {
+		if successor == raft.None {
+			successor = running.chooseSuccessor()
+		}
+		if successor != raft.None && running.status.RaftState == raft.StateLeader {
+			running.rawNode.TransferLeader(successor)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if successor == raft.None {
+		return errors.New("no other voter is up to date and reachable")
+	}
+	if _, err := n.waitForView(ctx, func(current *view) bool { return current.leaderID == successor }); err != nil {
+		return fmt.Errorf("member %d did not become the leader: %w", successor, err)
+	}
+	return nil
+}

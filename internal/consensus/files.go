@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/bulk"
+	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	obsoleteFilesService = "obsolete-files"
+	// prefetchFileCount is the number of files that a node that is behind fetches at once.
+	prefetchFileCount = 4
+	// prefetchEntryCount bounds how far ahead of the applied index it looks for them.
+	prefetchEntryCount = 256
+)
+
+func (n *Node) containsFile(file command.FileReference) bool { return n.files.Contains(file.ID) }
+
+// downloadFiles makes one attempt to obtain the first of the files that the entry
+// at index lacks, and starts on those that follow.
+func (r *replica) downloadFiles(index uint64, missing []command.FileReference) {
+	node := r.node
+	for _, file := range listReferencedFiles(node.log, index+1, min(index+prefetchEntryCount, r.applyTarget.Load())+1) {
+		if len(missing) < prefetchFileCount && !node.containsFile(file) {
+			missing = append(missing, file)
+		}
+	}
+	peers := node.listReachablePeers()
+	var first *bulk.Download
+	for _, file := range missing[:min(len(missing), prefetchFileCount)] {
+		if download := node.files.StartDownload(file, orderSources(peers, index)); first == nil {
+			first = download
+		}
+	}
+	err := first.Wait(r.ctx)
+	if err == nil {
+		return
+	}
+	// A peer that applied the entry and lacks the file has compacted it away.
+	if errors.Is(err, bulk.ErrNotFound) && slices.ContainsFunc(peers, func(other reachablePeer) bool { return other.appliedIndex >= index }) {
+		r.requireSnapshot(index)
+	}
+	node.logger.Debug("file download failed", "index", index, "error", err)
+	_ = poll.Sleep(r.ctx, node.config.ElectionTimeout/heartbeatTickCount) // The caller checks the context.
+}
+
+// orderSources prefers the followers that have applied index, in random order.
+func orderSources(peers []reachablePeer, index uint64) []bulk.Source {
+	var preferred, others []bulk.Source
+	for _, position := range rand.Perm(len(peers)) {
+		if source := peers[position]; source.appliedIndex >= index && source.role != RoleLeader {
+			preferred = append(preferred, bulk.Source{Address: source.PeerAddress})
+		} else {
+			others = append(others, bulk.Source{Address: source.PeerAddress})
+		}
+	}
+	return append(preferred, others...)
+}
+
+// obsoleteFilesRequest asks the leader of Term which of its files no entry after
+// AppliedIndex references or ever will.
+type obsoleteFilesRequest struct {
+	Term         uint64   `json:"term"`
+	AppliedIndex uint64   `json:"applied_index"`
+	IDs          []string `json:"ids"`
+}
+
+func (n *Node) selectObsoleteFiles(_ context.Context, request obsoleteFilesRequest) ([]string, error) {
+	// A proposed file leaves the upload table only after its entry is compacted,
+	// so the table is checked first.
+	ids := slices.DeleteFunc(request.IDs, func(id string) bool { return n.uploads.mayBeNeeded(request.Term, id) })
+	if request.AppliedIndex < n.log.State().CompactedIndex {
+		return nil, nil
+	}
+	return ids, nil
+}
+
+// removeReferencedIDs drops the ids that the log references.
+func (n *Node) removeReferencedIDs(ids []string) []string {
+	referenced := map[string]bool{}
+	for _, file := range listReferencedFiles(n.log, 0, math.MaxUint64) {
+		referenced[file.ID] = true
+	}
+	return slices.DeleteFunc(ids, func(id string) bool { return referenced[id] })
+}
+
+// sweepFiles deletes the files that no retained or future entry references. Only
+// an entry of a file's own term can reference it, so a file of a term before the
+// applied one is decided locally, and one of the current term by the leader.
+func (r *replica) sweepFiles() error {
+	node := r.node
+	ids, err := node.files.ListIDs()
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	appliedIndex, appliedTerm, _ := node.machine.Applied()
+	current := node.views.load()
+	request := obsoleteFilesRequest{Term: current.term, AppliedIndex: appliedIndex}
+	var obsolete []string
+	for _, id := range node.removeReferencedIDs(ids) {
+		if term, _ := bulk.ParseTerm(id); term < appliedTerm {
+			obsolete = append(obsolete, id)
+		} else if term == current.term {
+			request.IDs = append(request.IDs, id)
+		}
+	}
+	if leader, found := current.findLeader(); found && len(request.IDs) > 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, node.config.ElectionTimeout)
+		defer cancel()
+		// After an error the files stay until the next sweep.
+		var selected []string
+		if leader.ID == r.id {
+			selected, _ = node.selectObsoleteFiles(ctx, request)
+		} else {
+			selected, _ = transport.Call[[]string](ctx, node.dialService, leader.PeerAddress, obsoleteFilesService, request)
+		}
+		obsolete = append(obsolete, selected...)
+	}
+	for _, id := range obsolete {
+		if _, valid := bulk.ParseTerm(id); valid {
+			err = errors.Join(err, node.files.Remove(id))
+		}
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func (n *testNode) listFileIDs() []string {
+	ids, err := n.node().files.ListIDs()
+	require.NoError(n.cluster.t, err)
+	return ids
+}
+
+func TestFilesReachEveryNodeAndSurvivePowerLoss(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.writeFiles(2, 0)
+	cluster.writeFiles(4, minimumRelaySize+12345)
+	for _, node := range cluster.nodes {
+		node.cutPower(nil)
+	}
+	cluster.startNodes(cluster.nodes...)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestReplicateFileWaitsForAQuorumToSync(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	ctx, cancel := context.WithTimeout(cluster.ctx, 10*testElectionTimeout)
+	defer cancel()
+	released := make(chan struct{})
+	for _, follower := range cluster.listOthers(leader) {
+		follower.setInjector(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "/files") {
+				<-released
+			}
+			return nil
+		})
+	}
+	_, err := leader.node().replicateValue(ctx, term, "unsynced", 100)
+	close(released)
+	require.Error(t, err)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestFollowerFetchesMissedFilesAndSkipsACorruptCopy(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	absent, other := cluster.listOthers(leader)[0], cluster.listOthers(leader)[1]
+	absent.kill()
+	cluster.writeFiles(6, 20000)
+	cluster.requireConverged(leader, other)
+	for _, id := range other.listFileIDs() {
+		file, err := other.disk.OpenReadWrite(other.node().files.FormatPath(id), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("X"), 0)
+		require.NoError(t, err)
+	}
+	cluster.startNodes(absent)
+	cluster.requireConverged(cluster.nodes...)
+	require.Zero(t, absent.node().list.loadInstallCount())
+}
+
+func TestFollowerInstallsASnapshotWhenNoPeerHasAFile(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	absent := cluster.nodes[0]
+	absent.kill()
+	cluster.writeFiles(1, 100)
+	cluster.requireConverged(cluster.listOthers(absent)...)
+	for _, node := range cluster.listOthers(absent) {
+		for _, id := range node.listFileIDs() {
+			require.NoError(t, node.node().files.Remove(id))
+		}
+	}
+	cluster.startNodes(absent)
+	cluster.requireConverged(cluster.nodes...)
+	require.Equal(t, 1, absent.node().list.loadInstallCount())
+}
+
+func TestUnneededFilesAreDeleted(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention)
+	waitForFileCount := func(description string, expected int) {
+		for _, node := range cluster.nodes {
+			cluster.waitUntil(description, func() bool { return len(node.listFileIDs()) == expected })
+		}
+	}
+	replicateOrphan := func() (leader *testNode, discard func()) {
+		cluster.waitUntil("a file is replicated", func() bool {
+			var term uint64
+			leader, term = cluster.waitForLeader(cluster.nodes...)
+			file, err := leader.node().replicateValue(cluster.ctx, term, "orphan", 100)
+			discard = func() { leader.node().DiscardFile(file) }
+			return err == nil
+		})
+		return leader, discard
+	}
+
+	_, discard := replicateOrphan()
+	discard()
+	waitForFileCount("a discarded file is deleted", 0)
+
+	leader, _ := replicateOrphan()
+	require.NoError(t, leader.node().TransferLeadership(cluster.ctx, ""))
+	waitForFileCount("an unproposed file of an earlier term is deleted", 0)
+
+	cluster.writeFiles(1, 100)
+	cluster.requireConverged(cluster.nodes...)
+	cluster.compactBeyond(cluster.nodes[0].node().Status().LastIndex, cluster.nodes...)
+	waitForFileCount("the file of a compacted entry is deleted", 0)
+	cluster.requireConverged(cluster.nodes...)
+}

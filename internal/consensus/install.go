@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/consensus/snapshot"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	// The source of a partial transfer is awaited for minimumSourceTimeout election
+	// timeouts, plus the time that it would take to fetch the staged bytes again.
+	minimumSourceTimeout = 10
+	// maximumSourceFailureCount is how often a reachable source may fail without
+	// progress before another is tried.
+	maximumSourceFailureCount = 3
+)
+
+func (r *replica) needsSnapshot() bool {
+	return r.requiredSnapshotIndex.Load() > r.node.appliedIndex.Load()
+}
+
+// requireSnapshot records that the log cannot bring this node to index.
+func (r *replica) requireSnapshot(index uint64) {
+	for previous := r.requiredSnapshotIndex.Load(); previous < index; previous = r.requiredSnapshotIndex.Load() {
+		r.requiredSnapshotIndex.CompareAndSwap(previous, index)
+	}
+	notify(r.wakeFetcher)
+}
+
+// fetchSnapshots stages a snapshot whenever one is required, while Raft keeps
+// running, and ends the replica once it is complete.
+func (r *replica) fetchSnapshots() error {
+	node, receiver := r.node, r.node.snapshotReceiver
+	defer node.reads.setAwaitingSnapshot(false)
+	failureCounts := map[string]int{}
+	for lastProgressTime := time.Now(); ; {
+		node.reads.setAwaitingSnapshot(r.needsSnapshot())
+		if staged := receiver.Progress(); staged.Source != "" && staged.Index <= node.appliedIndex.Load() {
+			receiver.ReleaseSource(r.ctx)
+			if err := receiver.Discard(); err != nil {
+				return fmt.Errorf("discard a staged snapshot: %w", err)
+			}
+		}
+		if !r.needsSnapshot() {
+			select {
+			case <-r.wakeFetcher:
+			case <-time.After(minimumSourceTimeout * node.config.ElectionTimeout):
+			case <-r.ctx.Done():
+				return nil
+			}
+			lastProgressTime = time.Now()
+			continue
+		}
+		if source := r.chooseSnapshotSource(failureCounts, lastProgressTime); source.ID != 0 {
+			before := receiver.Progress()
+			manifest, err := r.downloadSnapshot(source)
+			if err == nil {
+				r.stagedSenderTerm = manifest.SenderTerm
+				return errSnapshotStaged
+			}
+			if failureCounts[source.PeerAddress]++; receiver.Progress().ReceivedBytes > before.ReceivedBytes {
+				failureCounts[source.PeerAddress], lastProgressTime = 0, time.Now()
+			}
+			if r.ctx.Err() == nil && r.needsSnapshot() {
+				r.snapshotFailure.Store(new(fmt.Sprintf("; the last attempt, from %s, failed: %v", source.PeerAddress, err)))
+			}
+		}
+		if poll.Sleep(r.ctx, node.config.ElectionTimeout/2) != nil {
+			return nil
+		}
+	}
+}
+
+// chooseSnapshotSource prefers the source of the staged transfer, then a follower,
+// which keeps the reads away from the leader. A zero Member means to wait.
+func (r *replica) chooseSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
+	node, staged, requiredIndex := r.node, r.node.snapshotReceiver.Progress(), r.requiredSnapshotIndex.Load()
+	peers := node.listReachablePeers()
+	if staged.Source != "" && staged.Index >= requiredIndex && failureCounts[staged.Source] < maximumSourceFailureCount {
+		if found := slices.IndexFunc(peers, func(other reachablePeer) bool { return other.PeerAddress == staged.Source }); found >= 0 {
+			return peers[found].Member
+		}
+		refetchTime := time.Duration(staged.ReceivedBytes/node.config.SnapshotBytesPerSecond) * time.Second
+		if time.Since(lastProgressTime) < min(snapshot.Expiry, minimumSourceTimeout*node.config.ElectionTimeout+refetchTime) {
+			return Member{}
+		}
+	}
+	peers = slices.DeleteFunc(peers, func(other reachablePeer) bool { return other.appliedIndex < requiredIndex })
+	if len(peers) == 0 {
+		return Member{}
+	}
+	computePenalty := func(other reachablePeer) int {
+		if other.role == RoleLeader {
+			return 2*failureCounts[other.PeerAddress] + 1
+		}
+		return 2 * failureCounts[other.PeerAddress]
+	}
+	return slices.MinFunc(peers, func(a, b reachablePeer) int {
+		return cmp.Or(cmp.Compare(computePenalty(a), computePenalty(b)), cmp.Compare(b.appliedIndex, a.appliedIndex))
+	}).Member
+}
+
+// downloadSnapshot gives up early if the source stops reporting, or if the log
+// brings this node up to date after all.
+func (r *replica) downloadSnapshot(source Member) (snapshot.Manifest, error) {
+	node := r.node
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	r.workers.Go(func() {
+		for poll.Sleep(ctx, node.config.ElectionTimeout) == nil {
+			last, _ := node.loadReport(source.ID)
+			if !r.needsSnapshot() || time.Since(last.receiveTime) > minimumSourceTimeout*node.config.ElectionTimeout {
+				cancel()
+			}
+		}
+	})
+	node.logger.Info("receiving a snapshot", "source", source.PeerAddress, "applied_index", node.appliedIndex.Load())
+	return node.snapshotReceiver.Download(ctx, source.PeerAddress, r.requiredSnapshotIndex.Load())
+}
+
+// installSnapshot replaces the state with the staged snapshot, while no replica
+// runs. After a crash between its steps, alignLog completes it at the next start.
+func (n *Node) installSnapshot(senderTerm uint64) error {
+	staged := n.snapshotReceiver.Progress()
+	if staged.Index <= n.appliedIndex.Load() {
+		return nil // The next replica discards it.
+	}
+	// A leader of an earlier term may lack the entries that the snapshot covers.
+	if err := n.raiseTerm(senderTerm, 0); err != nil {
+		return err
+	}
+	n.installMutex.Lock()
+	defer n.installMutex.Unlock()
+	n.isCatchingUp.Store(true)
+	n.snapshotReceiver.ReleaseSource(n.ctx)
+	if err := n.snapshotReceiver.Install(n.machine.Install); err != nil {
+		return fmt.Errorf("install the snapshot of index %d: %w", staged.Index, err)
+	}
+	index, _, _ := n.machine.Applied()
+	if index != staged.Index {
+		return fmt.Errorf("install the snapshot of index %d: the state machine is at index %d", staged.Index, index)
+	}
+	if err := n.alignLog(n.machine); err != nil {
+		return err
+	}
+	n.appliedIndex.Store(index)
+	n.reads.releaseApplied()
+	n.logger.Info("installed a snapshot", "index", index, "bytes", staged.TotalBytes)
+	return nil
+}
+
+func (n *Node) createCheckpoint(directory string) (snapshot.Manifest, error) {
+	n.installMutex.RLock()
+	defer n.installMutex.RUnlock()
+	index, term, _, err := n.machine.Checkpoint(directory)
+	return snapshot.Manifest{Index: index, Term: term, SenderTerm: n.log.State().Term}, err
+}

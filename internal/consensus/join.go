@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/poll"
+)
+
+// overrideHint names the operator's ways out when a node cannot prove that its disk is current.
+const overrideHint = "if this data directory is certainly the newest copy, start the node once with --trust-disk"
+
+// joinCluster returns once the node is a member. An empty node founds a cluster
+// with its initial peers or joins theirs. A node whose id is spent joins under a
+// new one and keeps its data, which is still a valid prefix of the cluster's.
+func (n *Node) joinCluster() error {
+	n.publishIdentity()
+	self := Member{ID: n.identity.ID, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress}
+	known := n.identity.Configuration
+	if known != nil {
+		self.ID = newMemberID()
+	}
+	for {
+		result := n.surveyPeers(n.ctx, self.ID, known)
+		if own := n.identity.Configuration; own != nil {
+			if err := result.checkNotForeign(own); err != nil {
+				return err
+			}
+		}
+		if known = result.findNewestConfiguration(n.identity.Configuration); known == nil {
+			known = n.foundCluster(self, result)
+		} else if _, isMember := known.FindByID(self.ID); !isMember {
+			var err error
+			if known, err = n.requestAdmission(self, known, result); err != nil {
+				return err
+			}
+		}
+		if known != nil {
+			if _, isMember := known.FindByID(self.ID); isMember {
+				n.logger.Info("joined the cluster", "cluster_id", known.ClusterID, "id", self.ID)
+				return n.adoptIdentity(self.ID, known)
+			}
+		}
+		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/10); err != nil {
+			return err
+		}
+	}
+}
+
+// foundCluster returns the first configuration if this node is the first of the
+// initial peers and all of them are empty. The others adopt it from this node.
+func (n *Node) foundCluster(self Member, result survey) *membership.Configuration {
+	initialPeers := n.config.InitialPeers
+	if len(initialPeers) == 0 {
+		return &membership.Configuration{ClusterID: rand.Text(), Version: 1, Members: []Member{self}}
+	}
+	if !slices.Contains(initialPeers, self.PeerAddress) {
+		n.setWaitingFor("a member of the cluster to answer%s", result.formatFailures())
+		return nil
+	}
+	founded := &membership.Configuration{ClusterID: rand.Text(), Version: 1}
+	for _, address := range initialPeers {
+		described, hasAnswered := result.descriptions[address]
+		switch {
+		case address == self.PeerAddress:
+			described.Member = self
+		case !hasAnswered:
+			n.setWaitingFor("every initial peer to report an empty data directory, or one to report a cluster%s", result.formatFailures())
+			return nil
+		case !slices.Equal(described.InitialPeers, initialPeers):
+			n.setWaitingFor("the initial peers to agree: %s has %v, and this node has %v", address, described.InitialPeers, initialPeers)
+			return nil
+		}
+		described.Member.Learner = false
+		founded.Members = append(founded.Members, described.Member)
+	}
+	if initialPeers[0] != self.PeerAddress {
+		n.setWaitingFor("%s to form the cluster", initialPeers[0])
+		return nil
+	}
+	return founded
+}
+
+// requestAdmission asks the leader to replace the member at this node's address
+// with self. It returns the newest configuration that it knows afterwards.
+func (n *Node) requestAdmission(self Member, known *membership.Configuration, result survey) (*membership.Configuration, error) {
+	previous, isAdmitted := known.FindByAddress(self.PeerAddress)
+	leader, hasLeader := result.findLeader(known.ClusterID)
+	switch {
+	case previous.ID == n.identity.ID && known.Quorum() == 1 && !previous.Learner, self.PeerAddress == "":
+		return nil, fmt.Errorf("%w, and no other voter has them; %s", errLostEntries, overrideHint)
+	case !isAdmitted && slices.Contains(known.RemovedIDs, n.identity.ID):
+		return nil, newRemovedError(self.PeerAddress)
+	case !isAdmitted:
+		n.setWaitingFor("admission to cluster %s: add %s as a member", known.ClusterID, self.PeerAddress)
+	case !hasLeader && n.identity.HasLostEntries:
+		n.setWaitingFor("a leader to admit this node under a new id, since its data directory is an old copy%s; %s", result.formatFailures(), overrideHint)
+	case !hasLeader:
+		n.setWaitingFor("a leader to admit this node%s; if a majority is lost permanently, recover the cluster from a surviving node", result.formatFailures())
+	default:
+		ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout*n.config.ElectionTimeout)
+		defer cancel()
+		response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{Operation: operationJoin, Member: self})
+		if err != nil {
+			n.setWaitingFor("the leader %s to admit this node: %v", leader.Member.PeerAddress, err)
+		} else if response.Refusal != "" {
+			n.setWaitingFor("the leader %s to admit this node: %s", leader.Member.PeerAddress, response.Refusal)
+		} else if response.Configuration.Supersedes(known) {
+			return response.Configuration, nil
+		}
+	}
+	return known, nil
+}

@@ -1,0 +1,283 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/consensus/membership"
+)
+
+// outcomeTimeout is how long, in election timeouts, a deposed leader waits to
+// learn the outcome of its proposals.
+const outcomeTimeout = 4
+
+// snapshotHint is the context of an empty append at the leader's compaction
+// point. A follower whose log does not match there needs a snapshot.
+const snapshotHint = "snapshot"
+
+// loopState belongs to the Raft loop.
+type loopState struct {
+	rawNode       *raft.RawNode
+	configuration *membership.Configuration
+	// status is Raft's state as of the last Ready.
+	status raft.BasicStatus
+	// committedIndex is the last entry that is committed and synced.
+	committedIndex uint64
+	// termStartIndex is the first entry of this node's term, while it leads.
+	termStartIndex uint64
+	published      readState
+	timers
+}
+
+func (r *replica) runLoop() (err error) {
+	if r.rawNode, err = r.createRawNode(); err != nil {
+		return err
+	}
+	r.connectPeers(r.configuration)
+	r.node.replica.Store(r)
+	if r.configuration.Quorum() == 1 && r.configuration.IsVoter(r.id) && r.voteFloor.Load() == nil {
+		_ = r.rawNode.Campaign() // A local message is never refused.
+	}
+	ticker := time.NewTicker(r.node.config.ElectionTimeout / electionTickCount)
+	defer ticker.Stop()
+	for r.ctx.Err() == nil {
+		r.handleReady(nil)
+		if proposals := r.stepProposals(); len(proposals) > 0 {
+			r.handleReady(proposals)
+		}
+		select {
+		case message := <-r.inbox:
+			r.stepMessage(message)
+		case <-r.node.proposals.wake:
+		case <-ticker.C:
+			r.stepQueuedMessages() // A heartbeat that is waiting must count.
+			r.handleTick()
+		case task := <-r.tasks:
+			task()
+		case <-r.ctx.Done():
+		}
+		r.stepQueuedMessages()
+	}
+	return nil
+}
+
+func (r *replica) stepQueuedMessages() {
+	for range len(r.inbox) {
+		r.stepMessage(<-r.inbox)
+	}
+}
+
+func (r *replica) stepMessage(message *raftpb.Message) {
+	if r.ctx.Err() != nil {
+		return
+	}
+	isFromLeader := false
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		// A leader sends no commit index above what this member acknowledged.
+		isFromLeader = message.GetTerm() >= r.rawNode.BasicStatus().GetTerm()
+		if isFromLeader && message.GetCommit() > r.node.loadLastEntry().Index {
+			r.stop(errLostEntries)
+			return
+		}
+	case raftpb.MsgApp:
+		isFromLeader = message.GetTerm() >= r.status.GetTerm()
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if floor := r.voteFloor.Load(); floor != nil && (entryID{message.GetIndex(), message.GetLogTerm()}).isOlderThan(*floor) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if r.voteFloor.Load() != nil {
+			return
+		}
+	}
+	_ = r.rawNode.Step(message) // Only a response from a former member is refused.
+	if isFromLeader {
+		r.silentTickCount, r.campaignTickCount = 0, 0
+		if string(message.Context) == snapshotHint && r.rawNode.BasicStatus().GetCommit() < message.GetIndex() {
+			r.requireSnapshot(message.GetIndex())
+		}
+	}
+}
+
+// stepProposals appends the queued proposals. A refused one keeps index zero.
+// Raft has no pending Ready, so r.status is exact and the queue's term is its term.
+func (r *replica) stepProposals() []*Proposal {
+	// Raft drops proposals during a transfer. They wait instead, because the term
+	// continues if the transfer fails, and must then have no gap.
+	if r.status.RaftState != raft.StateLeader || r.status.LeadTransferee != raft.None || r.ctx.Err() != nil {
+		return nil
+	}
+	proposals := r.node.proposals.takeQueued()
+	var entries []*raftpb.Entry
+	for _, proposal := range proposals {
+		if version := proposal.configurationVersion; version != 0 && version != r.configuration.Version+1 {
+			proposal.entry = nil
+			continue
+		}
+		entries = append(entries, proposal.entry)
+	}
+	if len(entries) > 0 {
+		if err := r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries}); err != nil {
+			panic(fmt.Sprintf("Raft dropped a proposal of the leader of term %d: %v", r.status.GetTerm(), err))
+		}
+	}
+	return proposals
+}
+
+// assignIndexes pairs proposals with the entries that Raft appended for them.
+func assignIndexes(proposals []*Proposal, entries []*raftpb.Entry) {
+	for _, proposal := range proposals {
+		if proposal.entry == nil {
+			continue
+		}
+		// Raft empties a configuration entry while another one is pending.
+		if entries[0].GetType() == proposal.entry.GetType() {
+			proposal.index = entries[0].GetIndex()
+		}
+		entries = entries[1:]
+	}
+}
+
+// handleReady carries out Raft's output. proposals were the last input.
+func (r *replica) handleReady(proposals []*Proposal) {
+	for {
+		var ready raft.Ready
+		hasReady := r.rawNode.HasReady()
+		if hasReady {
+			ready = r.rawNode.Ready()
+		}
+		if len(proposals) > 0 {
+			assignIndexes(proposals, ready.Entries)
+			r.node.proposals.recordAppended(proposals)
+			proposals = nil
+		}
+		r.publishState(ready.Entries)
+		if !hasReady {
+			break
+		}
+		for _, message := range ready.Messages {
+			r.routeMessage(message)
+		}
+	}
+	// Entries are applied only once the term in which they are known to be
+	// committed is synced. A restart then never reports them to an older leader.
+	if r.committedIndex > r.applyTarget.Load() && r.node.log.State().Term == r.status.GetTerm() {
+		r.applyTarget.Store(r.committedIndex)
+		notify(r.wakeApplier)
+	}
+}
+
+func (r *replica) routeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		r.appender.enqueue(message)
+	case raftpb.MsgStorageApply:
+		r.handleCommitted(message.Entries)
+		for _, response := range message.Responses {
+			r.stepMessage(response)
+		}
+	case raftpb.MsgSnap:
+		metadata := message.GetSnapshot().GetMetadata()
+		r.sendMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: message.To, Term: message.Term,
+			Index: metadata.Index, LogTerm: metadata.Term, Commit: metadata.Index, Context: []byte(snapshotHint),
+		})
+	case raftpb.MsgPreVote:
+		if r.mayCampaign() {
+			r.sendMessage(message)
+		}
+	default:
+		r.sendMessage(message)
+	}
+}
+
+func (r *replica) handleCommitted(entries []*raftpb.Entry) {
+	r.committedIndex = entries[len(entries)-1].GetIndex()
+	if !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) {
+		return
+	}
+	configuration, err := findNewestConfiguration(r.configuration, nil, r.node.log.ListAnnotations(entries[0].GetIndex(), r.committedIndex+1))
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	r.adoptConfiguration(configuration)
+}
+
+// adoptConfiguration switches to a committed configuration if it is newer.
+func (r *replica) adoptConfiguration(next *membership.Configuration) {
+	if !next.Supersedes(r.configuration) {
+		return
+	}
+	previous := r.configuration
+	r.configuration = next
+	if _, isMember := next.FindByID(r.id); !isMember {
+		r.stop(errNotMember)
+		return
+	}
+	for _, change := range previous.ListChanges(next) {
+		r.rawNode.ApplyConfChange(change)
+	}
+	r.connectPeers(next)
+	r.node.logger.Info("membership changed", "version", next.Version, "voter_count", next.VoterCount(), "member_count", len(next.Members))
+}
+
+// publishState makes Raft's state visible to the other goroutines. It precedes
+// the messages of a Ready, whose entries it is given.
+func (r *replica) publishState(entries []*raftpb.Entry) {
+	previous := r.status
+	r.status = r.rawNode.BasicStatus()
+	term, isLeader := r.status.GetTerm(), r.status.RaftState == raft.StateLeader
+	hasTermChanged := term != previous.GetTerm()
+
+	if previous.RaftState == raft.StateLeader && (!isLeader || hasTermChanged) {
+		r.termStartIndex = 0
+		r.node.proposals.setTerm(0)
+		time.AfterFunc(outcomeTimeout*r.node.config.ElectionTimeout, func() { r.node.proposals.abandonThrough(previous.GetTerm()) })
+	}
+	if isLeader && r.termStartIndex == 0 {
+		r.termStartIndex = entries[len(entries)-1].GetIndex()
+		r.node.uploads.beginTerm(term)
+		r.node.proposals.setTerm(term)
+	}
+
+	state := readState{
+		id: r.id, term: term, leaderID: r.status.Lead, commitIndex: r.status.GetCommit(), configuration: r.configuration,
+		hasCommittedInTerm: isLeader && r.status.GetCommit() >= r.termStartIndex,
+	}
+	if state != r.published {
+		r.node.reads.publishState(state)
+	}
+	hasLeaderChanged := hasTermChanged || state.leaderID != r.published.leaderID
+	if hasLeaderChanged || r.status.RaftState != previous.RaftState || state.configuration != r.published.configuration {
+		r.node.views.update(func(next *view) {
+			next.configuration, next.role, next.term, next.leaderID = r.configuration, r.determineRole(), term, state.leaderID
+		})
+	}
+	if hasTermChanged {
+		r.campaignTickCount = 0
+	}
+	if hasLeaderChanged && state.leaderID != raft.None {
+		leader, _ := r.configuration.FindByID(state.leaderID)
+		r.node.logger.Info("leader changed", "term", term, "leader", leader.PeerAddress, "is_self", isLeader)
+	}
+	r.published = state
+}
+
+func (r *replica) determineRole() Role {
+	switch {
+	case r.status.RaftState == raft.StateLeader:
+		return RoleLeader
+	case r.status.RaftState != raft.StateFollower:
+		return RoleCandidate
+	case r.configuration.IsVoter(r.id):
+		return RoleFollower
+	default:
+		return RoleLearner
+	}
+}

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/poll"
+)
+
+// promotionTimeout, in election timeouts, is how soon a learner must apply what
+// was committed at some moment, to count as caught up.
+const promotionTimeout = 4
+
+// catchUpRound is a learner's attempt to reach index, which was committed at startTime.
+type catchUpRound struct {
+	index     uint64
+	startTime time.Time
+}
+
+// monitorMembership does the periodic work that may use the network: it promotes
+// learners, publishes this node's addresses, and finds out why there is no leader.
+func (r *replica) monitorMembership() error {
+	node := r.node
+	rounds := map[uint64]catchUpRound{}
+	for lastLeaderTime := time.Now(); poll.Sleep(r.ctx, node.config.ElectionTimeout/5) == nil; {
+		current := node.views.load()
+		if _, hasLeader := current.findLeader(); hasLeader {
+			lastLeaderTime = time.Now()
+			node.setWaitingFor("%s", r.describeBacklog())
+			r.publishAddresses(current)
+		} else if time.Since(lastLeaderTime) > 2*node.config.ElectionTimeout || current.leaderID != 0 {
+			if err := r.investigateMissingLeader(current.configuration); err != nil {
+				return err
+			}
+			lastLeaderTime = time.Now().Add(-node.config.ElectionTimeout)
+		}
+		if current.isEstablishedLeader() {
+			r.maintainConfiguration(current.configuration, rounds)
+		} else {
+			clear(rounds)
+		}
+	}
+	return nil
+}
+
+func (r *replica) describeBacklog() string {
+	switch failure := r.snapshotFailure.Load(); {
+	case r.needsSnapshot() && failure != nil:
+		return "a snapshot" + *failure
+	case r.needsSnapshot():
+		return "a snapshot"
+	case r.voteFloor.Load() != nil:
+		return "the log to catch up with the peers that were polled at the start"
+	}
+	return ""
+}
+
+// investigateMissingLeader learns of membership changes that this node missed, and
+// renews the vote floor, which may name a log whose holder is gone.
+func (r *replica) investigateMissingLeader(configuration *membership.Configuration) error {
+	node := r.node
+	result := node.surveyPeers(r.ctx, r.id, configuration)
+	if err := result.checkNotForeign(configuration); err != nil {
+		return err
+	}
+	newest := result.findNewestConfiguration(configuration)
+	if err := r.runInLoop(r.ctx, func() { r.adoptConfiguration(newest) }); err != nil {
+		return err
+	}
+	if floor := r.voteFloor.Load(); floor != nil {
+		if polled, err := evaluatePoll(r.id, newest, result); err == nil && polled.newestEntry.isOlderThan(*floor) {
+			r.voteFloor.CompareAndSwap(floor, &polled.newestEntry)
+			notify(r.appender.wake)
+		}
+	}
+	if _, hasLeader := node.Leader(); !hasLeader {
+		node.setWaitingFor("a quorum of %d of %d voters to elect a leader%s", newest.Quorum(), newest.VoterCount(), result.formatFailures())
+	}
+	return nil
+}
+
+func (r *replica) publishAddresses(current *view) {
+	self := r.node.Self()
+	if recorded, _ := current.configuration.FindByID(r.id); recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress {
+		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout*r.node.config.ElectionTimeout)
+		defer cancel()
+		_ = r.node.requestChange(ctx, changeRequest{Operation: operationUpdate, Member: self}) // The next round retries.
+	}
+}
+
+// maintainConfiguration makes at most one change that a leader owes.
+func (r *replica) maintainConfiguration(configuration *membership.Configuration, rounds map[uint64]catchUpRound) {
+	node := r.node
+	ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout*node.config.ElectionTimeout)
+	defer cancel()
+	var request changeRequest
+	for _, learner := range node.listReachablePeers() {
+		round, isRunning := rounds[learner.ID]
+		switch {
+		case !learner.Learner:
+			delete(rounds, learner.ID)
+		case isRunning && learner.appliedIndex < round.index:
+		case isRunning && time.Since(round.startTime) < promotionTimeout*node.config.ElectionTimeout:
+			request = changeRequest{Operation: operationPromote, Member: learner.Member}
+		default:
+			rounds[learner.ID] = catchUpRound{node.reads.loadCommitIndex(), time.Now()}
+		}
+	}
+	// The state machine gets the first configuration of a cluster this way, and
+	// with it the id by which a foreign directory is recognized.
+	if request.Operation == "" && configuration.Version == 1 {
+		request = changeRequest{Operation: operationUpdate, Member: node.Self()}
+	}
+	if request.Operation == "" {
+		return
+	}
+	if _, err := node.serveChange(ctx, request); err != nil && r.ctx.Err() == nil {
+		node.logger.Warn("membership change failed", "operation", request.Operation, "peer", request.Member.PeerAddress, "error", err)
+	}
+}

@@ -1,0 +1,223 @@
+// Package consensus replicates a log with Raft and applies it to a state machine.
+//
+// A Node owns what lasts as long as the process: the directory, the log, the
+// transport and the queues of proposals and reads. Its supervisor establishes
+// that the node is a member and that its disk is current, then runs a replica:
+// the Raft loop and its workers. A replica ends to install a snapshot or to
+// change identity, and the next one starts from the disk, as after a restart.
+//
+// The Raft loop never waits for a disk, the network or the state machine.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/consensus/bulk"
+	"github.com/transload/transload/internal/consensus/snapshot"
+	"github.com/transload/transload/internal/consensus/transport"
+)
+
+// Node is one member of a cluster.
+type Node struct {
+	config    Config
+	logger    *slog.Logger
+	startTime time.Time
+	*store
+
+	machine StateMachine
+	// installMutex excludes Install from checkpoints that peers request.
+	installMutex sync.RWMutex
+	appliedIndex atomic.Uint64
+
+	transport        *transport.Transport
+	files            *bulk.Store
+	snapshotSender   *snapshot.Sender
+	snapshotReceiver *snapshot.Receiver
+
+	views     viewPublisher
+	reports   reportTable
+	proposals *proposalQueue
+	reads     *readCoordinator
+	uploads   uploadTable
+	replica   atomic.Pointer[replica]
+	// changeSlot serializes the membership changes of a leader.
+	changeSlot chan struct{}
+	// unknownPeerAddress is that of the last sender that was not a known member.
+	unknownPeerAddress atomic.Pointer[string]
+	// isCatchingUp is true from a snapshot install until the log is replayed.
+	isCatchingUp atomic.Bool
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+	err    error // readable once done is closed
+}
+
+// Start opens the directory and returns without waiting for other members.
+func Start(config Config, machine StateMachine) (*Node, error) {
+	config, err := resolveConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
+		proposals: newProposalQueue(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	node.ctx, node.cancel = context.WithCancelCause(context.Background())
+	node.reads = newReadCoordinator(config.ElectionTimeout, node.sendSignal, &node.appliedIndex)
+	if err := node.openResources(); err != nil {
+		node.cancel(err)
+		return nil, errors.Join(err, node.closeResources())
+	}
+	node.views.initialize(node.identity.ID, node.log.State().Term)
+	node.publishIdentity()
+
+	node.transport.Handle(controlService, node.serveLink)
+	node.transport.Handle(appendService, node.serveLink)
+	node.transport.Handle(describeService, transport.NewCallHandler(node.describeSelf))
+	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
+	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))
+	node.files.Register(node.transport)
+	node.snapshotSender.Register(node.transport)
+	node.transport.Serve()
+	go node.runUntilStopped()
+	return node, nil
+}
+
+func (n *Node) openResources() (err error) {
+	config := n.config
+	if n.store, err = openStore(config); err != nil {
+		return err
+	}
+	n.transport, err = transport.New(transport.Options{
+		ListenAddress: config.ListenAddress, DialAddresses: config.DialAddresses,
+		TLS: config.TLS, Secret: config.Secret, Authorize: n.authorizeStream, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	for _, address := range append([]string{config.PeerAddress}, config.InitialPeers...) {
+		if err := n.transport.CheckAddress(address); err != nil && config.PeerAddress != "" {
+			return err
+		}
+	}
+	if err := n.store.prepareForStart(n.machine); err != nil {
+		return err
+	}
+	index, _, _ := n.machine.Applied()
+	n.appliedIndex.Store(index)
+
+	n.files, err = bulk.Open(bulk.Options{FS: config.FS, Directory: n.formatPath(filesDirectoryName), Dial: n.dialService, ReportFault: n.cancel})
+	if err != nil {
+		return err
+	}
+	if n.snapshotSender, err = snapshot.OpenSender(config.FS, n.formatPath(outgoingDirectoryName), n.createCheckpoint); err != nil {
+		return err
+	}
+	n.snapshotReceiver, err = snapshot.OpenReceiver(snapshot.ReceiverOptions{
+		FS: config.FS, Directory: n.formatPath(incomingDirectoryName), Dial: n.dialService, BytesPerSecond: config.SnapshotBytesPerSecond,
+	})
+	return err
+}
+
+func (n *Node) closeResources() error {
+	if n.transport != nil {
+		n.transport.Close()
+	}
+	n.uploads.waitForTransfers()
+	if n.files != nil {
+		n.files.Close()
+	}
+	if n.store != nil {
+		return n.store.close()
+	}
+	return nil
+}
+
+func (n *Node) runUntilStopped() {
+	var group sync.WaitGroup
+	group.Go(func() { n.reads.runTimer(n.ctx) })
+	n.cancel(n.superviseReplicas())
+	if err := context.Cause(n.ctx); !errors.Is(err, ErrClosed) {
+		n.err = err
+		n.logger.Error("consensus stopped", "error", err)
+	}
+	n.views.update(func(next *view) { next.role, next.leaderID, next.waitingFor = RoleStopped, 0, "" })
+	group.Wait()
+	n.err = errors.Join(n.err, n.closeResources())
+	close(n.done)
+}
+
+// Close hands leadership over and stops the node. It does not close the machine.
+// It returns the fault that stopped the node, if any.
+func (n *Node) Close() error {
+	if current := n.views.load(); current.role == RoleLeader && current.configuration.VoterCount() > 1 {
+		ctx, cancel := context.WithTimeout(n.ctx, 4*n.config.ElectionTimeout)
+		defer cancel()
+		if err := n.transferLeadership(ctx, 0); err != nil {
+			n.logger.Warn("stopping without a leadership handover", "error", err)
+		} else {
+			n.proposals.waitUntilResolved(ctx)
+		}
+	}
+	n.cancel(ErrClosed)
+	<-n.done
+	return n.err
+}
+
+// Done is closed when the node has stopped, by Close or by a fault.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns the fault that stopped the node, or nil.
+func (n *Node) Err() error {
+	select {
+	case <-n.done:
+		return n.err
+	default:
+		return nil
+	}
+}
+
+// userServicePrefix separates the names of Listen and Dial from internal ones.
+const userServicePrefix = "user/"
+
+// Listen returns the listener of the streams that members dial for service.
+func (n *Node) Listen(service string) net.Listener {
+	return n.transport.Listen(userServicePrefix + service)
+}
+
+// Dial opens an authenticated stream to a member's service.
+func (n *Node) Dial(ctx context.Context, member Member, service string) (net.Conn, error) {
+	return n.dialService(ctx, member.PeerAddress, userServicePrefix+service)
+}
+
+func (n *Node) dialService(ctx context.Context, address, service string) (net.Conn, error) {
+	return n.transport.Dial(ctx, address, n.buildHello(service, 0))
+}
+
+func (n *Node) buildHello(service string, to uint64) transport.Hello {
+	current := n.views.load()
+	return transport.Hello{Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, To: to}
+}
+
+// authorizeStream keeps other clusters out, and messages for a previous identity
+// of this address away from the current one.
+func (n *Node) authorizeStream(hello transport.Hello) error {
+	current := n.views.load()
+	switch {
+	case hello.Service == describeService, hello.Service == changeService && hello.ClusterID == "":
+		return nil // This is how a node finds and joins its cluster.
+	case hello.ClusterID == "" || hello.ClusterID != current.clusterID():
+		return fmt.Errorf("cluster id %q differs from this node's %q", hello.ClusterID, current.clusterID())
+	case hello.To != 0 && hello.To != current.id:
+		return fmt.Errorf("member id %d differs from this node's %d", hello.To, current.id)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/logstore"
+	"github.com/transload/transload/internal/consensus/membership"
+)
+
+// The data of a normal entry is empty (a leader's first entry), or:
+//
+//	version u8, file count u32, per file {size u64, checksum u64, id length u8, id}, proposed data
+//
+// A configuration entry is a ConfChange whose context is the configuration.
+const (
+	payloadFormatVersion = 1
+	payloadHeaderSize    = 5
+	fileHeaderSize       = 17
+
+	// MaximumEntrySize bounds the data of one proposal.
+	MaximumEntrySize = 64 << 20
+	// maximumFileCount bounds the files of one proposal, so that their references
+	// and MaximumEntrySize together fit in logstore.MaximumDataSize.
+	maximumFileCount = 15000
+)
+
+var errMalformedPayload = errors.New("malformed entry payload")
+
+// payload is the decoded content of an entry. Its slices alias the entry.
+type payload struct {
+	data          []byte
+	files         []command.FileReference
+	configuration []byte
+}
+
+func encodeDataEntry(data []byte, files []command.FileReference) *raftpb.Entry {
+	encoded := binary.LittleEndian.AppendUint32([]byte{payloadFormatVersion}, uint32(len(files)))
+	for _, file := range files {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(file.Size))
+		encoded = binary.LittleEndian.AppendUint64(encoded, file.Checksum)
+		encoded = append(append(encoded, byte(len(file.ID))), file.ID...)
+	}
+	return logstore.NewEntry(0, 0, raftpb.EntryNormal, append(encoded, data...))
+}
+
+func encodeConfigurationEntry(configuration []byte) (*raftpb.Entry, error) {
+	encoded, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: configuration})
+	return logstore.NewEntry(0, 0, raftpb.EntryConfChange, encoded), err
+}
+
+// decodePayload decodes the data of an entry, or of its annotation.
+func decodePayload(entryType raftpb.EntryType, encoded []byte) (payload, error) {
+	if entryType != raftpb.EntryNormal {
+		var change raftpb.ConfChange
+		err := proto.Unmarshal(encoded, &change)
+		return payload{configuration: change.GetContext()}, err
+	}
+	if len(encoded) == 0 {
+		return payload{}, nil
+	}
+	if len(encoded) < payloadHeaderSize || encoded[0] != payloadFormatVersion {
+		return payload{}, fmt.Errorf("%w: format version %d, expected %d", errMalformedPayload, encoded[0], payloadFormatVersion)
+	}
+	decoded := payload{data: encoded[payloadHeaderSize:]}
+	for range binary.LittleEndian.Uint32(encoded[1:]) {
+		rest := decoded.data
+		if len(rest) < fileHeaderSize || len(rest) < fileHeaderSize+int(rest[fileHeaderSize-1]) {
+			return payload{}, errMalformedPayload
+		}
+		end := fileHeaderSize + int(rest[fileHeaderSize-1])
+		decoded.files = append(decoded.files, command.FileReference{
+			ID: string(rest[fileHeaderSize:end]), Size: int64(binary.LittleEndian.Uint64(rest)), Checksum: binary.LittleEndian.Uint64(rest[8:]),
+		})
+		decoded.data = rest[end:]
+	}
+	return decoded, nil
+}
+
+// annotateEntry keeps configurations and file references in the log's index.
+func annotateEntry(entry *raftpb.Entry) (data []byte, externalBytes int64) {
+	if entry.GetType() != raftpb.EntryNormal {
+		return entry.Data, 0
+	}
+	decoded, err := decodePayload(raftpb.EntryNormal, entry.Data)
+	if err != nil || len(decoded.files) == 0 {
+		return nil, 0 // Applying the entry reports err.
+	}
+	for _, file := range decoded.files {
+		externalBytes += file.Size
+	}
+	return entry.Data[:len(entry.Data)-len(decoded.data)], externalBytes
+}
+
+// listReferencedFiles returns the files of the entries in [low, high).
+func listReferencedFiles(log *logstore.Log, low, high uint64) []command.FileReference {
+	var files []command.FileReference
+	for _, annotation := range log.ListAnnotations(low, high) {
+		decoded, _ := decodePayload(annotation.Type, annotation.Data) // annotateEntry decoded it before.
+		files = append(files, decoded.files...)
+	}
+	return files
+}
+
+// findNewestConfiguration returns the newest among current, the encoded one, which
+// may be empty, and those in the annotations of committed entries.
+func findNewestConfiguration(current *membership.Configuration, encoded []byte, annotations []logstore.Annotation) (*membership.Configuration, error) {
+	candidates := [][]byte{encoded}
+	for _, annotation := range annotations {
+		decoded, err := decodePayload(annotation.Type, annotation.Data)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, decoded.configuration)
+	}
+	for _, candidate := range candidates {
+		configuration, err := membership.Decode(candidate)
+		if err != nil {
+			return nil, err
+		}
+		if configuration.Supersedes(current) {
+			current = configuration
+		}
+	}
+	return current, nil
+}

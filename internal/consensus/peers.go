@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/transport"
+)
+
+const linkReadBufferSize = 64 << 10
+
+// peer holds the outgoing links to one member.
+type peer struct {
+	control *transport.Link[frame]
+	appends *transport.Link[*raftpb.Message]
+	// hasLostAppends is set by the link and cleared by the Raft loop.
+	hasLostAppends atomic.Bool
+	stop           context.CancelFunc
+}
+
+// peerSet maps member ids to peers. It is replaced, never modified.
+type peerSet map[uint64]*peer
+
+// connectPeers starts and stops links to match configuration.
+func (r *replica) connectPeers(configuration *membership.Configuration) {
+	previous, next := *r.peers.Load(), peerSet{}
+	for _, member := range configuration.ListPeers(r.id) {
+		if next[member.ID] = previous[member.ID]; next[member.ID] == nil {
+			next[member.ID] = r.startPeer(member)
+		}
+	}
+	r.peers.Store(&next)
+	for id, removed := range previous {
+		if next[id] == nil {
+			removed.stop()
+			r.node.reports.remove(id)
+		}
+	}
+}
+
+func (r *replica) startPeer(member Member) *peer {
+	ctx, stop := context.WithCancel(r.ctx)
+	started := &peer{stop: stop}
+	buildDial := func(service string) func(context.Context) (net.Conn, error) {
+		return func(ctx context.Context) (net.Conn, error) {
+			return r.node.transport.Dial(ctx, member.PeerAddress, r.node.buildHello(service, member.ID))
+		}
+	}
+	started.control = transport.NewLink(transport.LinkOptions[frame]{Dial: buildDial(controlService), Encode: encodeFrame, ReportLoss: func() {}})
+	started.appends = transport.NewLink(transport.LinkOptions[*raftpb.Message]{
+		Dial: buildDial(appendService), Encode: r.encodeAppend, ReportLoss: func() { started.hasLostAppends.Store(true) },
+	})
+	r.workers.Go(func() { started.control.Run(ctx) })
+	r.workers.Go(func() { started.appends.Run(ctx) })
+	return started
+}
+
+// encodeAppend reads the entries that were not cached. This runs on the link, so
+// a follower that is far behind causes no disk reads in the Raft loop.
+func (r *replica) encodeAppend(buffer []byte, message *raftpb.Message) []byte {
+	entries, err := r.node.log.LoadEntries(message.Entries)
+	if err != nil {
+		if !errors.Is(err, raft.ErrCompacted) {
+			r.stop(err)
+		}
+		return buffer
+	}
+	return encodeMessage(buffer, message, entries)
+}
+
+// sendMessage queues a message for another member. Any goroutine may call it.
+func (r *replica) sendMessage(message *raftpb.Message) {
+	switch recipient := (*r.peers.Load())[message.GetTo()]; {
+	case recipient == nil:
+	case message.GetType() == raftpb.MsgApp:
+		recipient.appends.Send(message)
+	default:
+		recipient.control.Send(frame{message: message})
+	}
+}
+
+func (n *Node) sendSignal(to uint64, outgoing signal) {
+	if running := n.replica.Load(); running != nil {
+		if recipient := (*running.peers.Load())[to]; recipient != nil {
+			recipient.control.Send(frame{signal: outgoing})
+		}
+	}
+}
+
+// serveLink feeds an incoming link to the current replica. Without one, as while
+// the disk is not known to be current, the node takes no part in Raft.
+func (n *Node) serveLink(_ context.Context, hello transport.Hello, stream net.Conn) {
+	running := n.replica.Load()
+	if running == nil || running.id != hello.To {
+		_ = stream.Close()
+		return
+	}
+	defer transport.CloseWhenDone(running.ctx, stream)()
+	if _, isKnown := n.views.load().configuration.FindByID(hello.From); !isKnown {
+		n.unknownPeerAddress.Store(&hello.FromAddress)
+	}
+	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello.From)
+	n.logger.Debug("peer link ended", "peer", hello.FromAddress, "service", hello.Service, "error", err)
+	if hello.Service == controlService {
+		_ = running.runInLoop(running.ctx, func() { running.handleDisconnect(hello.From) })
+	}
+}
+
+func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
+	var buffer []byte
+	for {
+		encoded, err := transport.ReadFrame(reader, buffer, maximumFrameSize)
+		if err != nil {
+			return err
+		}
+		incoming, err := decodeFrame(encoded, from, r.id)
+		if err != nil {
+			return err
+		}
+		buffer = nil
+		switch {
+		case incoming.message != nil:
+			select {
+			case r.inbox <- incoming.message:
+			case <-r.ctx.Done():
+				return r.ctx.Err()
+			}
+		case incoming.signal.kind == frameReport:
+			buffer = encoded
+			r.node.reports.record(from, decodeReport(incoming.signal))
+		default:
+			buffer = encoded
+			r.node.reads.handleSignal(from, incoming.signal)
+		}
+	}
+}

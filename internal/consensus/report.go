@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// report is what each running member tells every other one at each heartbeat.
+// Reports steer retention, flow control and the choice of peers, never safety.
+type report struct {
+	role                    Role
+	lastIndex, appliedIndex uint64
+	// isPinning is true while the member obtains a snapshot of pinnedIndex, and
+	// until it has replayed the log that follows.
+	isPinning   bool
+	pinnedIndex uint64
+	receiveTime time.Time
+}
+
+var reportedRoles = []Role{RoleFollower, RoleLeader, RoleCandidate, RoleLearner}
+
+func (r report) encode() signal {
+	var isPinning uint64
+	if r.isPinning {
+		isPinning = 1
+	}
+	role := uint64(max(0, slices.Index(reportedRoles, r.role)))
+	return signal{frameReport, [...]uint64{role, r.lastIndex, r.appliedIndex, isPinning, r.pinnedIndex}}
+}
+
+func decodeReport(received signal) report {
+	values := received.values
+	return report{
+		role: reportedRoles[values[0]%uint64(len(reportedRoles))], lastIndex: values[1], appliedIndex: values[2],
+		isPinning: values[3] != 0, pinnedIndex: values[4], receiveTime: time.Now(),
+	}
+}
+
+func (n *Node) buildReport() report {
+	built := report{role: n.views.load().role, appliedIndex: n.appliedIndex.Load(), isPinning: n.isCatchingUp.Load()}
+	built.lastIndex, _ = n.log.LastEntry()
+	built.pinnedIndex = max(built.appliedIndex, n.snapshotReceiver.Progress().Index)
+	if running := n.replica.Load(); running != nil {
+		built.pinnedIndex = max(built.pinnedIndex, running.requiredSnapshotIndex.Load())
+	}
+	built.isPinning = built.isPinning || built.pinnedIndex > built.appliedIndex
+	return built
+}
+
+type reportTable struct {
+	mutex   sync.Mutex
+	reports map[uint64]report
+}
+
+func (t *reportTable) record(id uint64, received report) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.reports == nil {
+		t.reports = map[uint64]report{}
+	}
+	t.reports[id] = received
+}
+
+func (t *reportTable) remove(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.reports, id)
+}
+
+// loadReport returns a member's last report, which is zero if there is none, and
+// whether it is recent enough to regard the member as reachable.
+func (n *Node) loadReport(id uint64) (last report, reachable bool) {
+	n.reports.mutex.Lock()
+	defer n.reports.mutex.Unlock()
+	last = n.reports.reports[id]
+	return last, time.Since(last.receiveTime) < 2*n.config.ElectionTimeout
+}
+
+// reachablePeer is another member with a recent report.
+type reachablePeer struct {
+	Member
+	report
+}
+
+func (n *Node) listReachablePeers() []reachablePeer {
+	current := n.views.load()
+	var peers []reachablePeer
+	for _, member := range current.configuration.ListPeers(current.id) {
+		if last, reachable := n.loadReport(member.ID); reachable {
+			peers = append(peers, reachablePeer{member, last})
+		}
+	}
+	return peers
+}

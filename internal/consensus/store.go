@@ -1,0 +1,242 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/consensus/logstore"
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/witness"
+)
+
+// The layout of Config.Directory.
+const (
+	lockName              = "LOCK"
+	identityName          = "identity"
+	logDirectoryName      = "log"
+	filesDirectoryName    = "files"
+	outgoingDirectoryName = "snapshots-out"
+	incomingDirectoryName = "snapshot-in"
+
+	identityFormatVersion = 1
+	logCacheSize          = 32 << 20
+)
+
+// identity says which member a directory belongs to.
+type identity struct {
+	ID          uint64 `json:"id"`
+	PeerAddress string `json:"peer_address"`
+	// Configuration is nil until the node joins. It may be older than the one
+	// in the log or the state machine.
+	Configuration *membership.Configuration `json:"configuration,omitempty"`
+	// WitnessToken is replaced whenever the node starts without a valid witness.
+	WitnessToken uint64 `json:"witness_token"`
+	// HasLostEntries forbids any further use of ID.
+	HasLostEntries bool `json:"has_lost_entries,omitempty"`
+	// IsRecoveryIncomplete is true from the start of ForceNewCluster to its end.
+	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
+}
+
+// newMemberID returns a random id that a JSON number holds exactly.
+func newMemberID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
+
+// store is the durable state of a node. Apart from the log, it belongs to the
+// supervisor, and to the appender while a replica runs.
+type store struct {
+	settings Config
+	lock     io.Closer
+	log      *logstore.Log
+	identity identity
+	// isNew is true if the directory had no identity.
+	isNew bool
+	// isCurrent is true while the log is known to hold everything that
+	// identity.ID ever acknowledged. Only then is the witness active.
+	isCurrent bool
+	witness   *witness.Witness
+}
+
+func (s *store) formatPath(name string) string {
+	return s.settings.FS.PathJoin(s.settings.Directory, name)
+}
+
+// openStore locks the directory and reads it, without judging its content.
+func openStore(config Config) (*store, error) {
+	opened := &store{settings: config}
+	if err := diskfile.CreateDirectory(config.FS, config.Directory); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	lock, err := config.FS.Lock(opened.formatPath(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock the data directory %s, which another process may be using: %w", config.Directory, err)
+	}
+	opened.lock = lock
+	opened.identity, err = diskfile.ReadJSON[identity](config.FS, opened.formatPath(identityName), identityFormatVersion)
+	if opened.isNew = errors.Is(err, fs.ErrNotExist); opened.isNew || err == nil {
+		opened.log, err = logstore.Open(logstore.Options{
+			FS: config.FS, Directory: opened.formatPath(logDirectoryName),
+			SegmentSize: config.segmentSize, CacheSize: logCacheSize, Annotate: annotateEntry,
+		})
+	}
+	if errors.Is(err, logstore.ErrCorrupt) {
+		err = fmt.Errorf("%w; if the other members are healthy, empty this node's data directory and start it again", err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return opened, nil
+}
+
+func (s *store) close() error {
+	if s.witness != nil {
+		s.witness.Close()
+	}
+	return errors.Join(s.log.Close(), s.lock.Close())
+}
+
+func (s *store) writeIdentity() error {
+	return diskfile.WriteJSON(s.settings.FS, s.formatPath(identityName), identityFormatVersion, s.identity)
+}
+
+// prepareForStart refuses a directory that does not fit the configuration or the
+// machine, and finds out whether it may be an old copy.
+func (s *store) prepareForStart(machine StateMachine) error {
+	appliedIndex, _, encoded := machine.Applied()
+	applied, err := membership.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	own, directory := s.identity.Configuration, s.settings.Directory
+	switch {
+	case own == nil && (appliedIndex > 0 || s.log.State().Sequence > 0):
+		return fmt.Errorf("the data directory has data but %s names no cluster: empty the directory to rejoin, or recover a cluster from it", s.formatPath(identityName))
+	case own == nil:
+		return s.prepareEmpty()
+	case s.identity.IsRecoveryIncomplete:
+		return fmt.Errorf("a forced recovery of %s was interrupted: run it again", directory)
+	}
+	if err := checkSameCluster(own, applied); err != nil {
+		return err
+	}
+	// The witness is checked first, since aligning the log advances its sequence.
+	if err := s.checkWitness(); err != nil {
+		return err
+	}
+	if err := s.alignLog(machine); err != nil {
+		return err
+	}
+	if own = s.identity.Configuration; s.identity.PeerAddress != s.settings.PeerAddress && len(own.Members) > 1 {
+		return fmt.Errorf("%w: %s belongs to the member at %q, and the peer address is %q", ErrForeignDirectory, directory, s.identity.PeerAddress, s.settings.PeerAddress)
+	}
+	s.identity.PeerAddress = s.settings.PeerAddress
+	return s.writeIdentity()
+}
+
+// checkSameCluster refuses a state machine whose configuration, which may be nil,
+// is from a cluster that own does not continue.
+func checkSameCluster(own, applied *membership.Configuration) error {
+	if applied != nil && applied.ClusterID != own.ClusterID && !slices.Contains(own.Predecessors, applied.ClusterID) {
+		return fmt.Errorf("%w: the tables are from cluster %s, and the log is from cluster %s", ErrForeignDirectory, applied.ClusterID, own.ClusterID)
+	}
+	return nil
+}
+
+// prepareEmpty stores the id under which the node will found or join a cluster.
+// An id that was read from disk may have been used, by a newer copy of it.
+func (s *store) prepareEmpty() error {
+	if s.isNew || s.identity.PeerAddress != s.settings.PeerAddress {
+		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress}, true
+	}
+	s.identity.WitnessToken = rand.Uint64()
+	return s.writeIdentity()
+}
+
+func (s *store) checkWitness() error {
+	s.witness = witness.New(s.settings.WitnessDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
+	verdict := s.witness.Check(s.identity.WitnessToken, s.log.State().Sequence)
+	switch {
+	case s.settings.TrustDisk:
+		s.settings.Logger.Warn("trusting the data directory without evidence that it is current; do not keep this override for later starts")
+		s.identity.HasLostEntries, s.isCurrent = false, true
+	case verdict == witness.Behind:
+		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
+		s.identity.HasLostEntries = true
+	case verdict == witness.Current:
+		s.isCurrent = !s.identity.HasLostEntries
+	}
+	if verdict == witness.Current {
+		return nil
+	}
+	s.identity.WitnessToken = rand.Uint64()
+	return s.writeIdentity()
+}
+
+// alignLog makes the log continue from the machine's last entry, which completes
+// an interrupted snapshot install, and adopts the newest committed configuration.
+func (s *store) alignLog(machine StateMachine) error {
+	index, term, encoded := machine.Applied()
+	if !s.log.Contains(index, term) {
+		if err := s.log.Reset(index, term); err != nil {
+			return err
+		}
+	}
+	configuration, err := findNewestConfiguration(s.identity.Configuration, encoded, s.log.ListAnnotations(0, max(index, s.log.State().Commit)+1))
+	if err == nil {
+		s.identity.Configuration = configuration
+	}
+	return err
+}
+
+// adoptIdentity durably becomes the member id of configuration.
+func (s *store) adoptIdentity(id uint64, configuration *membership.Configuration) error {
+	previous := s.witness
+	if id != s.identity.ID {
+		s.identity.HasLostEntries, s.isCurrent = false, true // The id has acknowledged nothing.
+	}
+	s.identity.ID, s.identity.Configuration = id, configuration
+	s.witness = witness.New(s.settings.WitnessDirectory, configuration.ClusterID, id)
+	if err := s.writeIdentity(); err != nil || previous == nil {
+		return err
+	}
+	return previous.Remove()
+}
+
+// raiseTerm durably moves to at least term. A nonzero vote is recorded unless
+// the node has voted in the resulting term.
+func (s *store) raiseTerm(term, vote uint64) error {
+	state := s.log.State()
+	next := logstore.HardState{Term: state.Term, Vote: state.Vote}
+	if term > next.Term {
+		next = logstore.HardState{Term: term}
+	}
+	if next.Vote == 0 {
+		next.Vote = vote
+	}
+	return s.log.Append(next, nil)
+}
+
+// activateWitness declares the log current.
+func (s *store) activateWitness() error {
+	s.isCurrent = true
+	s.witness.Close()
+	return s.handleWitnessError(s.witness.Activate(s.identity.WitnessToken, s.log.State().Sequence))
+}
+
+// recordWitness mirrors the last batch, if the witness is active.
+func (s *store) recordWitness() error {
+	return s.handleWitnessError(s.witness.Record(s.log.State().Sequence))
+}
+
+// handleWitnessError continues without a witness. A stale one must not remain,
+// since it would vouch for an old copy of the directory.
+func (s *store) handleWitnessError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.settings.Logger.Warn("continuing without a witness file; after a restart this node will poll its peers before it votes", "error", err)
+	return s.witness.Remove()
+}

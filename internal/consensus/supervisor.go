@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// superviseReplicas runs replicas until the node is closed or fails.
+func (n *Node) superviseReplicas() error {
+	for n.ctx.Err() == nil {
+		voteFloor, err := n.prepareReplica()
+		var ended *replica
+		if err == nil {
+			n.setWaitingFor("")
+			ended, err = n.runReplica(voteFloor)
+		}
+		switch {
+		case n.ctx.Err() != nil, errors.Is(err, errNotMember):
+			continue
+		case errors.Is(err, errSnapshotStaged):
+			n.setWaitingFor("the installation of a snapshot")
+			err = n.installSnapshot(ended.stagedSenderTerm)
+		case errors.Is(err, errLostEntries):
+			n.logger.Warn("the data directory lacks entries that this member acknowledged")
+			n.identity.HasLostEntries, n.isCurrent = true, false
+			err = n.writeIdentity()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareReplica returns once the node is a member that may take part in Raft.
+func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
+	if !n.isMember() {
+		if err := n.joinCluster(); err != nil {
+			return nil, err
+		}
+	}
+	n.publishIdentity()
+	if !n.isCurrent {
+		if voteFloor, err = n.verifyDisk(); err != nil || voteFloor != nil {
+			return voteFloor, err
+		}
+	}
+	return nil, n.activateWitness()
+}
+
+func (n *Node) isMember() bool {
+	configuration := n.identity.Configuration
+	return configuration != nil && !n.identity.HasLostEntries &&
+		slices.ContainsFunc(configuration.Members, func(member Member) bool { return member.ID == n.identity.ID })
+}
+
+// publishIdentity publishes the view of a node without a replica.
+func (n *Node) publishIdentity() {
+	role := RoleJoining
+	if n.isMember() {
+		role = RoleRecovering
+	}
+	n.views.update(func(next *view) {
+		next.id, next.configuration, next.role = n.identity.ID, n.identity.Configuration, role
+	})
+}
+
+func newRemovedError(address string) error {
+	return fmt.Errorf("%w: to use it again, add %s as a member and start it", ErrRemoved, address)
+}

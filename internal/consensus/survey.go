@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/transport"
+)
+
+const (
+	describeService = "describe"
+	// surveyTimeout, in election timeouts, bounds the wait for one peer's description.
+	surveyTimeout = 4
+)
+
+// description is what a node says about itself, in any state.
+type description struct {
+	Member        Member                    `json:"member"`
+	InitialPeers  []string                  `json:"initial_peers"`
+	Configuration *membership.Configuration `json:"configuration"`
+	Role          Role                      `json:"role"`
+	Term          uint64                    `json:"term"`
+	LeaderID      uint64                    `json:"leader_id"`
+	LastEntry     entryID                   `json:"last_entry"`
+	// Acknowledged is, from a leader, the last entry that the asker acknowledged.
+	// Its term is zero if the leader has compacted it.
+	Acknowledged entryID `json:"acknowledged"`
+}
+
+func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
+	current := n.views.load()
+	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry()}
+	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
+		err := running.runInLoop(ctx, func() {
+			current = n.views.load()
+			described.Acknowledged.Index = running.rawNode.Status().Progress[askerID].Match
+		})
+		if err != nil {
+			return described, err
+		}
+		described.Acknowledged.Term, _ = n.log.Term(described.Acknowledged.Index)
+	}
+	described.Member.ID, described.Configuration, described.Role, described.LeaderID = current.id, current.configuration, current.role, current.leaderID
+	described.Term = max(current.term, n.log.State().Term)
+	return described, nil
+}
+
+// survey is the result of asking every known peer to describe itself.
+type survey struct {
+	// descriptions is keyed by the peer address that was asked.
+	descriptions map[string]description
+	failures     []string
+}
+
+// surveyPeers asks the initial peers and the members of configuration, which may be nil.
+func (n *Node) surveyPeers(ctx context.Context, id uint64, configuration *membership.Configuration) survey {
+	addresses := slices.Clone(n.config.InitialPeers)
+	if configuration != nil {
+		for _, member := range configuration.Members {
+			addresses = append(addresses, member.PeerAddress)
+		}
+	}
+	if address := n.unknownPeerAddress.Load(); address != nil {
+		addresses = append(addresses, *address)
+	}
+	slices.Sort(addresses)
+
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout*n.config.ElectionTimeout)
+	defer cancel()
+	result := survey{descriptions: map[string]description{}}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, address := range slices.Compact(addresses) {
+		if address == n.config.PeerAddress || address == "" {
+			continue
+		}
+		group.Go(func() {
+			described, err := transport.Call[description](ctx, n.dialService, address, describeService, id)
+			if err == nil && described.Member.PeerAddress != address {
+				err = fmt.Errorf("the node at %s has the peer address %s", address, described.Member.PeerAddress)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				result.failures = append(result.failures, describeFailure(address, err))
+			} else {
+				result.descriptions[address] = described
+			}
+		})
+	}
+	group.Wait()
+	slices.Sort(result.failures)
+	return result
+}
+
+// describeFailure keeps the innermost cause, which has no changing port numbers.
+func describeFailure(address string, err error) string {
+	text := err.Error()
+	return address + " (" + strings.TrimSpace(text[strings.LastIndex(text, ": ")+1:]) + ")"
+}
+
+func (s survey) formatFailures() string {
+	if len(s.failures) == 0 {
+		return ""
+	}
+	return "; no answer from " + strings.Join(s.failures, ", ")
+}
+
+// findNewestConfiguration returns the newest version of current that is known.
+// If current is nil, the cluster with the most answering nodes is chosen.
+func (s survey) findNewestConfiguration(current *membership.Configuration) *membership.Configuration {
+	nodeCounts, hasCluster := map[string]int{}, current != nil
+	for _, described := range s.descriptions {
+		if candidate := described.Configuration; candidate != nil && !hasCluster {
+			if nodeCounts[candidate.ClusterID]++; current == nil || nodeCounts[candidate.ClusterID] > nodeCounts[current.ClusterID] {
+				current = candidate
+			}
+		}
+	}
+	for _, described := range s.descriptions {
+		if current != nil && described.Configuration.Supersedes(current) {
+			current = described.Configuration
+		}
+	}
+	return current
+}
+
+// findLeader returns the answering leader of the cluster with the highest term.
+func (s survey) findLeader(clusterID string) (leader description, found bool) {
+	for _, described := range s.descriptions {
+		if described.Role == RoleLeader && described.Configuration.ClusterID == clusterID && described.Term >= leader.Term {
+			leader, found = described, true
+		}
+	}
+	return leader, found
+}
+
+// checkNotForeign returns an error if own's cluster was replaced by a recovery, or
+// if the addresses of a quorum of its voters belong to one other cluster.
+func (s survey) checkNotForeign(own *membership.Configuration) error {
+	voterCounts := map[string]int{}
+	for address, described := range s.descriptions {
+		other := described.Configuration
+		member, isMember := own.FindByAddress(address)
+		if other == nil || other.ClusterID == own.ClusterID || !isMember || member.Learner || slices.Contains(own.Predecessors, other.ClusterID) {
+			continue
+		}
+		if voterCounts[other.ClusterID]++; voterCounts[other.ClusterID] >= own.Quorum() || slices.Contains(other.Predecessors, own.ClusterID) {
+			return fmt.Errorf("%w: it is from cluster %s, and the peer %s is in cluster %s; move it away and start this node with an empty one",
+				ErrForeignDirectory, own.ClusterID, address, other.ClusterID)
+		}
+	}
+	return nil
+}

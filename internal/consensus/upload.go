@@ -1,0 +1,272 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/bulk"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	// maximumTransferCount bounds the files in transit to one member.
+	maximumTransferCount = 8
+	transferRetryDelay   = 20 * time.Millisecond
+	// minimumRelaySize is the size below which the extra hop saves too little.
+	minimumRelaySize = 1 << 20
+)
+
+// NewFilePath returns an unused path for a file to pass to ReplicateFile.
+func (n *Node) NewFilePath() string { return n.files.NewScratchPath() }
+
+// ReplicateFile takes over the closed file at path, even on failure, and returns
+// once a quorum has synced it. One proposal of term may reference the result.
+func (n *Node) ReplicateFile(ctx context.Context, term uint64, path string) (command.FileReference, error) {
+	current, id := n.views.load(), bulk.NewID(term)
+	if current.role != RoleLeader || current.term != term || !n.uploads.addFile(term, id) {
+		_ = n.config.FS.Remove(path) // A restart removes what is left.
+		return command.FileReference{}, fmt.Errorf("%w of term %d", ErrNotLeader, term)
+	}
+	defer n.uploads.transfers.Done()
+	reference, err := n.files.Import(id, path)
+	if err == nil {
+		err = n.syncFileOnQuorum(ctx, current, reference)
+	}
+	if err == nil && !n.uploads.markReplicated(reference) {
+		err = ErrNotLeader
+	}
+	if err != nil {
+		_ = n.config.FS.Remove(path)
+		n.DiscardFile(command.FileReference{ID: id})
+		return command.FileReference{}, fmt.Errorf("replicate file %s: %w", path, err)
+	}
+	return reference, nil
+}
+
+// DiscardFile deletes a replicated file that will not be proposed. It does
+// nothing for a file that was proposed. The other members delete their copies at
+// their next sweep.
+func (n *Node) DiscardFile(file command.FileReference) {
+	if n.uploads.removeUnproposed(file.ID) {
+		_ = n.files.Remove(file.ID) // The next sweep retries.
+	}
+}
+
+// syncFileOnQuorum offers the file to every member and waits for a quorum. The
+// transfers that have started by then continue.
+func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file command.FileReference) error {
+	offerContext, stopOffering := context.WithCancel(leading.leadership)
+	defer stopOffering()
+	relay := n.chooseRelay(file)
+	syncedIDs := make(chan uint64)
+	offered, synced := map[uint64]bool{}, map[uint64]bool{}
+	for current := leading; ; current = n.views.load() {
+		voterCount := 0
+		for _, member := range current.configuration.Members {
+			if synced[member.ID] && !member.Learner {
+				voterCount++
+			}
+			if member.ID != current.id && !offered[member.ID] {
+				offered[member.ID] = true
+				isReserved := n.reserveTransfer(member.ID)
+				n.uploads.transfers.Go(func() {
+					if n.transferFile(offerContext, leading.leadership, member, relay, file, isReserved) {
+						select {
+						case syncedIDs <- member.ID:
+						case <-offerContext.Done():
+						}
+					}
+				})
+			}
+		}
+		if voterCount >= current.configuration.Quorum() {
+			return nil
+		}
+		if !synced[current.id] {
+			if err := n.files.Sync(file.ID); err != nil {
+				n.cancel(fmt.Errorf("sync file %s: %w", n.files.FormatPath(file.ID), err))
+				return err
+			}
+			synced[current.id] = true
+			continue
+		}
+		select {
+		case id := <-syncedIDs:
+			synced[id] = true
+		case <-current.replaced:
+		case <-leading.leadership.Done():
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (n *Node) reserveTransfer(id uint64) bool {
+	_, reachable := n.loadReport(id)
+	return reachable && n.uploads.reserveTransfer(id)
+}
+
+// transferFile starts attempts until one succeeds or offerContext ends. A member
+// that misses the file fetches it when it applies the entry.
+func (n *Node) transferFile(offerContext, leadership context.Context, member, relay Member, file command.FileReference, isReserved bool) bool {
+	sources := []bulk.Source{{Address: n.config.PeerAddress}}
+	if relay.ID != 0 && relay.ID != member.ID {
+		sources = append([]bulk.Source{{Address: relay.PeerAddress, Upstream: n.config.PeerAddress}}, sources...)
+	}
+	for ; ; isReserved = n.reserveTransfer(member.ID) {
+		if isReserved {
+			err := n.files.RequestStore(leadership, member.PeerAddress, file, sources)
+			n.uploads.releaseTransfer(member.ID)
+			if err == nil {
+				return true
+			}
+			n.logger.Debug("file transfer failed", "peer", member.PeerAddress, "error", err)
+		}
+		if poll.Sleep(offerContext, transferRetryDelay) != nil {
+			return false
+		}
+	}
+}
+
+// chooseRelay returns the follower that forwards the file to the others, so that
+// the leader sends it once. The least busy one is chosen, and ties rotate.
+func (n *Node) chooseRelay(file command.FileReference) (relay Member) {
+	peers := n.listReachablePeers()
+	if len(peers) < 2 || file.Size < minimumRelaySize {
+		return Member{}
+	}
+	n.uploads.mutex.Lock()
+	defer n.uploads.mutex.Unlock()
+	n.uploads.rotation++
+	for offset := range peers {
+		candidate := peers[(n.uploads.rotation+offset)%len(peers)]
+		if relay.ID == 0 || n.uploads.transferCounts[candidate.ID]+1 < n.uploads.transferCounts[relay.ID] {
+			relay = candidate.Member
+		}
+	}
+	return relay
+}
+
+// uploadTable tracks the files of the term in which this node last led.
+type uploadTable struct {
+	// transfers counts the ReplicateFile calls and their goroutines.
+	transfers sync.WaitGroup
+
+	mutex sync.Mutex
+	term  uint64
+	// files has every file of term that is neither discarded nor compacted.
+	files          map[string]upload
+	transferCounts map[uint64]int
+	rotation       int
+}
+
+type upload struct {
+	// reference is zero until a quorum has synced the file.
+	reference  command.FileReference
+	isProposed bool
+}
+
+func (t *uploadTable) beginTerm(term uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.term, t.files = term, map[string]upload{}
+}
+
+// addFile registers a file, and one count in transfers, if term is current.
+func (t *uploadTable) addFile(term uint64, id string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if term == t.term {
+		t.files[id] = upload{}
+		t.transfers.Add(1)
+	}
+	return term == t.term
+}
+
+func (t *uploadTable) markReplicated(file command.FileReference) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, found := t.files[file.ID]
+	if found {
+		t.files[file.ID] = upload{reference: file}
+	}
+	return found
+}
+
+var errFileNotReplicated = errors.New("is not a file that was replicated in this term and not yet proposed")
+
+// markProposed changes all of the files or none.
+func (t *uploadTable) markProposed(files []command.FileReference, isProposed bool) error {
+	if len(files) == 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, file := range files {
+		if t.files[file.ID] != (upload{file, !isProposed}) || file.ID == "" {
+			return fmt.Errorf("%q %w", file.ID, errFileNotReplicated)
+		}
+	}
+	for _, file := range files {
+		t.files[file.ID] = upload{file, isProposed}
+	}
+	return nil
+}
+
+func (t *uploadTable) removeUnproposed(id string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	file, found := t.files[id]
+	if found && !file.isProposed {
+		delete(t.files, id)
+	}
+	return found && !file.isProposed
+}
+
+// removeCompacted forgets the files of compacted entries.
+func (t *uploadTable) removeCompacted(files []command.FileReference) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, file := range files {
+		delete(t.files, file.ID)
+	}
+}
+
+// mayBeNeeded reports whether a retained or future entry may reference a file of term.
+func (t *uploadTable) mayBeNeeded(term uint64, id string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, found := t.files[id]
+	return found || term != t.term
+}
+
+func (t *uploadTable) reserveTransfer(id uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.transferCounts[id] >= maximumTransferCount {
+		return false
+	}
+	if t.transferCounts == nil {
+		t.transferCounts = map[uint64]int{}
+	}
+	t.transferCounts[id]++
+	return true
+}
+
+func (t *uploadTable) releaseTransfer(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.transferCounts[id]--
+}
+
+// waitForTransfers refuses new files and waits for the transfers, which end with
+// the leadership.
+func (t *uploadTable) waitForTransfers() {
+	t.beginTerm(0)
+	t.transfers.Wait()
+}

@@ -1,0 +1,158 @@
+// Package witness mirrors the position of a node's log into a memory-backed file
+// outside its data directory.
+//
+// The file survives a restart of the process and not of the machine, and a
+// restored backup or a rolled-back disk does not roll it back. If it exists and
+// the log is not behind it, the log holds everything that the node acknowledged.
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/transload/transload/internal/consensus/diskfile"
+)
+
+const (
+	formatVersion = 1
+	// A record is a checksum u32, a version u32, a token u64 and a sequence u64.
+	recordSize = 24
+	// Files that were not written for expiry belong to deleted nodes. Removing
+	// one too early costs its node a poll of its peers and nothing else.
+	expiry = 30 * 24 * time.Hour
+)
+
+// Verdict is what a witness says about a log.
+type Verdict int
+
+const (
+	// Unknown means that there is no witness for this log.
+	Unknown Verdict = iota
+	// Current means that the log has every batch that the node acknowledged.
+	Current
+	// Behind means that the log lacks a batch that the node may have acknowledged.
+	Behind
+)
+
+// DefaultDirectory returns a directory for the current user in /dev/shm.
+func DefaultDirectory() string { return fmt.Sprintf("/dev/shm/transload-%d", os.Getuid()) }
+
+// Witness is the file of one member. It is not safe for concurrent use.
+type Witness struct {
+	path  string
+	file  *os.File // nil until Activate succeeds
+	token uint64
+}
+
+// New returns the witness of a member without touching its file.
+func New(directory, clusterID string, memberID uint64) *Witness {
+	return &Witness{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID))}
+}
+
+// Check compares the file with a log whose last batch has the given sequence.
+// The token distinguishes the histories of copies of one data directory.
+func (w *Witness) Check(token, sequence uint64) Verdict {
+	record, err := os.ReadFile(w.path)
+	if err != nil || checkPrivateDirectory(filepath.Dir(w.path)) != nil || len(record) != recordSize {
+		return Unknown
+	}
+	witnessed := binary.LittleEndian.Uint64(record[16:])
+	switch {
+	case [recordSize]byte(record) != encodeRecord(token, witnessed):
+		return Unknown
+	case sequence < witnessed:
+		return Behind
+	default:
+		return Current
+	}
+}
+
+// Activate starts to mirror a log that is known to be current. After an error
+// Record does nothing, and the caller must Remove the file.
+func (w *Witness) Activate(token, sequence uint64) error {
+	directory := filepath.Dir(w.path)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := checkPrivateDirectory(directory); err != nil {
+		return err
+	}
+	removeExpiredFiles(directory)
+	file, err := os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	w.file, w.token = file, token
+	return w.Record(sequence)
+}
+
+// Record mirrors a synced batch. It must precede every response that depends on
+// that batch. After an error the caller must Remove the file.
+func (w *Witness) Record(sequence uint64) error {
+	if w.file == nil {
+		return nil
+	}
+	record := encodeRecord(w.token, sequence)
+	_, err := w.file.WriteAt(record[:], 0)
+	if err != nil {
+		w.Close()
+	}
+	return err
+}
+
+// Remove deletes the file, so that a later Check returns Unknown.
+func (w *Witness) Remove() error {
+	w.Close()
+	if _, err := os.Lstat(w.path); err != nil {
+		return nil // Check cannot read it either.
+	}
+	if err := os.Remove(w.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Close stops mirroring and keeps the file.
+func (w *Witness) Close() {
+	if w.file != nil {
+		_ = w.file.Close()
+		w.file = nil
+	}
+}
+
+func encodeRecord(token, sequence uint64) (record [recordSize]byte) {
+	binary.LittleEndian.PutUint32(record[4:], formatVersion)
+	binary.LittleEndian.PutUint64(record[8:], token)
+	binary.LittleEndian.PutUint64(record[16:], sequence)
+	binary.LittleEndian.PutUint32(record[:], diskfile.UpdateChecksum(0, record[4:]))
+	return record
+}
+
+// checkPrivateDirectory refuses a directory that another user could write to.
+func checkPrivateDirectory(directory string) error {
+	info, err := os.Lstat(directory)
+	if err != nil {
+		return err
+	}
+	status, isUnix := info.Sys().(*syscall.Stat_t)
+	if !info.IsDir() || info.Mode().Perm()&0o022 != 0 || !isUnix || int(status.Uid) != os.Getuid() {
+		return fmt.Errorf("%s is not a directory that only the current user can write to", directory)
+	}
+	return nil
+}
+
+func removeExpiredFiles(directory string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil && info.Mode().IsRegular() && info.Size() == recordSize && time.Since(info.ModTime()) > expiry {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+}
