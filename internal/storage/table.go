@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type TableWriter struct {
 	// writer is nil after Close or Abort.
 	writer   *sstable.Writer
 	keyCount int64
+	// err is the first refused change. Pebble would complete the file without it.
+	err error
 }
 
 // NewTableWriter creates the sstable at path.
@@ -45,18 +48,27 @@ func NewTableWriterOn(fs vfs.FS, path string) (*TableWriter, error) {
 // Set implements Writer.
 func (w *TableWriter) Set(key, value []byte) error {
 	w.keyCount++
-	return w.writer.Set(key, value)
+	return w.recordError(w.writer.Set(key, value))
 }
 
 // Delete implements Writer. Ingesting the file deletes key.
 func (w *TableWriter) Delete(key []byte) error {
 	w.keyCount++
-	return w.writer.Delete(key)
+	return w.recordError(w.writer.Delete(key))
 }
 
 // DeleteRange makes ingestion delete the existing keys of [start, end), but not the keys of this
 // file. Ranges must be ascending and disjoint.
-func (w *TableWriter) DeleteRange(start, end []byte) error { return w.writer.DeleteRange(start, end) }
+func (w *TableWriter) DeleteRange(start, end []byte) error {
+	return w.recordError(w.writer.DeleteRange(start, end))
+}
+
+func (w *TableWriter) recordError(err error) error {
+	if w.err == nil {
+		w.err = err
+	}
+	return err
+}
 
 // KeyCount returns the number of calls of Set and Delete.
 func (w *TableWriter) KeyCount() int64 { return w.keyCount }
@@ -66,7 +78,7 @@ func (w *TableWriter) EstimateSize() int64 { return int64(w.writer.Raw().Estimat
 
 // Close completes and syncs the file. After an error the file is removed.
 func (w *TableWriter) Close() error {
-	err := w.writer.Close()
+	err := cmp.Or(w.err, w.writer.Close())
 	w.writer = nil
 	if err != nil {
 		_ = w.fs.Remove(w.path)
