@@ -50,7 +50,7 @@ func (s *Set) appendRoles(holders []*Account, roles []Name) []*Account {
 
 // NewUnrestrictedAccess returns all privileges, for work that the node does on its own behalf.
 func NewUnrestrictedAccess() *Access {
-	return &Access{name: Root, global: globalPrivileges, holders: []*Account{{Name: Root, AllDynamic: true}}}
+	return &Access{name: Root, global: globalPrivileges, holders: []*Account{newRootAccount()}}
 }
 
 // Name returns the account.

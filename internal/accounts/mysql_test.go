@@ -22,6 +22,7 @@ var comparedStatements = []string{
 	"REVOKE GRANT OPTION ON `d\\_%`.* FROM u", "RENAME USER s TO s2", "CREATE USER x", "RENAME USER x TO y", "RENAME USER x TO z", "RENAME USER y TO u", "DROP ROLE s", "DROP USER absent, u",
 	"ALTER USER absent ACCOUNT LOCK", "ALTER USER u REQUIRE SSL WITH MAX_USER_CONNECTIONS 5 ACCOUNT LOCK", "CREATE USER h IDENTIFIED WITH mysql_native_password AS 'short'",
 	"REVOKE ALL PRIVILEGES, GRANT OPTION FROM u", "GRANT ALL ON d.t TO u", "GRANT USAGE ON d.* TO u WITH GRANT OPTION",
+	"GRANT ROLE_ADMIN, SELECT ON *.* TO u", "GRANT SELECT (a) ON d.t TO n@'10.%'",
 }
 
 // After each statement, the error number and SHOW GRANTS equal MySQL's. At the end, MySQL's accounts import exactly.
@@ -48,6 +49,7 @@ func TestAccountStatementsMatchMySQL(t *testing.T) {
 		require.Equal(t, sqlclient.GetErrorNumber(expectedErr), getErrorNumber(err), "%s: %v, %v", text, expectedErr, err)
 		require.Equal(t, query("SHOW GRANTS FOR u"), set.Lookup(user).formatGrants(), text)
 	}
+	query("GRANT ALL ON *.* TO r WITH GRANT OPTION")
 	imported := newTestSet(t)
 	for _, name := range []Name{user, nativeUser, {"r", "%"}} {
 		definition, grants := query("SHOW CREATE USER "+name.Quote()), query("SHOW GRANTS FOR "+name.Quote())

@@ -11,10 +11,16 @@ func NewBootstrapSet(rootPassword string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSet(map[Name]*Account{Root: {
-		Name: Root, Plugin: CachingSHA2Plugin, Credential: credential, AllDynamic: true,
+	root := newRootAccount()
+	root.Credential = credential
+	return newSet(map[Name]*Account{Root: root}), nil
+}
+
+func newRootAccount() *Account {
+	return &Account{
+		Name: Root, Plugin: CachingSHA2Plugin, AllDynamic: true,
 		Grants: []Grant{{Object: Object{Level: GlobalLevel}, Privileges: globalPrivileges}},
-	}}), nil
+	}
 }
 
 // AddToTransaction makes transaction store s, on the condition that the record is still previous.
