@@ -1,0 +1,137 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/load"
+)
+
+// Pause returns once nothing more is read from the source. The source keeps purging meanwhile.
+func (m *Manager) Pause(ctx context.Context) (Status, error) {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		err := t.updateRecord(func(current *record, _ *command.Transaction) error {
+			if current.Phase != PhaseLoading && current.Phase != PhaseFollowing {
+				return newPhaseError("pause", current.Phase)
+			}
+			current.Paused = true
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return t.settleTasks(ctx)
+	})
+}
+
+// settleTasks returns when the tasks that the record no longer calls for have ended, and their commits are applied.
+func (t *term) settleTasks(ctx context.Context) error {
+	t.reconcileTasks()
+	return t.epoch.Barrier(ctx)
+}
+
+func validateThrottle(bytesPerSecond int64) error {
+	if bytesPerSecond < 0 {
+		return fmt.Errorf("max_bytes_per_second must not be negative, got %d", bytesPerSecond)
+	}
+	return nil
+}
+
+// SetThrottle changes the limit on snapshot reads, those of a running load or verification too.
+func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Status, error) {
+	if err := validateThrottle(request.MaxBytesPerSecond); err != nil {
+		return m.Status(), err
+	}
+	return m.runAndGetStatus(ctx, func(_ context.Context, t *term) error {
+		return t.updateRecord(func(current *record, _ *command.Transaction) error {
+			if !current.isMigrating() {
+				return newPhaseError("throttle", current.Phase)
+			}
+			current.MaxBytesPerSecond = request.MaxBytesPerSecond
+			return nil
+		})
+	})
+}
+
+// Abort aborts the running cutover or rollback attempt and returns when writes are possible where
+// they were before it. Without such an attempt it ends the migration. The copied data then stays
+// closed to writes, because the source accepts them, unless the request discards it.
+func (m *Manager) Abort(ctx context.Context, request AbortRequest) (Status, error) {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		if err := t.abort(ctx, request.Discard); err != nil || !request.Discard {
+			return err
+		}
+		if m.Status().Phase == PhaseFollowing {
+			if err := t.abort(ctx, true); err != nil {
+				return err
+			}
+		}
+		return t.updateRecord(t.discardMigration)
+	})
+}
+
+func (t *term) abort(ctx context.Context, discards bool) error {
+	const cause = "an operator ran `transload migrate abort`"
+	err := t.updateRecord(func(current *record, transaction *command.Transaction) error {
+		switch phase := current.Phase; {
+		case phase == PhaseLoading || phase == PhaseFollowing:
+			current.Phase, current.Paused, current.Failure = PhaseAborted, false, ""
+		case phase == PhaseCuttingOver:
+			abortCutover(current, transaction, cause)
+		case phase == PhaseRollingBack && !discards:
+			abortRollback(current, transaction, cause)
+		case phase == PhaseUnfencing || phase == PhaseAborted || (discards && (phase == PhaseRolledBack || phase == PhaseNone)):
+			return errNoChange
+		case phase == PhaseCompleted:
+			return errors.New("cannot abort: the cutover has completed, and the cluster accepts writes; `transload migrate rollback` moves them back")
+		default:
+			return newPhaseError("abort", phase)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := t.waitForAttemptEnd(ctx); err != nil {
+		return err
+	}
+	return t.settleTasks(ctx)
+}
+
+// discardMigration drops the migrated databases, all of whose data the source has, and opens the cluster.
+func (t *term) discardMigration(current *record, transaction *command.Transaction) error {
+	if current.Phase == PhaseNone {
+		return errNoChange
+	}
+	if current.Phase != PhaseAborted && current.Phase != PhaseRolledBack {
+		return newPhaseError("discard", current.Phase)
+	}
+	state := t.machine.State()
+	change := &catalog.Change{BaseVersion: state.Catalog.Version}
+	for _, database := range state.Catalog.Databases() {
+		if current.includesDatabase(database.Name) {
+			change.DropDatabases = append(change.DropDatabases, database.Name)
+		}
+	}
+	for _, table := range state.Catalog.AllTables() {
+		if current.includesDatabase(table.Database) {
+			change.DropTables = append(change.DropTables, table.ID)
+		}
+	}
+	for _, object := range state.Catalog.AllObjects() {
+		if current.includesDatabase(object.Database) {
+			change.DropObjects = append(change.DropObjects, object.Key())
+		}
+	}
+	transaction.Records = load.DeleteRecords(state)
+	for name := range state.ScanRecords(recordPrefix) {
+		transaction.Records = append(transaction.Records, command.RecordWrite{Name: name})
+	}
+	transaction.Catalog, transaction.ResetGTIDs, transaction.Gate = change, &gtid.Set{}, &command.Gate{Mode: command.GateOpen}
+	*current = record{Version: recordVersion, Phase: PhaseNone, RunNumber: current.RunNumber, AttemptNumber: current.AttemptNumber}
+	return nil
+}

@@ -1,0 +1,296 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// A cutover is these commits, and any leader continues from the last one:
+//
+//	following    -> cutting_over  client writes to the cluster wait; only now may the source be fenced
+//	cutting_over -> completed     the sets are equal: enables client writes and refuses upstream ones
+//	cutting_over -> unfencing     the attempt is aborted; only now may the source be unfenced
+//	unfencing    -> following     the source is writable again
+
+// preferredLag is the lag that a cutover briefly waits for, because the freeze lasts about as long.
+const preferredLag = 150 * time.Millisecond
+
+// Cutover fences the source, applies its last transactions and opens the cluster for writes.
+func (m *Manager) Cutover(ctx context.Context, request CutoverRequest) (result CutoverResult, err error) {
+	if request.Timeout < 0 {
+		return result, fmt.Errorf("timeout must not be negative, got %s", request.Timeout)
+	}
+	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
+	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
+		current, err := readRecord(t.machine.State())
+		if err != nil {
+			return err
+		}
+		if !current.isCuttingOver() && current.Phase != PhaseCompleted {
+			if err := t.beginCutover(ctx, current, request); err != nil {
+				return err
+			}
+		}
+		if current, err = t.waitForAttemptEnd(ctx); err != nil {
+			return err
+		}
+		if current.Cutover == nil {
+			return fmt.Errorf("the cutover was aborted, and the source is as it was before: %s", current.AttemptFailure)
+		}
+		result = *current.Cutover
+		return nil
+	})
+	return result, err
+}
+
+func checkStreamIsRunning(operation string, current *record) error {
+	switch {
+	case current.Failure != "":
+		return fmt.Errorf("cannot %s: the migration has stopped: %s", operation, current.Failure)
+	case current.Phase != PhaseFollowing:
+		return newPhaseError(operation, current.Phase)
+	case current.Paused:
+		return fmt.Errorf("cannot %s: the migration is paused; run `transload migrate resume`", operation)
+	default:
+		return nil
+	}
+}
+
+// beginCutover makes every check that is possible without a freeze, and then commits the attempt.
+func (t *term) beginCutover(ctx context.Context, checked record, request CutoverRequest) error {
+	if err := checkStreamIsRunning("cut over", &checked); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, fmt.Errorf("timeout of %s expired before the cutover could begin", request.Timeout))
+	defer cancel()
+	conn, err := source.Connect(ctx, checked.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	method, err := readFence(ctx, conn)
+	if err != nil {
+		return err
+	}
+	method.IsExternal = request.ExternalFence
+	notes, err := t.checkCutover(ctx, conn, checked, request)
+	if err == nil {
+		err = t.waitForLowLag(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return t.updateRecord(func(current *record, transaction *command.Transaction) error {
+		if current.AttemptNumber != checked.AttemptNumber {
+			return errNoChange // A concurrent request began an attempt, and this one joins it.
+		}
+		if current.RunNumber != checked.RunNumber {
+			return errors.New("cannot cut over: the migration was resumed during the checks; repeat the command")
+		}
+		if err := checkStreamIsRunning("cut over", current); err != nil {
+			return err
+		}
+		current.beginAttempt(PhaseCuttingOver, request.Timeout)
+		current.Attempt.StartsReverseStream, current.Attempt.Notes = !request.NoReverseStream && !conn.IsTransload(), notes
+		current.Fence, transaction.Gate = method, current.newGate(command.GateFrozen)
+		return nil
+	})
+}
+
+// checkCutover returns the notes for the result.
+func (t *term) checkCutover(ctx context.Context, conn *source.Conn, current record, request CutoverRequest) (notes []string, err error) {
+	// Besides finding errors early, this loads the source's table cache, which shortens the freeze.
+	if err := conn.Execute(ctx, "SET SESSION information_schema_stats_expiry = 0"); err != nil {
+		return nil, err
+	}
+	if _, err := t.readHandover(ctx, conn, current); err != nil {
+		return nil, err
+	}
+	if conn.IsTransload() {
+		return []string{"The source is a Transload server, which cannot act as a replica: there is no reverse stream, and rollback is not possible."}, nil
+	}
+	if err := refuseReplicationAppliers(ctx, conn); err != nil {
+		return nil, err
+	}
+	if loadsPersisted, err := conn.ReadVariable(ctx, "persisted_globals_load"); err != nil {
+		return nil, err
+	} else if loadsPersisted != "1" && !request.ExternalFence {
+		notes = append(notes, "The source runs with persisted_globals_load=OFF, so a restart would unfence it: add super_read_only=ON to its options.")
+	}
+	if request.NoReverseStream {
+		return append(notes, "The reverse stream is turned off, so rollback is not possible."), nil
+	}
+	if err := t.checkReverseStream(ctx, conn); err != nil {
+		return nil, fmt.Errorf("the source cannot follow the cluster after the cutover: %w. Fix that, or give up rollback with --no-reverse-stream", err)
+	}
+	return notes, nil
+}
+
+func (t *term) waitForLowLag(ctx context.Context) error {
+	const preferenceTime = 2 * time.Second
+	preferenceEnd := time.Now().Add(preferenceTime)
+	var failure string
+	err := poll.WaitUntil(ctx, func() error {
+		switch status := t.manager.Status(); {
+		case status.Failure != "" || status.Phase != PhaseFollowing:
+			failure = status.Failure
+			return nil
+		case status.Stream == nil || !status.Stream.Connected:
+			return errors.New("the stream is not connected. " + status.RetryError)
+		case !status.IsCaughtUp() || (status.Stream.LagSeconds > preferredLag.Seconds() && time.Now().Before(preferenceEnd)):
+			return fmt.Errorf("the lag is %.1f s; run `transload migrate wait` first", status.Stream.LagSeconds)
+		default:
+			return nil
+		}
+	})
+	if failure != "" {
+		return errors.New("cannot cut over: the migration has stopped: " + failure)
+	}
+	return err
+}
+
+// runCutoverAttempt completes the attempt, or aborts it after a failure or its timeout.
+func (t *term) runCutoverAttempt(ctx context.Context, current record) error {
+	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.completeCutover(ctx, current) })
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+		abortCutover(updated, transaction, describeError(err))
+		return nil
+	})
+}
+
+// runAttempt retries run after transient errors until the attempt's timeout.
+func runAttempt(ctx context.Context, running *attempt, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, running.getRemainingTime(), fmt.Errorf("timeout of %s expired", running.Timeout))
+	defer cancel()
+	return retry(ctx, follow.IsTransient, run)
+}
+
+func describeError(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }
+
+func abortCutover(current *record, transaction *command.Transaction, cause string) {
+	current.Phase, current.AttemptFailure, transaction.Gate = PhaseUnfencing, cause, current.newGate(command.GateFollowing)
+}
+
+func (t *term) completeCutover(ctx context.Context, current record) error {
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	failpoint.Trigger("cutover-before-fence")
+	freezeStart := time.Now()
+	if err := session.fenceSource(ctx, current.Fence); err != nil {
+		return err
+	}
+	failpoint.Trigger("cutover-after-fence")
+	final, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	taken, err := t.readHandover(ctx, session.Conn, current)
+	if err != nil {
+		return err
+	}
+	if err := t.waitUntilApplied(ctx, final); err != nil {
+		return err
+	}
+	// This also shows that the source has not restarted, and perhaps lost its fence, in the meantime.
+	if latest, err := session.ReadExecutedGTIDSet(ctx); err != nil {
+		return err
+	} else if !latest.Equal(final) {
+		return fmt.Errorf("the fenced source committed %s: %w", latest.Subtract(final), source.ErrRetry)
+	}
+	failpoint.Trigger("cutover-before-enable")
+	err = t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+		return enableWrites(updated, transaction, t.machine.State(), final, taken)
+	})
+	if err == nil {
+		t.freezeDuration.Store(int64(time.Since(freezeStart)))
+		failpoint.Trigger("cutover-after-enable")
+	}
+	return err
+}
+
+func (t *term) waitUntilApplied(ctx context.Context, final gtid.Set) error {
+	err := t.waitForState(ctx, func(state *statemachine.State) (bool, error) {
+		if current, err := readRecord(state); err != nil {
+			return false, err
+		} else if current.Failure != "" {
+			return false, errors.New("the stream stopped: " + current.Failure)
+		}
+		return state.UpstreamGTIDSet().ContainsSet(final), nil
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %d transactions are not applied", err, final.Subtract(t.machine.State().UpstreamGTIDSet()).Count())
+	}
+	return err
+}
+
+// enableWrites builds the one commit that hands the data over.
+func enableWrites(current *record, transaction *command.Transaction, state *statemachine.State, final gtid.Set, taken *handover) error {
+	for name := range state.ScanRecords(follow.PreparedRecordPrefix) {
+		return fmt.Errorf("XA transaction %s is prepared on the source, and the fence does not stop its commit: %w",
+			strings.TrimPrefix(name, follow.PreparedRecordPrefix), source.ErrRetry)
+	}
+	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &command.Gate{Mode: command.GateOpen}
+	current.Phase, current.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: final.String(), Notes: current.Attempt.Notes}
+	if current.Attempt.StartsReverseStream {
+		current.Reverse = &reverseStream{Password: generatePassword(), Skipped: state.ExecutedGTIDSet().Subtract(final)}
+	}
+	taken.addToTransaction(transaction, state.Catalog)
+	return nil
+}
+
+// finishAbortedCutover is retried until it succeeds, because the source may be fenced.
+func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := session.unfenceSource(ctx, current.Fence); err != nil {
+		return err
+	}
+	failpoint.Trigger("after-unfence")
+	return t.advancePhase(current, func(updated *record, _ *command.Transaction) error {
+		updated.Phase, updated.Attempt = PhaseFollowing, nil
+		return nil
+	})
+}
+
+// runCompletedPhase ends the cutover's attempt with its result, and then keeps the reverse stream running.
+func (t *term) runCompletedPhase(ctx context.Context, current record) error {
+	if current.Reverse == nil {
+		return t.recordCutoverResult(current, nil)
+	}
+	return t.maintainReverseStream(ctx, current)
+}
+
+func (t *term) recordCutoverResult(expected record, reverseError error) error {
+	return t.advancePhase(expected, func(current *record, _ *command.Transaction) error {
+		if current.Attempt == nil {
+			return errNoChange
+		}
+		current.Attempt = nil
+		current.Cutover.FreezeSeconds = time.Duration(t.freezeDuration.Load()).Seconds()
+		if current.Cutover.ReverseStream = current.Reverse != nil; reverseError != nil {
+			current.Cutover.Notes = append(current.Cutover.Notes, "The reverse stream has not started yet, and the leader keeps trying: "+describeError(reverseError))
+		}
+		return nil
+	})
+}

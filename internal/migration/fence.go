@@ -1,0 +1,194 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+)
+
+// controlLock is held on the source by the one session that may change its state.
+const controlLock = "'transload.control'"
+
+// MySQL error numbers.
+const errorNoSuchThread = 1094
+
+// controlSession is the only way in which a leader changes the source. It holds controlLock, it has
+// confirmed leadership, phase and attempt after taking the lock, and it never reconnects. A successor
+// kills it before it acts, so a leader that was paused at any point finds its connection closed.
+type controlSession struct{ *source.Conn }
+
+func (t *term) openControlSession(ctx context.Context, expected record) (controlSession, error) {
+	conn, err := source.Connect(ctx, expected.Source)
+	if err != nil {
+		return controlSession{}, err
+	}
+	// While the fence waits for a running write statement, all other writers wait too.
+	err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1, information_schema_stats_expiry = 0")
+	if err == nil {
+		err = t.takeControlLock(ctx, conn, expected)
+	}
+	if err != nil {
+		conn.Close()
+		return controlSession{}, err
+	}
+	return controlSession{conn}, nil
+}
+
+func (t *term) takeControlLock(ctx context.Context, conn *source.Conn, expected record) error {
+	for waitSeconds := 0; ; waitSeconds = 1 {
+		row, err := conn.QueryRow(ctx, fmt.Sprintf("SELECT GET_LOCK(%s, %d), IS_USED_LOCK(%[1]s)", controlLock, waitSeconds), 2)
+		if err != nil {
+			return err
+		}
+		// Confirming before the KILL too keeps a deposed leader from ending its successor's session.
+		if err := t.confirmPhase(ctx, expected); err != nil || row[0] == "1" {
+			return err
+		}
+		if holder, err := strconv.ParseUint(row[1], 10, 64); err == nil {
+			if err := killSession(ctx, conn, holder); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func killSession(ctx context.Context, conn *source.Conn, id uint64) error {
+	if err := conn.Execute(ctx, fmt.Sprintf("KILL %d", id)); source.GetErrorNumber(err) != errorNoSuchThread {
+		return err
+	}
+	return nil
+}
+
+// confirmPhase succeeds only if a quorum has confirmed, during the call, that expected is current.
+func (t *term) confirmPhase(ctx context.Context, expected record) error {
+	if err := t.epoch.Barrier(ctx); err != nil {
+		return err
+	}
+	current, err := readRecord(t.machine.State())
+	if err == nil && (current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber) {
+		return errSuperseded
+	}
+	return err
+}
+
+func readFence(ctx context.Context, conn *source.Conn) (fence, error) {
+	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.super_read_only", 2)
+	if err != nil {
+		return fence{}, err
+	}
+	return fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
+}
+
+// fenceSource returns when no transaction can commit on the source any more, and every committed one
+// is in its gtid_executed.
+func (s controlSession) fenceSource(ctx context.Context, method fence) error {
+	if method.IsExternal {
+		if err := s.confirmExternalFence(ctx); err != nil {
+			return err
+		}
+	} else if err := s.Execute(ctx, "SET PERSIST super_read_only = ON"); source.IsAccessDenied(err) {
+		return fmt.Errorf("%w; grant SYSTEM_VARIABLES_ADMIN to the source account, or stop all writes yourself and use --external-fence", err)
+	} else if err != nil {
+		return err
+	}
+	if s.IsTransload() {
+		return nil
+	}
+	if err := refuseReplicationAppliers(ctx, s.Conn); err != nil {
+		return err
+	}
+	return s.drainXATransactions(ctx)
+}
+
+// confirmExternalFence cannot prove that writes have stopped, but it catches a fence that is not in place.
+func (s controlSession) confirmExternalFence(ctx context.Context) error {
+	const quietPeriod = time.Second
+	before, err := s.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	if err := poll.Sleep(ctx, quietPeriod); err != nil {
+		return err
+	}
+	after, err := s.ReadExecutedGTIDSet(ctx)
+	if err == nil && !after.Equal(before) {
+		return fmt.Errorf("the source is not fenced: it committed %s within %s; stop all writes before a cutover with --external-fence",
+			after.Subtract(before), quietPeriod)
+	}
+	return err
+}
+
+func refuseReplicationAppliers(ctx context.Context, conn *source.Conn) error {
+	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME FROM performance_schema.replication_applier_status WHERE SERVICE_STATE = 'ON'")
+	if source.IsAccessDenied(err) {
+		return fmt.Errorf("%w; grant SELECT ON performance_schema.* to the source account", err)
+	}
+	if err == nil && len(rows) > 0 {
+		return fmt.Errorf("the source applies replication channel %q, whose writes bypass super_read_only; run STOP REPLICA on it first", rows[0][0])
+	}
+	return err
+}
+
+// drainXATransactions closes a gap in the fence: super_read_only stops neither XA PREPARE nor XA
+// COMMIT of a transaction that has already written. It ends the sessions of open write transactions,
+// and waits for the prepared ones, which outlive their sessions.
+func (s controlSession) drainXATransactions(ctx context.Context) error {
+	row, err := s.QueryRow(ctx, "SHOW GLOBAL STATUS LIKE 'Com_xa_start'", 2)
+	if err != nil || row[1] == "0" {
+		// A transaction prepared before the source's last restart is found among the replicated ones.
+		return err
+	}
+	// INNODB_TRX is a cache that is refreshed only after 100 ms without a reader. It is current if it
+	// shows this session's transaction executing this very query.
+	const cacheIdleTime = 120 * time.Millisecond
+	if err := s.Execute(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"); err != nil {
+		return err
+	}
+	for {
+		rows, err := s.Query(ctx, fmt.Sprintf("SELECT trx_mysql_thread_id, trx_rows_modified > 0 FROM information_schema.INNODB_TRX WHERE "+
+			"trx_rows_modified > 0 OR (trx_mysql_thread_id = CONNECTION_ID() AND trx_query LIKE '%%%d%%')", time.Now().UnixNano()))
+		if source.IsAccessDenied(err) {
+			return fmt.Errorf("%w; the source runs XA transactions, so grant PROCESS and CONNECTION_ADMIN to the source account", err)
+		} else if err != nil {
+			return err
+		}
+		if len(rows) == 1 && rows[0][1] == "0" {
+			return s.Execute(ctx, "COMMIT")
+		}
+		for _, row := range rows {
+			if id, _ := strconv.ParseUint(row[0], 10, 64); id != 0 && row[1] == "1" {
+				if err := killSession(ctx, s.Conn, id); err != nil {
+					return err
+				}
+			}
+		}
+		if err := poll.Sleep(ctx, cacheIdleTime); err != nil {
+			return fmt.Errorf("%w: XA transactions on the source are still open or prepared (see XA RECOVER)", context.Cause(ctx))
+		}
+	}
+}
+
+// unfenceSource restores the source's settings from before the cutover. It is idempotent.
+func (s controlSession) unfenceSource(ctx context.Context, method fence) error {
+	if method.IsExternal || method.WasSuperReadOnly {
+		return nil
+	}
+	// An attempt that failed before the fence needs no privilege to be aborted.
+	if current, err := readFence(ctx, s.Conn); err != nil || current == method {
+		return err
+	}
+	failpoint.Trigger("before-unfence")
+	statements := []string{"RESET PERSIST IF EXISTS super_read_only", "SET GLOBAL super_read_only = OFF"}
+	if s.IsTransload() {
+		statements = []string{"SET PERSIST super_read_only = OFF"}
+	}
+	if !method.WasReadOnly {
+		statements = append(statements, "SET GLOBAL read_only = OFF")
+	}
+	return s.Execute(ctx, statements...)
+}

@@ -1,0 +1,122 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/gtid"
+)
+
+const (
+	targetBatchSize          = 2 << 20
+	maxBatchTransactionCount = 10_000
+	maxInFlightBatchCount    = 4
+	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
+	maxRetainedBatchCount = 48
+)
+
+// batch is a run of whole transactions that commits atomically. It has one change for each key.
+type batch struct {
+	sequence         uint64
+	gtids            gtid.Set
+	transactionCount int
+	commitTime       time.Time
+	changes          []command.RowChange
+	records          []command.RecordWrite
+	// size counts the memory of changes and records, and binlogSize the bytes read from the source.
+	size, binlogSize int
+	// indexKeys are the keys that the batch added to pendingRows.entries.
+	indexKeys []string
+	ticket    *commit.Ticket
+}
+
+// addTransaction completes a transaction whose row changes are already in b.
+func (b *batch) addTransaction(transaction *binlog.Transaction, records []command.RecordWrite) {
+	b.gtids.Add(transaction.GTID)
+	b.transactionCount++
+	b.commitTime = transaction.CommitTime
+	b.binlogSize += max(int(transaction.Length), transaction.Size)
+	for _, record := range records {
+		b.records = append(b.records, record)
+		b.size += len(record.Value)
+	}
+}
+
+// newCommand returns the command that records the batch's transactions. Its condition makes it
+// fail if its predecessor did, so the committed transactions are always a prefix of the stream.
+func (r *resolver) newCommand(committed *batch) *command.Transaction {
+	transaction := &command.Transaction{
+		Origin:     command.OriginUpstream,
+		GTIDs:      committed.gtids,
+		CommitTime: committed.commitTime,
+		Conditions: command.Conditions{UpstreamGTIDs: new(r.submitted)},
+		Records:    committed.records,
+	}
+	for id, rowID := range r.rows.lastRowIDs {
+		transaction.Counters = append(transaction.Counters, command.CounterAdvance{ID: id, Value: rowID})
+	}
+	return transaction
+}
+
+func (r *resolver) submitOpenBatch(ctx context.Context) error {
+	open := r.pending.open
+	if open.transactionCount == 0 {
+		return nil
+	}
+	if len(r.inFlight) == maxInFlightBatchCount {
+		if err := r.retireOldestBatch(ctx); err != nil {
+			return err
+		}
+	}
+	transaction := r.newCommand(open)
+	transaction.Rows = open.changes
+	if isVoid := func(change command.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(open.changes, isVoid) {
+		transaction.Rows = slices.DeleteFunc(slices.Clone(open.changes), isVoid)
+	}
+	ticket, err := r.epoch.Submit(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	r.submitted = r.submitted.Union(open.gtids)
+	r.pending.openNextBatch()
+	r.inFlight, open.ticket = append(r.inFlight, open), ticket
+	return nil
+}
+
+// retireOldestBatch waits for the oldest batch in flight. A failed one stays, so that drain fails too.
+func (r *resolver) retireOldestBatch(ctx context.Context) error {
+	oldest := r.inFlight[0]
+	if err := oldest.ticket.Wait(ctx); err != nil {
+		return err
+	}
+	r.inFlight = slices.Delete(r.inFlight, 0, 1)
+	r.freshness.appliedSequence.Store(oldest.sequence)
+	r.options.Progress.addCommitted(oldest)
+	return nil
+}
+
+// drain returns when every resolved transaction is applied.
+func (r *resolver) drain(ctx context.Context) error {
+	err := r.submitOpenBatch(ctx)
+	for err == nil && len(r.inFlight) > 0 {
+		err = r.retireOldestBatch(ctx)
+	}
+	return err
+}
+
+// commitAlone commits a transaction that bypasses the pending rows. Nothing else may be pending.
+// run must commit the command that it gets, and may add to it.
+func (r *resolver) commitAlone(ctx context.Context, transaction *binlog.Transaction, records []command.RecordWrite, run func(*command.Transaction) error) error {
+	var committed batch
+	committed.addTransaction(transaction, records)
+	if err := run(r.newCommand(&committed)); err != nil {
+		return err
+	}
+	r.submitted = r.submitted.Union(committed.gtids)
+	r.options.Progress.addCommitted(&committed)
+	return r.resetPending(ctx)
+}

@@ -1,0 +1,198 @@
+package follow
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/storage"
+)
+
+// maxPrefetchSize bounds the stored rows of one group, which minimal images say nothing about.
+const maxPrefetchSize = 8 << 20
+
+// decodedTransaction is a transaction, or one part of it, with its rows in the storage format.
+type decodedTransaction struct {
+	*binlog.Transaction
+	rows []decodedRow
+	// err is why the rows could not be decoded with the decoder's catalog.
+	err error
+}
+
+// decodedRow is one logged insert, update or delete.
+type decodedRow struct {
+	table        *catalog.Table
+	needsCascade bool
+	// before is absent for an insert, and after for a delete.
+	before, after image
+	// stored is the row at getKey in the decoder's view, or nil if there was none.
+	stored       []byte
+	isPrefetched bool
+}
+
+// image is absent, or complete and encoded, or partial.
+type image struct {
+	encoded []byte
+	partial *binlog.Image
+	// key is nil in a table with row IDs, and in a partial after image.
+	key []byte
+}
+
+func (i *image) exists() bool { return i.encoded != nil || i.partial != nil }
+
+// getKey returns the key that the change reads first, or nil if that is not known yet.
+func (r *decodedRow) getKey() []byte {
+	if r.before.exists() {
+		return r.before.key
+	}
+	return r.after.key
+}
+
+// arena hands out byte slices from shared allocations.
+type arena struct{ free []byte }
+
+func (a *arena) clone(data []byte) []byte {
+	const blockSize = 32 << 10
+	if len(data) > len(a.free) {
+		if len(data) > blockSize/4 {
+			return bytes.Clone(data)
+		}
+		a.free = make([]byte, blockSize)
+	}
+	clone := a.free[:len(data):len(data)]
+	copy(clone, data)
+	a.free = a.free[len(data):]
+	return clone
+}
+
+// decoder holds the buffers that successive groups reuse.
+type decoder struct {
+	rows    binlog.RowsDecoder
+	arena   arena
+	scratch []byte
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+
+func decodeTransactions(transactions []decodedTransaction, options *Options, schema *catalog.Catalog) {
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	eventCount := 0
+	for index := range transactions {
+		eventCount += len(transactions[index].RowsEvents)
+	}
+	rows := make([]decodedRow, 0, eventCount)
+	for index := range transactions {
+		transaction := &transactions[index]
+		rows, transaction.err = d.appendRows(rows[len(rows):], transaction.RowsEvents, options, schema)
+		transaction.rows = rows
+	}
+}
+
+func (d *decoder) appendRows(rows []decodedRow, events []binlog.RowsEvent, options *Options, schema *catalog.Catalog) ([]decodedRow, error) {
+	for index := range events {
+		event := &events[index]
+		if !options.includesDatabase(event.Table.Database) {
+			continue
+		}
+		table := schema.Table(event.Table.Database, event.Table.Name)
+		if table == nil {
+			return rows, fmt.Errorf("%w: it has no table %s.%s", ErrDiverged,
+				catalog.QuoteIdentifier(event.Table.Database), catalog.QuoteIdentifier(event.Table.Name))
+		}
+		var err error
+		if rows, err = d.appendEventRows(rows, event, table, event.NeedsCascade() && hasReferentialActions(schema, table)); err != nil {
+			return rows, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
+		}
+	}
+	return rows, nil
+}
+
+func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, table *catalog.Table, needsCascade bool) ([]decodedRow, error) {
+	if err := d.rows.Reset(event, table); err != nil {
+		return rows, err
+	}
+	for {
+		if hasRow, err := d.rows.Next(); !hasRow {
+			return rows, err
+		}
+		row := decodedRow{table: table, needsCascade: needsCascade}
+		if event.Operation != binlog.OperationInsert {
+			if !identifiesRow(table, &d.rows.Before) {
+				return rows, fmt.Errorf("%w: the before image lacks a column of the table's key", binlog.ErrUnsupported)
+			}
+			row.before = d.convertImage(table, &d.rows.Before, true)
+		}
+		if event.Operation != binlog.OperationDelete {
+			row.after = d.convertImage(table, &d.rows.After, false)
+		}
+		rows = append(rows, row)
+	}
+}
+
+func identifiesRow(table *catalog.Table, before *binlog.Image) bool {
+	index := table.Primary
+	if table.HasRowID() {
+		index = table.RowHashIndex()
+	}
+	return before.IsComplete() || !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return !before.IsPresent(part.Column) })
+}
+
+func (d *decoder) convertImage(table *catalog.Table, decoded *binlog.Image, hasKeyColumns bool) image {
+	var converted image
+	if decoded.IsComplete() {
+		d.scratch = rowcodec.AppendRow(d.scratch[:0], table, decoded.Row)
+		converted.encoded, hasKeyColumns = d.arena.clone(d.scratch), true
+	} else {
+		converted.partial = new(decoded.Clone())
+	}
+	if hasKeyColumns && !table.HasRowID() {
+		d.scratch = rowcodec.AppendPrimaryKey(d.scratch[:0], table, decoded.Row)
+		converted.key = d.arena.clone(d.scratch)
+	}
+	return converted
+}
+
+// prefetchRows reads the stored rows in key order. It is an optimization: the resolver reads
+// whatever is left, and reports the error if that fails too.
+func prefetchRows(transactions []decodedTransaction, reader storage.Reader) {
+	type lookup struct {
+		key []byte
+		row *decodedRow
+	}
+	var lookups []lookup
+	for _, transaction := range transactions {
+		for index := range transaction.rows {
+			if row := &transaction.rows[index]; row.getKey() != nil {
+				lookups = append(lookups, lookup{row.getKey(), row})
+			}
+		}
+	}
+	slices.SortStableFunc(lookups, func(a, b lookup) int { return bytes.Compare(a.key, b.key) })
+	var buffer []byte
+	size := 0
+	for index, next := range lookups {
+		// A later change of the same key finds the first one among the pending rows.
+		if index > 0 && bytes.Equal(next.key, lookups[index-1].key) {
+			continue
+		}
+		var found bool
+		var err error
+		if buffer, found, err = reader.Get(buffer[:0], next.key); err != nil || size > maxPrefetchSize {
+			return
+		}
+		next.row.isPrefetched = true
+		switch {
+		case !found:
+			next.row.stored = nil
+		case bytes.Equal(buffer, next.row.before.encoded):
+			next.row.stored = next.row.before.encoded
+		default:
+			next.row.stored, size = bytes.Clone(buffer), size+len(buffer)
+		}
+	}
+}

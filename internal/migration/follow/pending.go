@@ -1,0 +1,195 @@
+package follow
+
+import (
+	"errors"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// maxTransactionSize is the size of row changes above which a transaction is committed as sstables.
+const maxTransactionSize = 16 << 20
+
+var errTransactionTooLarge = errors.New("transaction is too large for a log entry")
+
+// writeSet holds row changes that are resolved and that a view may not show yet.
+type writeSet interface {
+	// find returns the latest version of the row at key, which is nil after a delete.
+	find(key []byte) (row []byte, isPending bool, err error)
+	// put takes ownership of its arguments.
+	put(table *catalog.Table, key, before, after []byte) error
+	// visitCandidates calls visit with at least the key of every pending row whose entry in index
+	// starts with prefix. visit may call put.
+	visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error
+}
+
+type pendingRow struct {
+	batch       *batch
+	changeIndex int
+}
+
+type pendingEntry struct {
+	batch  *batch
+	rowKey []byte
+}
+
+type overwrittenChange struct {
+	changeIndex int
+	after       []byte
+}
+
+// pendingRows is the writeSet of the open batch and of every submitted batch that a queued group's
+// view may lack.
+type pendingRows struct {
+	// batches is in sequence order, and the last one is open.
+	batches []*batch
+	open    *batch
+	rows    map[string]pendingRow
+
+	// entries has the index entries of the pending rows, and stale ones. It covers only the indexes
+	// that were searched, because most workloads search none.
+	entries         btree.Map[string, pendingEntry]
+	searchedIndexes map[uint32][]*catalog.Index // by table ID
+
+	// The remaining fields undo the current transaction.
+	startChangeCount, startSize int
+	overwritten                 []overwrittenChange
+}
+
+// newPendingRows returns an empty set whose open batch has the given sequence number.
+func newPendingRows(sequence uint64) *pendingRows {
+	open := &batch{sequence: sequence}
+	return &pendingRows{batches: []*batch{open}, open: open, rows: map[string]pendingRow{}, searchedIndexes: map[uint32][]*catalog.Index{}}
+}
+
+// viewAsString is safe because keys are never modified.
+func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+func (p *pendingRows) find(key []byte) ([]byte, bool, error) {
+	row, isPending := p.rows[string(key)]
+	if !isPending {
+		return nil, false, nil
+	}
+	return row.batch.changes[row.changeIndex].After, true, nil
+}
+
+func (p *pendingRows) put(table *catalog.Table, key, before, after []byte) error {
+	const changeOverhead = 128
+	p.open.size += changeOverhead + len(key) + max(len(before), len(after))
+	if row := p.rows[string(key)]; row.batch == p.open {
+		change := &p.open.changes[row.changeIndex]
+		if row.changeIndex < p.startChangeCount {
+			p.overwritten = append(p.overwritten, overwrittenChange{row.changeIndex, change.After})
+		}
+		change.After = after
+	} else {
+		p.rows[viewAsString(key)] = pendingRow{p.open, len(p.open.changes)}
+		p.open.changes = append(p.open.changes, command.RowChange{TableID: table.ID, Key: key, Before: before, After: after})
+	}
+	if p.open.size-p.startSize > maxTransactionSize {
+		return errTransactionTooLarge
+	}
+	if len(p.searchedIndexes) == 0 {
+		return nil
+	}
+	return p.addEntries(p.open, table, p.searchedIndexes[table.ID], key, after)
+}
+
+func (p *pendingRows) addEntries(owner *batch, table *catalog.Table, indexes []*catalog.Index, key, encoded []byte) error {
+	if len(indexes) == 0 || encoded == nil {
+		return nil
+	}
+	row, err := rowcodec.DecodeRow(nil, table, encoded)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		entryKey := viewAsString(append(rowcodec.AppendRowPrefix(nil, table, index, row), key...))
+		p.entries.Set(entryKey, pendingEntry{owner, key})
+		owner.indexKeys = append(owner.indexKeys, entryKey)
+	}
+	return nil
+}
+
+func (p *pendingRows) visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error {
+	if err := p.coverIndex(table, index); err != nil {
+		return err
+	}
+	// visit may change the tree, so each step seeks again.
+	for pivot := string(prefix); ; {
+		var rowKey []byte
+		p.entries.Ascend(pivot, func(entryKey string, entry pendingEntry) bool {
+			if strings.HasPrefix(entryKey, viewAsString(prefix)) {
+				pivot, rowKey = entryKey+"\x00", entry.rowKey
+			}
+			return false
+		})
+		if rowKey == nil {
+			return nil
+		}
+		if err := visit(rowKey); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *pendingRows) coverIndex(table *catalog.Table, index *catalog.Index) error {
+	for _, covered := range p.searchedIndexes[table.ID] {
+		if covered.ID == index.ID {
+			return nil
+		}
+	}
+	p.searchedIndexes[table.ID] = append(p.searchedIndexes[table.ID], index)
+	for _, owner := range p.batches {
+		for _, change := range owner.changes {
+			if change.TableID != table.ID {
+				continue
+			}
+			if err := p.addEntries(owner, table, []*catalog.Index{index}, change.Key, change.After); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pendingRows) beginTransaction() {
+	p.startChangeCount, p.startSize, p.overwritten = len(p.open.changes), p.open.size, p.overwritten[:0]
+}
+
+// undoTransaction restores the open batch, so that it can be submitted. Nothing else of p may be used afterwards.
+func (p *pendingRows) undoTransaction() {
+	p.open.changes = p.open.changes[:p.startChangeCount]
+	for index := len(p.overwritten) - 1; index >= 0; index-- {
+		p.open.changes[p.overwritten[index].changeIndex].After = p.overwritten[index].after
+	}
+}
+
+// openNextBatch closes the open batch.
+func (p *pendingRows) openNextBatch() {
+	p.open = &batch{sequence: p.open.sequence + 1, changes: make([]command.RowChange, 0, len(p.open.changes))}
+	p.batches = append(p.batches, p.open)
+}
+
+// evictThrough forgets the batches up to sequence, which every view in use must show.
+func (p *pendingRows) evictThrough(sequence uint64) {
+	for p.batches[0].sequence <= sequence {
+		evicted := p.batches[0]
+		p.batches[0], p.batches = nil, p.batches[1:]
+		for _, change := range evicted.changes {
+			if p.rows[string(change.Key)].batch == evicted {
+				delete(p.rows, string(change.Key))
+			}
+		}
+		for _, entryKey := range evicted.indexKeys {
+			if entry, _ := p.entries.Get(entryKey); entry.batch == evicted {
+				p.entries.Delete(entryKey)
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package follow
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/storage"
+)
+
+const spillMemoryBudget = 128 << 20
+
+// spilledRows is the writeSet of a large transaction: a temporary database with its rows and index
+// entries. An empty value is a delete, because no row or index entry has one.
+type spilledRows struct {
+	directory string
+	db        *storage.DB
+	indexes   commit.RowResolver
+}
+
+func openSpilledRows(parentDirectory string, logger *slog.Logger) (*spilledRows, error) {
+	directory, err := os.MkdirTemp(parentDirectory, "transaction-")
+	if err != nil {
+		return nil, err
+	}
+	db, err := storage.Open(directory, storage.Options{
+		FS: vfs.Default, MemoryBudget: spillMemoryBudget, Logger: logger,
+		BeforeFlush: func() error { return nil },
+		OnFailure:   func(err error) { logger.Error("temporary storage of a large transaction failed", "error", err) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &spilledRows{directory: directory, db: db}, nil
+}
+
+// close discards the data, so errors do not matter.
+func (s *spilledRows) close() {
+	_ = s.db.Close()
+	_ = os.RemoveAll(s.directory)
+}
+
+func (s *spilledRows) find(key []byte) ([]byte, bool, error) {
+	row, isPending, err := s.db.Get(nil, key)
+	if len(row) == 0 {
+		row = nil
+	}
+	return row, isPending, err
+}
+
+// markerWriter stores a delete as an empty value.
+type markerWriter struct{ storage.Batch }
+
+func (w markerWriter) Delete(key []byte) error { return w.Set(key, nil) }
+
+func (s *spilledRows) put(table *catalog.Table, key, before, after []byte) error {
+	writer := markerWriter{s.db.NewBatch(0)}
+	change := command.RowChange{TableID: table.ID, Key: key, Before: before, After: after}
+	if err := errors.Join(writer.Set(key, after), s.indexes.WriteIndexChanges(writer, table, &change)); err != nil {
+		return err
+	}
+	return s.db.Commit(writer.Batch)
+}
+
+func (s *spilledRows) visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error {
+	return visitRange(s.db, prefix, rowcodec.AppendPrefixEnd(nil, prefix), func(entry storage.Iterator) error {
+		if len(entry.Value()) == 0 {
+			return nil
+		}
+		return visitRowKey(table, index, entry, visit)
+	})
+}
+
+// writeTo writes every change in key order.
+func (s *spilledRows) writeTo(output storage.Writer) error {
+	return visitRange(s.db, nil, nil, func(entry storage.Iterator) error {
+		if value := entry.Value(); len(value) > 0 {
+			return output.Set(entry.Key(), value)
+		}
+		return output.Delete(entry.Key())
+	})
+}

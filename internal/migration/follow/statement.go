@@ -1,0 +1,153 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/sqllexer"
+)
+
+// inertStatements are the first words of the logged statements that change neither rows nor definitions.
+var inertStatements = [][]string{
+	{"FLUSH"}, {"ANALYZE"}, {"OPTIMIZE"}, {"REPAIR"}, {"ALTER", "INSTANCE"},
+	{"CREATE", "TABLESPACE"}, {"ALTER", "TABLESPACE"}, {"DROP", "TABLESPACE"},
+	{"CREATE", "UNDO", "TABLESPACE"}, {"ALTER", "UNDO", "TABLESPACE"}, {"DROP", "UNDO", "TABLESPACE"},
+}
+
+// resolveStatement commits a statement atomically with its GTID.
+func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction) error {
+	statement := transaction.Statement
+	mode := sqllexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
+	err := r.dispatchStatement(ctx, transaction, mode)
+	if err != nil && ctx.Err() == nil && !IsTransient(err) {
+		return fmt.Errorf("statement %q: %w; %s", sqllexer.Redact(statement.SQL, mode, 200), err, restartRemedy)
+	}
+	return err
+}
+
+func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, mode sqllexer.Mode) error {
+	statement := transaction.Statement
+	for _, words := range inertStatements {
+		if cursor := sqllexer.NewCursor(statement.SQL, mode); cursor.Accept(words...) {
+			r.pending.open.addTransaction(transaction, nil)
+			return nil
+		}
+	}
+	accountSession := accounts.Session{
+		Account: accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, Database: statement.Database, Mode: mode,
+	}
+	text := statement.SQL
+	if collation := catalog.Collation(statement.ClientCollation); collation.IsSupported() {
+		converted, _ := rowcodec.Transcode(nil, catalog.CollationDefault, collation, []byte(text))
+		text = string(converted)
+	}
+	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
+		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
+	}
+	isMigrated, err := r.classifyDDL(statement)
+	if err != nil {
+		return err
+	}
+	if !isMigrated {
+		r.pending.open.addTransaction(transaction, nil)
+		return nil
+	}
+	return r.executeDDL(ctx, transaction)
+}
+
+// resolveAccountStatement skips a statement with a clause that is not supported. That loses nothing,
+// because the cutover replaces the accounts with the source's.
+func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *binlog.Transaction, session accounts.Session, text string) error {
+	if err := r.drain(ctx); err != nil {
+		return err
+	}
+	return r.commitAlone(ctx, transaction, nil, func(committed *command.Transaction) error {
+		previous := r.epoch.State().Record(accounts.RecordName)
+		set, err := accounts.Decode(previous)
+		if err != nil {
+			return err
+		}
+		if set, err = set.ApplyReplicated(session, text); err != nil {
+			r.options.Logger.Warn("account statement is left to the cutover", "gtid", transaction.GTID.String(), "error", err)
+		} else if err := set.AddToTransaction(committed, previous); err != nil {
+			return err
+		}
+		return r.epoch.Commit(ctx, committed)
+	})
+}
+
+// newSession returns the settings of statement, except for its time zone.
+func (r *resolver) newSession(statement *binlog.Statement) ddl.Session {
+	return ddl.Session{
+		Origin: ddl.OriginStream, IncludesDatabase: r.options.includesDatabase,
+		Database: statement.Database, SQLMode: binlog.FormatSQLMode(statement.SQLMode),
+		ClientCollation: catalog.Collation(statement.ClientCollation), Collation: catalog.Collation(statement.ConnectionCollation),
+		ServerCollation:         catalog.Collation(statement.ServerCollation),
+		DisableForeignKeyChecks: !statement.ForeignKeyChecks, LegacyTimestampDefaults: !statement.ExplicitDefaultsForTimestamp,
+		UTF8MB4Collation: catalog.Collation(statement.UTF8MB4Collation), ServerVersion: r.serverVersion,
+		AutoIncrementIncrement: uint64(statement.AutoIncrementIncrement), AutoIncrementOffset: uint64(statement.AutoIncrementOffset),
+		Time: statement.Time, User: statement.InvokerUser, Host: statement.InvokerHost,
+	}
+}
+
+// classifyDDL reports whether the statement changes a migrated database.
+func (r *resolver) classifyDDL(statement *binlog.Statement) (bool, error) {
+	classification, err := ddl.Classify(r.newSession(statement), statement.SQL)
+	if err != nil {
+		return false, err
+	}
+	if classification.Action == ddl.ActionNone {
+		return false, fmt.Errorf("%w: it is neither DDL nor an account statement", binlog.ErrUnsupported)
+	}
+	return slices.ContainsFunc(classification.Targets, func(name ddl.Name) bool { return r.options.includesDatabase(name.Database) }), nil
+}
+
+// planCreateTable returns the change of a CREATE TABLE ... SELECT, or nil if its database is not migrated.
+func (r *resolver) planCreateTable(ctx context.Context, statement *binlog.Statement) (*catalog.Change, error) {
+	if isMigrated, err := r.classifyDDL(statement); !isMigrated {
+		return nil, err
+	}
+	_, result, err := r.planDDL(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
+	return result.Change, nil
+}
+
+func (r *resolver) planDDL(ctx context.Context, statement *binlog.Statement) (session ddl.Session, result *ddl.Result, err error) {
+	session = r.newSession(statement)
+	if session.TimeZone, err = r.getTimeZone(ctx, statement.TimeZone); err == nil {
+		result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
+	}
+	return session, result, err
+}
+
+func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transaction) error {
+	if err := r.drain(ctx); err != nil {
+		return err
+	}
+	session, plan, err := r.planDDL(ctx, transaction.Statement)
+	if err != nil {
+		return err
+	}
+	// New keys make the load's ranges meaningless, and a foreign key cannot be checked against a partial parent.
+	if work := plan.Work; r.options.Filter != nil && work != nil && (work.RewritesRows() || len(work.ForeignKeys) > 0) {
+		if err := r.options.Filter.Invalidate(ctx, work.Old); err != nil {
+			return err
+		}
+	}
+	return r.commitAlone(ctx, transaction, nil, func(base *command.Transaction) error {
+		_, err := schemachange.Execute(ctx, r.epoch, schemachange.Request{
+			Session: session, SQL: transaction.Statement.SQL, Base: *base, Evaluator: r.options.Evaluator,
+		})
+		return err
+	})
+}

@@ -1,0 +1,70 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// handover is the state of the source that its binlog does not carry: AUTO_INCREMENT values that
+// rollbacks and deletes used up, global settings, and direct edits of the grant tables.
+type handover struct {
+	counters []sourceCounter
+	// accountsAndSettings has only records and their conditions.
+	accountsAndSettings command.Transaction
+}
+
+type sourceCounter struct {
+	database, table string
+	nextValue       uint64
+}
+
+// readHandover needs a session with information_schema_stats_expiry = 0; otherwise counters are cached for a day.
+func (t *term) readHandover(ctx context.Context, conn *source.Conn, current record) (*handover, error) {
+	databases, err := conn.ListDatabases(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	var literals []string
+	for _, database := range databases {
+		if current.includesDatabase(database) {
+			literals = append(literals, catalog.QuoteString(database))
+		}
+	}
+	taken := &handover{}
+	if len(literals) > 0 {
+		rows, err := conn.Query(ctx, "SELECT table_schema, table_name, auto_increment FROM information_schema.tables "+
+			"WHERE table_schema IN ("+strings.Join(literals, ", ")+")")
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			if row[2] == "" {
+				continue
+			}
+			nextValue, err := strconv.ParseUint(row[2], 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("AUTO_INCREMENT of %s.%s: %w", row[0], row[1], err)
+			}
+			taken.counters = append(taken.counters, sourceCounter{row[0], row[1], nextValue})
+		}
+	}
+	return taken, load.AddAccountsAndSettings(ctx, conn, t.machine.State(), &taken.accountsAndSettings)
+}
+
+// addToTransaction needs the catalog at the source's final GTID set.
+func (h *handover) addToTransaction(transaction *command.Transaction, schema *catalog.Catalog) {
+	transaction.Records = append(transaction.Records, h.accountsAndSettings.Records...)
+	transaction.Conditions.Records = append(transaction.Conditions.Records, h.accountsAndSettings.Conditions.Records...)
+	for _, counter := range h.counters {
+		if table := schema.Table(counter.database, counter.table); table != nil && table.FindAutoIncrementColumn() >= 0 && counter.nextValue > 0 {
+			transaction.Counters = append(transaction.Counters, command.CounterAdvance{ID: table.AutoIncrementCounterID, Value: counter.nextValue - 1})
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// maxSampleCount makes rates cover about three seconds.
+	maxSampleCount = 30
+	// maxSampleAge is the age above which the last sample no longer stands for the present.
+	maxSampleAge = time.Second
+	// sampleTimeout replaces a connection on which the source does not answer.
+	sampleTimeout = 10 * time.Second
+)
+
+// sample is what the source had executed at one time, and how far the stream was then.
+type sample struct {
+	executed gtid.Set
+	// sourceTime is by the source's clock, as commit times are, so clock skew does not affect the lag.
+	sourceTime, localTime time.Time
+	progress              follow.Measurement
+}
+
+// lagMonitor derives lag and rates from recent samples.
+type lagMonitor struct {
+	mutex sync.Mutex
+	// samples is in time order.
+	samples   []sample
+	retention time.Duration
+	// completeTime is the latest source time known up to which every transaction is applied.
+	completeTime time.Time
+}
+
+func (t *term) monitorLag(ctx context.Context, current record) error {
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	monitor := &lagMonitor{}
+	for count := 0; ; count++ {
+		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {
+			return err
+		}
+		t.lagMonitor.Store(monitor)
+		if err := poll.Sleep(ctx, sampleInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *term) takeSample(ctx context.Context, conn *source.Conn, monitor *lagMonitor, readsRetention bool) error {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	retention := monitor.retention
+	if readsRetention {
+		var err error
+		if retention, err = conn.ReadRetention(ctx); err != nil {
+			return err
+		}
+	}
+	taken := sample{localTime: time.Now(), progress: t.streamProgress.Measure()}
+	row, err := conn.QueryRow(ctx, "SELECT @@global.gtid_executed, UNIX_TIMESTAMP(NOW(6))", 2)
+	if err != nil {
+		return err
+	}
+	if taken.executed, err = gtid.Parse(row[0]); err != nil {
+		return err
+	}
+	seconds, err := strconv.ParseFloat(row[1], 64)
+	if err != nil {
+		return fmt.Errorf("the source's clock: %w", err)
+	}
+	taken.sourceTime = time.UnixMicro(int64(seconds * 1e6))
+	monitor.addSample(taken, retention, t.machine.State().UpstreamGTIDSet())
+	return nil
+}
+
+func (m *lagMonitor) addSample(added sample, retention time.Duration, applied gtid.Set) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples, m.retention = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], added), retention
+	m.advanceCompleteTime(applied, added.progress)
+}
+
+// advanceCompleteTime uses two bounds. The last commit time alone would overstate the lag of a source
+// that was idle, and samples alone would say nothing about a backlog older than they are.
+func (m *lagMonitor) advanceCompleteTime(applied gtid.Set, progress follow.Measurement) {
+	if progress.TransactionCount > 0 && progress.CommitTime.After(m.completeTime) {
+		m.completeTime = progress.CommitTime
+	}
+	for _, candidate := range slices.Backward(m.samples) {
+		if candidate.sourceTime.After(m.completeTime) && applied.ContainsSet(candidate.executed) {
+			m.completeTime = candidate.sourceTime
+		}
+	}
+}
+
+func (m *lagMonitor) getStatus(applied gtid.Set, progress follow.Measurement, now time.Time) *StreamStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advanceCompleteTime(applied, progress)
+	first, last := m.samples[0], m.samples[len(m.samples)-1]
+	sampleAge := now.Sub(last.localTime)
+	status := &StreamStatus{
+		Connected:       progress.IsConnected && sampleAge < maxSampleAge && !m.completeTime.IsZero(),
+		LagTransactions: last.executed.Subtract(applied).Count(),
+	}
+	completeTime := m.completeTime
+	if completeTime.IsZero() {
+		completeTime = first.sourceTime
+	}
+	if status.LagTransactions > 0 || sampleAge >= maxSampleAge {
+		status.LagSeconds = max(0, last.sourceTime.Add(sampleAge).Sub(completeTime).Seconds())
+	}
+	if m.retention > 0 {
+		status.PurgeMarginSeconds = new(m.retention.Seconds() - status.LagSeconds)
+	}
+	if elapsed := now.Sub(first.localTime).Seconds(); elapsed > 0 {
+		status.TransactionsPerSecond = float64(progress.TransactionCount-first.progress.TransactionCount) / elapsed
+		status.BytesPerSecond = float64(progress.ByteCount-first.progress.ByteCount) / elapsed
+		gain := status.TransactionsPerSecond - float64(last.executed.Subtract(first.executed).Count())/elapsed
+		if status.Connected && status.LagSeconds < 1 {
+			status.ETASeconds = new(0.0)
+		} else if gain > 0 {
+			status.ETASeconds = new(float64(status.LagTransactions) / gain)
+		}
+	}
+	return status
+}

@@ -1,0 +1,100 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	Pipeline  *commit.Pipeline
+	Machine   *statemachine.Machine
+	Evaluator schemachange.Evaluator
+	// DataDirectory is the node's directory. The preflight checks its free space.
+	DataDirectory string
+	// SQLAddress is where the old source reaches this node for the reverse stream, with TLS if SQLUsesTLS.
+	SQLAddress string
+	SQLUsesTLS bool
+	Logger     *slog.Logger
+}
+
+// Manager runs the migration while its node leads. Except for Status and Check, its operations fail
+// with commit.ErrNotLeader elsewhere, and are then repeated on the leader.
+type Manager struct {
+	config Config
+	// term is nil while the node does not lead.
+	term atomic.Pointer[term]
+}
+
+// NewManager returns a Manager that does nothing until Run is called.
+func NewManager(config Config) *Manager { return &Manager{config: config} }
+
+// Run continues the recorded migration in each term of leadership, until ctx ends.
+func (m *Manager) Run(ctx context.Context) error {
+	for {
+		epoch, err := m.config.Pipeline.WaitForEpoch(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		current := newTerm(ctx, m, epoch)
+		m.term.Store(current)
+		current.run()
+		m.term.Store(nil)
+	}
+}
+
+// runOperation runs an operator's request with a context that also ends with the term.
+func (m *Manager) runOperation(ctx context.Context, operation func(context.Context, *term) error) error {
+	current := m.term.Load()
+	if current == nil {
+		return commit.ErrNotLeader
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	// A deposed leader must not answer from its stale record.
+	err := current.epoch.Barrier(ctx)
+	if err == nil {
+		err = operation(ctx, current)
+	}
+	if err != nil && current.ctx.Err() != nil {
+		return fmt.Errorf("%w: leadership ended during the operation: %w", commit.ErrNotLeader, err)
+	}
+	return err
+}
+
+// runAndGetStatus is runOperation for the operations whose result is the status.
+func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Context, *term) error) (Status, error) {
+	err := m.runOperation(ctx, operation)
+	return m.Status(), err
+}
+
+// Status returns the migration's state as this node has applied it, and on the leader its measurements.
+func (m *Manager) Status() Status {
+	state := m.config.Machine.State()
+	current, err := readRecord(state)
+	if err != nil {
+		return Status{Phase: PhaseNone, Failure: err.Error()}
+	}
+	status := Status{
+		Phase: current.Phase, AppliedGTIDSet: state.AppliedGTIDSet().String(), Databases: current.Databases,
+		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
+		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
+	}
+	if current.Phase != PhaseNone {
+		status.Source = current.Source.String()
+	}
+	if leading := m.term.Load(); leading != nil {
+		leading.addMeasurements(&status, &current, state)
+	}
+	return status
+}

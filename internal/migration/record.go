@@ -1,0 +1,126 @@
+package migration
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+const (
+	// recordPrefix starts the name of every replicated record of a migration.
+	recordPrefix  = "migration/"
+	recordName    = recordPrefix + "state"
+	recordVersion = 1
+)
+
+// record is the replicated state of the migration: all that a new leader needs to continue it.
+type record struct {
+	Version           int           `json:"version"`
+	Phase             Phase         `json:"phase"`
+	Source            source.Config `json:"source,omitzero"`
+	Databases         []string      `json:"databases,omitempty"`
+	DumpPath          string        `json:"dump_path,omitempty"`
+	MaxBytesPerSecond int64         `json:"max_bytes_per_second,omitempty"`
+	StartedAt         time.Time     `json:"started_at,omitzero"`
+	// RunNumber increases with every start and resume.
+	RunNumber uint64 `json:"run_number"`
+	Paused    bool   `json:"paused,omitempty"`
+	Failure   string `json:"failure,omitempty"`
+
+	// AttemptNumber counts cutover and rollback attempts. Attempt is not nil while the last one runs.
+	AttemptNumber  uint64         `json:"attempt_number,omitempty"`
+	Attempt        *attempt       `json:"attempt,omitempty"`
+	AttemptFailure string         `json:"attempt_failure,omitempty"`
+	Fence          fence          `json:"fence,omitzero"`
+	Cutover        *CutoverResult `json:"cutover,omitempty"`
+	Reverse        *reverseStream `json:"reverse,omitempty"`
+}
+
+// attempt is one try to move writes from one side to the other.
+type attempt struct {
+	// Deadline is by the clock of the leader that began the attempt. Timeout bounds the effect of skew.
+	Deadline time.Time     `json:"deadline"`
+	Timeout  time.Duration `json:"timeout"`
+	// StartsReverseStream and Notes go into the result of a cutover.
+	StartsReverseStream bool     `json:"starts_reverse_stream,omitempty"`
+	Notes               []string `json:"notes,omitempty"`
+}
+
+// fence says how to make the source writable again.
+type fence struct {
+	// IsExternal means that the operator fences and unfences the source.
+	IsExternal       bool `json:"is_external,omitempty"`
+	WasReadOnly      bool `json:"was_read_only,omitempty"`
+	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
+}
+
+// reverseStream is the old source's replication from the cluster.
+type reverseStream struct {
+	Password string `json:"password"`
+	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
+	Skipped gtid.Set `json:"skipped"`
+}
+
+func readRecord(state *statemachine.State) (record, error) {
+	encoded := state.Record(recordName)
+	if encoded == nil {
+		return record{Version: recordVersion, Phase: PhaseNone}, nil
+	}
+	var decoded record
+	if err := json.Unmarshal(encoded, &decoded); err != nil {
+		return record{}, fmt.Errorf("decode the migration record: %w", err)
+	}
+	if decoded.Version != recordVersion {
+		return record{}, fmt.Errorf("migration record has version %d, expected %d", decoded.Version, recordVersion)
+	}
+	return decoded, nil
+}
+
+// addToTransaction makes transaction store r, on the condition that the record is still as in state.
+func (r *record) addToTransaction(transaction *command.Transaction, state *statemachine.State) error {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	transaction.Records = append(transaction.Records, command.RecordWrite{Name: recordName, Value: encoded})
+	transaction.Conditions.Records = append(transaction.Conditions.Records, command.RecordWrite{Name: recordName, Value: state.Record(recordName)})
+	return nil
+}
+
+// isMigrating reports whether the source still has the authoritative data and the migration is not aborted.
+func (r *record) isMigrating() bool {
+	return r.Phase == PhaseLoading || r.Phase == PhaseFollowing || r.isCuttingOver()
+}
+
+func (r *record) isCuttingOver() bool {
+	return r.Phase == PhaseCuttingOver || r.Phase == PhaseUnfencing
+}
+
+func (r *record) newGate(mode command.GateMode) *command.Gate {
+	return &command.Gate{Mode: mode, Databases: r.Databases}
+}
+
+func (r *record) beginAttempt(phase Phase, timeout time.Duration) {
+	r.Phase, r.AttemptFailure = phase, ""
+	r.AttemptNumber++
+	r.Attempt = &attempt{Deadline: time.Now().Add(timeout), Timeout: timeout}
+}
+
+func (a *attempt) getRemainingTime() time.Duration { return min(time.Until(a.Deadline), a.Timeout) }
+
+func newPhaseError(operation string, phase Phase) error {
+	if phase == PhaseNone {
+		return fmt.Errorf("cannot %s: no migration is recorded; run `transload migrate start`", operation)
+	}
+	return fmt.Errorf("cannot %s: the migration is in phase %s", operation, phase)
+}
+
+func (r *record) includesDatabase(name string) bool {
+	return len(r.Databases) == 0 || slices.Contains(r.Databases, name)
+}

@@ -1,0 +1,300 @@
+package migration
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+const (
+	reverseChannel = "transload"
+	// probeChannel and probeUser exist only while a cutover checks that the source can reach the cluster.
+	probeChannel = "transload_probe"
+	reverseUser  = "transload_reverse"
+	probeUser    = "transload_probe"
+
+	reverseStatusInterval = 500 * time.Millisecond
+	// reverseStepTimeout bounds a connection attempt of the channel, and one reading of its status.
+	reverseStepTimeout = 10 * time.Second
+)
+
+// MySQL error numbers.
+const (
+	errorNoSuchChannel   = 3074
+	errorSourceRefusedIO = "13114"
+)
+
+// generatePassword stays within the 32 characters that a replication password may have.
+func generatePassword() string { return rand.Text() }
+
+// listCreateUserStatements returns the statements that create an account for a replica.
+func listCreateUserStatements(user, password string) []string {
+	return []string{
+		fmt.Sprintf("CREATE USER %s IDENTIFIED BY %s", catalog.QuoteString(user), catalog.QuoteString(password)),
+		"GRANT REPLICATION SLAVE ON *.* TO " + catalog.QuoteString(user),
+	}
+}
+
+func formatDropUser(user string) string { return "DROP USER IF EXISTS " + catalog.QuoteString(user) }
+
+// changeAccounts adds the effect of statements to transaction. They do not reach the binlog.
+func changeAccounts(transaction *command.Transaction, state *statemachine.State, statements ...string) error {
+	previous := state.Record(accounts.RecordName)
+	set, err := accounts.Decode(previous)
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		if set, err = set.ApplyReplicated(accounts.Session{}, statement); err != nil {
+			return err
+		}
+	}
+	return set.AddToTransaction(transaction, previous)
+}
+
+func (t *term) commitAccountChange(statements ...string) error {
+	return retry(t.ctx, follow.IsTransient, func(ctx context.Context) error {
+		var transaction command.Transaction
+		if err := changeAccounts(&transaction, t.epoch.State(), statements...); err != nil {
+			return err
+		}
+		return t.epoch.Commit(ctx, &transaction)
+	})
+}
+
+// channel is a replication channel on the source.
+type channel struct {
+	conn *source.Conn
+	name string
+}
+
+func (c channel) execute(ctx context.Context, statement string) error {
+	return c.conn.Execute(ctx, statement+" FOR CHANNEL "+catalog.QuoteString(c.name))
+}
+
+// stop and remove succeed if the channel does not exist.
+func (c channel) stop(ctx context.Context) error {
+	return ignoreMissingChannel(c.execute(ctx, "STOP REPLICA"))
+}
+
+func (c channel) remove(ctx context.Context) error {
+	if err := c.stop(ctx); err != nil {
+		return err
+	}
+	return ignoreMissingChannel(c.execute(ctx, "RESET REPLICA ALL"))
+}
+
+func ignoreMissingChannel(err error) error {
+	if source.GetErrorNumber(err) == errorNoSuchChannel {
+		return nil
+	}
+	return err
+}
+
+// pointAt configures a stopped channel to connect to this node.
+func (c channel) pointAt(ctx context.Context, config *Config, user, password, position string) error {
+	host, port, err := net.SplitHostPort(config.SQLAddress)
+	if err != nil {
+		return err
+	}
+	encryption := "SOURCE_SSL = 0, GET_SOURCE_PUBLIC_KEY = 1"
+	if config.SQLUsesTLS {
+		encryption = "SOURCE_SSL = 1"
+	}
+	// The password comes last: an error quotes only the start of a statement.
+	return c.execute(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_CONNECT_RETRY = 1, "+
+		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
+		catalog.QuoteString(host), port, encryption, position, catalog.QuoteString(user), catalog.QuoteString(password)))
+}
+
+// channelState is the state of a channel's receiver and applier.
+type channelState struct {
+	isReceiving, isApplying            bool
+	receiverErrorNumber, receiverError string
+	applierError                       string
+}
+
+func (c channel) readState(ctx context.Context) (channelState, error) {
+	row, err := c.conn.QueryRow(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
+		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
+		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME) "+
+		"FROM performance_schema.replication_connection_status r JOIN performance_schema.replication_applier_status a USING (CHANNEL_NAME) "+
+		"WHERE CHANNEL_NAME = "+catalog.QuoteString(c.name), 6)
+	if err != nil {
+		return channelState{}, err
+	}
+	state := channelState{isReceiving: row[0] == "ON", receiverErrorNumber: row[1], receiverError: row[2], isApplying: row[3] == "ON", applierError: row[4]}
+	if state.applierError == "" {
+		state.applierError = row[5]
+	}
+	return state, nil
+}
+
+// getError returns nil if the channel is running.
+func (s channelState) getError() error {
+	switch {
+	case s.isReceiving && s.isApplying:
+		return nil
+	case s.applierError != "":
+		return errors.New(s.applierError)
+	case s.receiverError != "":
+		return errors.New(s.receiverError)
+	default:
+		return errors.New("the source's replication channel is not running")
+	}
+}
+
+// checkReverseStream has the source really connect to this node as a replica. The probe asks for a
+// binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
+func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err error) {
+	if err := t.refuseClusterOnlyTables(); err != nil {
+		return err
+	}
+	password, probe := generatePassword(), channel{conn, probeChannel}
+	if err := t.commitAccountChange(listCreateUserStatements(probeUser, password)...); err != nil {
+		return err
+	}
+	defer func() {
+		if cleanupError := errors.Join(t.commitAccountChange(formatDropUser(probeUser)), probe.remove(ctx)); err == nil {
+			err = cleanupError
+		}
+		if source.IsAccessDenied(err) {
+			err = fmt.Errorf("%w; the source account needs REPLICATION_SLAVE_ADMIN and RELOAD", err)
+		}
+	}()
+	if err := probe.remove(ctx); err != nil {
+		return err
+	}
+	if err := probe.pointAt(ctx, &t.manager.config, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
+		return err
+	}
+	if err := probe.execute(ctx, "START REPLICA IO_THREAD"); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(reverseStepTimeout); ; {
+		state, err := probe.readState(ctx)
+		switch {
+		case err != nil || state.receiverErrorNumber == errorSourceRefusedIO:
+			return err
+		case state.receiverError != "":
+			return errors.New(state.receiverError)
+		case time.Now().After(deadline):
+			return fmt.Errorf("it did not reach %s within %s", t.manager.config.SQLAddress, reverseStepTimeout)
+		}
+		if err := poll.Sleep(ctx, minimumRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// refuseClusterOnlyTables refuses tables that were created on the cluster during the migration:
+// the source could not apply later writes to them.
+func (t *term) refuseClusterOnlyTables() error {
+	state := t.machine.State()
+	for _, database := range state.Catalog.Databases() {
+		if state.Gate.GetMode(database.Name) == command.GateOpen && len(state.Catalog.Tables(database.Name)) > 0 {
+			return fmt.Errorf("database %s has tables that exist only on the cluster", catalog.QuoteIdentifier(database.Name))
+		}
+	}
+	return nil
+}
+
+// startReverseStream points the source at this node. Each leader does so, which moves the channel
+// away from a node that has failed.
+func (t *term) startReverseStream(ctx context.Context, session controlSession, current record) error {
+	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
+	if err := stream.stop(ctx); err != nil {
+		return err
+	}
+	err := t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+		if updated.Reverse == nil {
+			return errSuperseded
+		}
+		return changeAccounts(transaction, t.machine.State(), listCreateUserStatements(reverseUser, reverse.Password)...)
+	})
+	if err != nil {
+		return err
+	}
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	if missing := reverse.Skipped.Subtract(executed); !missing.IsEmpty() {
+		if err := session.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+missing.String())); err != nil {
+			return err
+		}
+	}
+	if err := stream.pointAt(ctx, &t.manager.config, reverseUser, reverse.Password, "SOURCE_AUTO_POSITION = 1"); err != nil {
+		return err
+	}
+	if err := stream.execute(ctx, "START REPLICA"); err != nil {
+		return err
+	}
+	for {
+		state, err := stream.readState(ctx)
+		if err != nil || state.getError() == nil {
+			return err
+		}
+		if state.applierError != "" || poll.Sleep(ctx, minimumRetryDelay) != nil {
+			return state.getError()
+		}
+	}
+}
+
+// maintainReverseStream returns only with an error.
+func (t *term) maintainReverseStream(ctx context.Context, current record) error {
+	startContext, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	session, err := t.openControlSession(startContext, current)
+	if err == nil {
+		defer session.Close()
+		err = t.startReverseStream(startContext, session, current)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if recordError := t.recordCutoverResult(current, err); recordError != nil {
+		return recordError
+	}
+	for err == nil {
+		t.switchTask.setRetryError(nil)
+		if _, err = t.measureReverseStream(ctx, session); err == nil {
+			err = poll.Sleep(ctx, reverseStatusInterval)
+		}
+	}
+	if ctx.Err() == nil {
+		t.reverseStatus.Store(&ReverseStreamStatus{Error: describeError(err)})
+	}
+	return err
+}
+
+func (t *term) measureReverseStream(ctx context.Context, session controlSession) (*ReverseStreamStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	required := t.machine.State().ExecutedGTIDSet()
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, err := channel{session.Conn, reverseChannel}.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := &ReverseStreamStatus{Running: state.getError() == nil, LagTransactions: required.Subtract(executed).Count()}
+	if !status.Running {
+		status.Error = state.getError().Error()
+	}
+	t.reverseStatus.Store(status)
+	return status, nil
+}

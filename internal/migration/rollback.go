@@ -1,0 +1,188 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/poll"
+)
+
+// A rollback mirrors a cutover:
+//
+//	completed        -> rolling_back      fences the cluster
+//	rolling_back     -> completed         the attempt is aborted, and the cluster is writable again
+//	rolling_back     -> restoring_source  the source has every transaction; only now may it be unfenced
+//	restoring_source -> rolled_back       the source is writable
+
+// Rollback fences the cluster, waits until the source has applied its last transactions, and unfences the source.
+func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status, error) {
+	if request.Timeout < 0 {
+		return m.Status(), fmt.Errorf("timeout must not be negative, got %s", request.Timeout)
+	}
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		if err := t.beginRollback(ctx, cmp.Or(request.Timeout, DefaultTimeout)); err != nil {
+			return err
+		}
+		current, err := t.waitForAttemptEnd(ctx)
+		if err == nil && current.Phase != PhaseRolledBack {
+			return fmt.Errorf("the rollback was aborted, and the cluster accepts writes again: %s", current.AttemptFailure)
+		}
+		return err
+	})
+}
+
+func (t *term) beginRollback(ctx context.Context, timeout time.Duration) error {
+	checked, err := readRecord(t.machine.State())
+	switch {
+	case err != nil:
+		return err
+	case checked.Phase == PhaseRollingBack || checked.Phase == PhaseRestoringSource || checked.Phase == PhaseRolledBack:
+		return nil
+	case checked.Phase != PhaseCompleted:
+		return newPhaseError("roll back", checked.Phase)
+	case checked.Reverse == nil:
+		return errors.New("cannot roll back: there is no reverse stream, so the source lacks the cluster's writes. " +
+			"It exists only after a cutover from MySQL without --no-reverse-stream, until `transload migrate finish`")
+	}
+	if err := t.waitForReverseStream(ctx, timeout); err != nil {
+		return fmt.Errorf("cannot roll back: %w", err)
+	}
+	return t.updateRecord(func(current *record, transaction *command.Transaction) error {
+		if current.AttemptNumber != checked.AttemptNumber {
+			return errNoChange // A concurrent request began an attempt, and this one joins it.
+		}
+		if current.Reverse == nil {
+			return errors.New("cannot roll back: the migration was finished during the checks")
+		}
+		current.beginAttempt(PhaseRollingBack, timeout)
+		transaction.Gate = &command.Gate{Mode: command.GateReadOnly}
+		return nil
+	})
+}
+
+// waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.
+func (t *term) waitForReverseStream(ctx context.Context, timeout time.Duration) error {
+	const maxLagTransactions = 1000
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
+	defer cancel()
+	return poll.WaitUntil(ctx, func() error {
+		switch status := t.reverseStatus.Load(); {
+		case status == nil:
+			return errors.New("the reverse stream has not started")
+		case !status.Running:
+			return errors.New("the reverse stream is not running: " + status.Error)
+		case status.LagTransactions > maxLagTransactions:
+			return fmt.Errorf("the source is %d transactions behind the cluster", status.LagTransactions)
+		default:
+			return nil
+		}
+	})
+}
+
+func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
+	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.drainReverseStream(ctx, current) })
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	failpoint.Trigger("rollback-after-drain")
+	return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+		if err != nil {
+			abortRollback(updated, transaction, describeError(err))
+		} else {
+			updated.Phase = PhaseRestoringSource
+		}
+		return nil
+	})
+}
+
+func abortRollback(current *record, transaction *command.Transaction, cause string) {
+	current.Phase, current.Attempt, current.AttemptFailure, transaction.Gate = PhaseCompleted, nil, cause, &command.Gate{Mode: command.GateOpen}
+}
+
+func (t *term) drainReverseStream(ctx context.Context, current record) error {
+	const pollInterval = 2 * time.Millisecond
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	failpoint.Trigger("rollback-before-drain")
+	for isRestarted := false; ; {
+		status, err := t.measureReverseStream(ctx, session)
+		switch {
+		case err != nil || status.LagTransactions == 0:
+			return err
+		case !status.Running && isRestarted:
+			return errors.New("the reverse stream is not running: " + status.Error)
+		case !status.Running:
+			// It may still point at the previous leader.
+			err, isRestarted = t.startReverseStream(ctx, session, current), true
+		case poll.Sleep(ctx, pollInterval) != nil:
+			err = fmt.Errorf("%w: the source lacks %d transactions", context.Cause(ctx), status.LagTransactions)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// restoreSource is retried until it succeeds, because neither side accepts writes.
+func (t *term) restoreSource(ctx context.Context, current record) error {
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	// The cluster commits nothing any more, so the channel is idle and can be removed after the freeze.
+	if err := session.unfenceSource(ctx, current.Fence); err != nil {
+		return err
+	}
+	failpoint.Trigger("after-unfence")
+	if err := (channel{session.Conn, reverseChannel}).remove(ctx); err != nil {
+		return err
+	}
+	return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+		updated.Phase, updated.Attempt, updated.Reverse = PhaseRolledBack, nil, nil
+		return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+	})
+}
+
+// Finish ends the reverse stream and forgets the source's password. After a cutover, the source stays fenced.
+func (m *Manager) Finish(ctx context.Context) (Status, error) {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		var previous record
+		err := t.updateRecord(func(current *record, transaction *command.Transaction) error {
+			if (current.Phase != PhaseCompleted && current.Phase != PhaseRolledBack) || current.Attempt != nil {
+				return newPhaseError("finish", current.Phase)
+			}
+			previous = *current
+			current.Source.Password, current.Reverse, current.Cutover.ReverseStream = "", nil, false
+			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+		})
+		if err != nil || previous.Reverse == nil {
+			return err
+		}
+		t.reconcileTasks()
+		if err := t.removeReverseChannel(ctx, previous); err != nil {
+			return fmt.Errorf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
+				"FOR CHANNEL '%s' there: %w", reverseChannel, err)
+		}
+		return nil
+	})
+}
+
+func (t *term) removeReverseChannel(ctx context.Context, previous record) error {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	session, err := t.openControlSession(ctx, previous)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return channel{session.Conn, reverseChannel}.remove(ctx)
+}

@@ -1,0 +1,155 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// parseStartRequest returns the record of a migration that has not started.
+func parseStartRequest(request StartRequest) (record, error) {
+	config, err := source.ParseURL(request.SourceURL)
+	if err != nil {
+		return record{}, err
+	}
+	databases := slices.Compact(slices.Sorted(slices.Values(request.Databases)))
+	return record{Source: config, Databases: databases, DumpPath: request.DumpPath, MaxBytesPerSecond: request.MaxBytesPerSecond},
+		validateThrottle(request.MaxBytesPerSecond)
+}
+
+// Check reports what would prevent the migration, without changing anything.
+func (m *Manager) Check(ctx context.Context, request StartRequest) (*preflight.Report, error) {
+	requested, err := parseStartRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	return m.runPreflight(ctx, requested)
+}
+
+func (m *Manager) runPreflight(ctx context.Context, requested record) (*preflight.Report, error) {
+	return preflight.Run(ctx, preflight.Options{
+		Source: requested.Source, Databases: requested.Databases, DumpPath: requested.DumpPath,
+		DataDirectory: m.config.DataDirectory, MaxBytesPerSecond: requested.MaxBytesPerSecond,
+	})
+}
+
+// Start checks the source and records the migration. A cluster that has a recorded position resumes
+// from it. Repeating the request of the running migration changes nothing.
+func (m *Manager) Start(ctx context.Context, request StartRequest) (Status, error) {
+	requested, err := parseStartRequest(request)
+	if err != nil {
+		return m.Status(), err
+	}
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		state := t.machine.State()
+		checked, err := readRecord(state)
+		switch {
+		case err != nil:
+			return err
+		case checked.isMigrating() || checked.Phase == PhaseAborted:
+			return t.restart(ctx, checked, requested)
+		case checked.Attempt != nil || checked.Reverse != nil:
+			return fmt.Errorf("the cluster is not empty: it has the data of a migration in phase %s", checked.Phase)
+		case state.Catalog.TableCount() > 0:
+			return newNotEmptyError(state)
+		case state.Gate.Mode != command.GateOpen:
+			return fmt.Errorf("cannot start: the cluster is in mode %s", state.Gate.Mode)
+		}
+		report, err := m.runPreflight(ctx, requested)
+		if err != nil {
+			return err
+		}
+		if err := report.Err(); err != nil {
+			return err
+		}
+		err = t.updateRecord(func(current *record, transaction *command.Transaction) error {
+			if current.RunNumber != checked.RunNumber {
+				return errors.New("cannot start: another migration was started during the checks")
+			}
+			requested.Version, requested.Phase, requested.StartedAt = recordVersion, PhaseLoading, time.Now().UTC()
+			requested.RunNumber, requested.AttemptNumber = current.RunNumber+1, current.AttemptNumber
+			*current = requested
+			transaction.Conditions.NoTables, transaction.ResetGTIDs = true, &gtid.Set{}
+			transaction.Gate = current.newGate(command.GateLoading)
+			return nil
+		})
+		if errors.Is(err, statemachine.ErrNotEmpty) {
+			return newNotEmptyError(t.machine.State())
+		}
+		return err
+	})
+}
+
+func newNotEmptyError(state *statemachine.State) error {
+	example := ""
+	if tables := state.Catalog.AllTables(); len(tables) > 0 {
+		example = " (it has table " + tables[0].QualifiedName() + ")"
+	}
+	return fmt.Errorf("the cluster is not empty%s and has no recorded position to resume from; drop its databases or use a new cluster", example)
+}
+
+// restart handles a start request for a cluster that has a recorded position.
+func (t *term) restart(ctx context.Context, checked, requested record) error {
+	const remedy = "`transload migrate abort --discard` drops its data and position"
+	switch isSameSource := checked.Source.Address == requested.Source.Address; {
+	case !slices.Equal(checked.Databases, requested.Databases):
+		return fmt.Errorf("the cluster is not empty: it has a migration of other databases from %s; %s", checked.Source, remedy)
+	case checked.Phase != PhaseAborted && !isSameSource:
+		return fmt.Errorf("the cluster is not empty: it has a migration from %s; `transload migrate resume --source URL` "+
+			"switches to a replica of it, and %s", checked.Source, remedy)
+	case checked.Phase != PhaseAborted && !checked.Paused && checked.Failure == "" && checked.Source.URL() == requested.Source.URL():
+		return nil
+	}
+	return t.resume(ctx, requested.Source, func(current *record) {
+		current.MaxBytesPerSecond = requested.MaxBytesPerSecond
+		if current.Phase == PhaseAborted {
+			// The load's task moves on at once if the tables are already published.
+			current.Phase = PhaseLoading
+		}
+	})
+}
+
+// Resume continues a paused or stopped migration from the committed position.
+func (m *Manager) Resume(ctx context.Context, request ResumeRequest) (Status, error) {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		checked, err := readRecord(t.machine.State())
+		if err != nil {
+			return err
+		}
+		if checked.Phase != PhaseLoading && checked.Phase != PhaseFollowing {
+			return newPhaseError("resume", checked.Phase)
+		}
+		if request.SourceURL != "" {
+			if checked.Source, err = source.ParseURL(request.SourceURL); err != nil {
+				return err
+			}
+		}
+		return t.resume(ctx, checked.Source, func(*record) {})
+	})
+}
+
+func (t *term) resume(ctx context.Context, config source.Config, modify func(*record)) error {
+	if position := t.machine.State().UpstreamGTIDSet(); !position.IsEmpty() {
+		if err := follow.CheckPosition(ctx, config, position); err != nil {
+			return err
+		}
+	}
+	return t.updateRecord(func(current *record, _ *command.Transaction) error {
+		modify(current)
+		if current.Phase != PhaseLoading && current.Phase != PhaseFollowing {
+			return newPhaseError("resume", current.Phase)
+		}
+		current.Source, current.Paused, current.Failure = config, false, ""
+		current.RunNumber++
+		return nil
+	})
+}

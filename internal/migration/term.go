@@ -1,0 +1,278 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+const (
+	minimumRetryDelay = 20 * time.Millisecond
+	maximumRetryDelay = time.Second
+)
+
+// term is the manager during one term of leadership. Operations only change the record; the term
+// runs the tasks that the record calls for. A new leader therefore has no separate recovery path.
+type term struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	manager *Manager
+	epoch   *commit.Epoch
+	machine *statemachine.Machine
+	logger  *slog.Logger
+
+	// updateMutex serializes changes of the record.
+	updateMutex   sync.Mutex
+	recordChanged chan struct{}
+	// tasksMutex guards the tasks. A task never takes it, because its holder waits for tasks.
+	tasksMutex                        sync.Mutex
+	copyTask, monitorTask, switchTask task
+
+	copyState
+	lagMonitor    atomic.Pointer[lagMonitor]
+	reverseStatus atomic.Pointer[ReverseStreamStatus]
+	// freezeDuration is that of the cutover that this term completed.
+	freezeDuration atomic.Int64
+}
+
+func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {
+	t := &term{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
+	t.ctx, t.cancel = context.WithCancel(ctx)
+	t.throttle = rate.NewLimiter(rate.Inf, throttleBurstSize)
+	return t
+}
+
+func (t *term) run() {
+	defer t.cancel()
+	defer context.AfterFunc(t.epoch.Context(), t.cancel)()
+	for t.reconcileTasks(); t.ctx.Err() == nil; t.reconcileTasks() {
+		select {
+		case <-t.recordChanged:
+		case <-t.ctx.Done():
+		}
+	}
+	// The last pass may have seen the context end only after it started a task.
+	t.reconcileTasks()
+}
+
+// reconcileTasks returns when exactly the tasks that the applied record calls for are running.
+func (t *term) reconcileTasks() {
+	t.tasksMutex.Lock()
+	defer t.tasksMutex.Unlock()
+	current, err := readRecord(t.machine.State())
+	if err != nil {
+		t.logger.Error("migration cannot run", "error", err)
+	}
+	var copyKey, monitorKey, switchKey taskKey
+	if t.ctx.Err() == nil && current.isMigrating() {
+		if monitorKey.number = current.RunNumber; !current.Paused && current.Failure == "" {
+			copyKey.number = current.RunNumber
+		}
+	}
+	if t.ctx.Err() == nil && (current.Attempt != nil || current.Reverse != nil) {
+		switchKey = taskKey{current.Phase, current.AttemptNumber}
+	}
+	t.setThrottle(current.MaxBytesPerSecond)
+	t.switchTask.ensure(t, switchKey, func(ctx context.Context) error { return t.runSwitchPhase(ctx, current) })
+	t.copyTask.ensure(t, copyKey, func(ctx context.Context) error { return t.runCopy(ctx, current) })
+	t.monitorTask.ensure(t, monitorKey, func(ctx context.Context) error { return t.monitorLag(ctx, current) })
+}
+
+// runSwitchPhase does the work of one phase of a cutover or rollback.
+func (t *term) runSwitchPhase(ctx context.Context, current record) error {
+	switch current.Phase {
+	case PhaseCuttingOver:
+		return t.runCutoverAttempt(ctx, current)
+	case PhaseUnfencing:
+		return t.finishAbortedCutover(ctx, current)
+	case PhaseCompleted:
+		return t.runCompletedPhase(ctx, current)
+	case PhaseRollingBack:
+		return t.runRollbackAttempt(ctx, current)
+	case PhaseRestoringSource:
+		return t.restoreSource(ctx, current)
+	default:
+		return nil
+	}
+}
+
+// errNoChange makes updateRecord succeed without a commit.
+var errNoChange = errors.New("the record needs no change")
+
+// errSuperseded means that the record has moved past the phase that a task works on.
+var errSuperseded = errors.New("the migration has moved to another phase or attempt")
+
+// updateRecord commits the record as modify leaves it, together with what modify adds to the
+// transaction. The wait ends only with the term, so the applied record is current when it returns.
+func (t *term) updateRecord(modify func(*record, *command.Transaction) error) error {
+	t.updateMutex.Lock()
+	defer t.updateMutex.Unlock()
+	state := t.machine.State()
+	updated, err := readRecord(state)
+	if err != nil {
+		return err
+	}
+	previousPhase := updated.Phase
+	var transaction command.Transaction
+	if err := modify(&updated, &transaction); errors.Is(err, errNoChange) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := updated.addToTransaction(&transaction, state); err != nil {
+		return err
+	}
+	if err := t.epoch.Commit(t.ctx, &transaction); err != nil {
+		return err
+	}
+	if updated.Phase != previousPhase {
+		t.logger.Info("migration phase changed", "from", previousPhase, "to", updated.Phase)
+	}
+	select {
+	case t.recordChanged <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// advancePhase is updateRecord on the condition that phase and attempt are still those of expected.
+// It is why an attempt is either aborted or completed, never both.
+func (t *term) advancePhase(expected record, modify func(*record, *command.Transaction) error) error {
+	return t.updateRecord(func(current *record, transaction *command.Transaction) error {
+		if current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber {
+			return errSuperseded
+		}
+		return modify(current, transaction)
+	})
+}
+
+// waitForState returns when check reports true, or fails, for an applied state.
+func (t *term) waitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
+	for state := t.machine.State(); ; {
+		isMet, err := check(state)
+		if isMet || err != nil {
+			return err
+		}
+		if state, err = t.machine.WaitForChange(ctx, state.AppliedIndex); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForAttemptEnd returns the record once no cutover or rollback attempt is running.
+func (t *term) waitForAttemptEnd(ctx context.Context) (current record, err error) {
+	err = t.waitForState(ctx, func(state *statemachine.State) (bool, error) {
+		current, err = readRecord(state)
+		return current.Attempt == nil, err
+	})
+	if retryError := t.switchTask.getRetryError(); err != nil && retryError != "" {
+		err = errors.Join(err, errors.New("the leader keeps retrying: "+retryError))
+	}
+	return current, err
+}
+
+// taskKey identifies what a task works on. The zero value means that no task should run.
+type taskKey struct {
+	phase  Phase
+	number uint64
+}
+
+// task is a function that is repeated until it succeeds or its key changes.
+type task struct {
+	key        taskKey
+	stop       func()
+	retryError atomic.Pointer[string]
+}
+
+func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
+	if key == k.key {
+		return
+	}
+	if k.stop != nil {
+		k.stop()
+	}
+	k.key, k.stop = key, nil
+	k.setRetryError(nil)
+	if key == (taskKey{}) {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	done := make(chan struct{})
+	k.stop = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		_ = retry(ctx, func(err error) bool {
+			if errors.Is(err, errSuperseded) {
+				return false
+			}
+			if describeError(err) != k.getRetryError() {
+				t.logger.Warn("migration step failed; retrying", "error", err)
+				k.setRetryError(err)
+			}
+			return true
+		}, run)
+	}()
+}
+
+func (k *task) setRetryError(err error) {
+	if err == nil {
+		k.retryError.Store(nil)
+	} else {
+		k.retryError.Store(new(describeError(err)))
+	}
+}
+
+func (k *task) getRetryError() string {
+	if text := k.retryError.Load(); text != nil {
+		return *text
+	}
+	return ""
+}
+
+// retry repeats run while shouldRetry accepts its error. When ctx ends, the result also has the last such error.
+func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.Context) error) error {
+	var previous error
+	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
+		err := run(ctx)
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(err, previous)
+		}
+		if err == nil || !shouldRetry(err) {
+			return err
+		}
+		if previous = err; poll.Sleep(ctx, delay) != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+func (t *term) addMeasurements(status *Status, current *record, state *statemachine.State) {
+	if current.Phase == PhaseLoading {
+		status.Load = t.getLoadStatus(state)
+	}
+	measurement := t.streamProgress.Measure()
+	if monitor := t.lagMonitor.Load(); monitor != nil && current.isMigrating() {
+		status.Stream = monitor.getStatus(state.UpstreamGTIDSet(), measurement, time.Now())
+	}
+	if current.Reverse != nil {
+		status.ReverseStream = t.reverseStatus.Load()
+	}
+	if status.RetryError = t.switchTask.getRetryError(); status.RetryError == "" && current.isMigrating() && !current.Paused && current.Failure == "" {
+		if status.RetryError = measurement.RetryError; status.RetryError == "" {
+			status.RetryError = t.copyTask.getRetryError()
+		}
+	}
+}
