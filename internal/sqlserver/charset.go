@@ -32,7 +32,7 @@ func (c *connection) applyLoginCollation(ctx context.Context) error {
 	if collation := c.getLoginCollation(); collation != defaultCollation {
 		parsed, _, err := c.session.engine.Parse("SET NAMES '" + collation.CharsetName() + "' COLLATE '" + collation.Name() + "'")
 		if err == nil {
-			_, err = c.session.engine.Execute(ctx, parsed, nil, nil)
+			_, err = c.session.engine.Execute(ctx, parsed, nil, &c.encoder)
 		}
 		if err != nil {
 			return err
