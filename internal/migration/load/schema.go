@@ -82,6 +82,26 @@ func newDefinitionSession(database, sqlMode, collationName string) (ddl.Session,
 	return session, nil
 }
 
+// dropTablesWithoutRows removes the tables that a dump has not filled, so that they get the source's
+// definitions. Those of a dump have rounded FLOAT defaults.
+func (l *loader) dropTablesWithoutRows(state *statemachine.State) (*catalog.Catalog, error) {
+	change := &catalog.Change{BaseVersion: state.Catalog.Version}
+	for _, table := range state.Catalog.AllTables() {
+		record, err := readTableRecord(state, table)
+		if err != nil {
+			return nil, err
+		}
+		if record.isComplete() || !l.includesDatabase(table.Database) {
+			continue
+		}
+		change.DropTables = append(change.DropTables, table.ID)
+		for _, trigger := range state.Catalog.Triggers(table) {
+			change.DropObjects = append(change.DropObjects, trigger.Key())
+		}
+	}
+	return state.Catalog.Apply(change)
+}
+
 // createSchema creates, in one transaction, what the catalog lacks of the snapshot's objects,
 // takes over accounts and settings, and makes the snapshot's set the load position.
 func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {
@@ -98,7 +118,13 @@ func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *
 	if err := AddAccountsAndSettings(ctx, conn, state, transaction); err != nil {
 		return err
 	}
-	plan := PlanSchema(state.Catalog, schema)
+	base := state.Catalog
+	if currentStage == stageReconcile {
+		if base, err = l.dropTablesWithoutRows(state); err != nil {
+			return err
+		}
+	}
+	plan := PlanSchema(base, schema)
 	if len(plan.Failures) > 0 {
 		failure := plan.Failures[0]
 		return fmt.Errorf("create %s: %w; `transload migrate check` lists every such object", failure.Definition.Describe(), failure.Err)

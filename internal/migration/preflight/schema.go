@@ -26,10 +26,9 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 		c.addError(failure.Definition.Describe(), "it cannot be created: "+failure.Err.Error(),
 			"change or drop it on the source, or leave its database out with --databases")
 	}
-	for _, object := range plan.Catalog.AllObjects() {
-		if object.Kind == catalog.ObjectEvent {
-			c.addWarning(source.Definition{Kind: string(object.Kind), Database: object.Database, Name: object.Name}.Describe(),
-				"the cluster stores events but does not run them", "run its statement from a scheduler after the cutover")
+	for _, definition := range schema.Definitions {
+		if definition.Kind == string(catalog.ObjectEvent) {
+			c.addWarning(definition.Describe(), "it is not carried, because the cluster has no event scheduler", "run its statement from a scheduler after the cutover")
 		}
 	}
 	for _, summary := range schema.Tables {

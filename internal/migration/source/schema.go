@@ -3,6 +3,8 @@ package source
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 )
@@ -145,5 +147,27 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if columns.collation > 0 {
 		definition.Collation = row[columns.collation]
 	}
+	if definition.Kind == KindTable && !c.isTransload {
+		return c.restoreFloatDefaults(ctx, definition)
+	}
+	return nil
+}
+
+// floatDefaultPattern captures the name and the default of a FLOAT column in SHOW CREATE TABLE.
+var floatDefaultPattern = regexp.MustCompile("(?m)^  (`(?:[^`\n]|``)+`) float(?: unsigned| zerofill| NOT NULL)* DEFAULT '([^']*)'")
+
+// restoreFloatDefaults replaces the FLOAT defaults, which MySQL prints with six digits, with exact ones.
+func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition) error {
+	text := definition.SQL
+	for _, match := range slices.Backward(floatDefaultPattern.FindAllStringSubmatchIndex(text, -1)) {
+		// The outer derived table keeps the column's default, and has a row even if the table is empty.
+		row, err := c.QueryRow(ctx, fmt.Sprintf("SELECT CAST(DEFAULT(x.%s) AS DOUBLE) FROM (SELECT t.%[1]s FROM (SELECT 1) AS o "+
+			"LEFT JOIN (SELECT %[1]s FROM %s LIMIT 1) AS t ON TRUE LIMIT 1) AS x", text[match[2]:match[3]], qualifyName(definition.Database, definition.Name)), 1)
+		if err != nil {
+			return err
+		}
+		text = text[:match[4]] + row[0] + text[match[5]:]
+	}
+	definition.SQL = text
 	return nil
 }

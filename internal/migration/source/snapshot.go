@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -14,11 +15,6 @@ import (
 // lockSessionSetup bounds how long the source's writers can stall: one second while the lock is
 // awaited, and five if this process pauses while it holds the lock.
 const lockSessionSetup = "SET SESSION lock_wait_timeout = 1, wait_timeout = 5"
-
-// longQueryFilter finds statements that FLUSH TABLES would wait for. Even after it has timed out,
-// other statements on their tables wait until they end, so it is not attempted while there are any.
-const longQueryFilter = "SELECT ID, TIME FROM information_schema.PROCESSLIST WHERE COMMAND IN ('Query', 'Execute') AND TIME >= 2 " +
-	"AND INFO IS NOT NULL AND STATE <> 'User lock'"
 
 // SnapshotOptions configures OpenSnapshot.
 type SnapshotOptions struct {
@@ -126,13 +122,8 @@ func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
 		return err
 	}
 	if !locker.IsTransload() {
-		rows, err := locker.Query(ctx, longQueryFilter)
-		if err != nil {
+		if err := refuseLongStatements(ctx, locker); err != nil {
 			return err
-		}
-		if len(rows) > 0 {
-			return fmt.Errorf("connection %s has been running a statement for %s s, and a lock would stall writers behind it: %w",
-				rows[0][0], rows[0][1], ErrRetry)
 		}
 	}
 	flushError := locker.Execute(ctx, "FLUSH TABLES WITH READ LOCK")
@@ -145,6 +136,25 @@ func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
 		return errors.Join(err, flushError)
 	}
 	return nil
+}
+
+// refuseLongStatements finds statements that FLUSH TABLES would wait for. Even after it has timed out,
+// other statements on their tables wait until they end, so it is not attempted while there are any.
+func refuseLongStatements(ctx context.Context, locker *Conn) error {
+	const idColumn, userColumn, commandColumn, timeColumn, stateColumn, longSeconds = 0, 1, 4, 5, 6, 2
+	// information_schema.PROCESSLIST fails while any statement has a character beyond U+FFFF.
+	rows, err := locker.Query(ctx, "SHOW PROCESSLIST")
+	for _, row := range rows {
+		seconds, _ := strconv.Atoi(row[timeColumn])
+		isStatement := row[commandColumn] == "Query" || row[commandColumn] == "Execute"
+		// A replica's applier shows the age of its last event as its time.
+		isIdle := row[stateColumn] == "User lock" || row[userColumn] == "system user"
+		if isStatement && !isIdle && seconds >= longSeconds {
+			return fmt.Errorf("connection %s has been running a statement for %d s, and a lock would stall writers behind it: %w",
+				row[idColumn], seconds, ErrRetry)
+		}
+	}
+	return err
 }
 
 func lockTables(ctx context.Context, locker *Conn, selected []string) error {

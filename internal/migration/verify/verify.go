@@ -210,7 +210,8 @@ func compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selected []
 	var differences []string
 	for _, definition := range schema.Definitions {
 		onSource[definition.Describe()] = true
-		if !definition.ExistsIn(cluster) {
+		// The preflight has said that events are not carried.
+		if !definition.ExistsIn(cluster) && definition.Kind != string(catalog.ObjectEvent) {
 			differences = append(differences, definition.Describe()+" is missing in the cluster")
 		}
 	}
