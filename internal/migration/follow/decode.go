@@ -25,8 +25,9 @@ type decodedTransaction struct {
 
 // decodedRow is one logged insert, update or delete.
 type decodedRow struct {
-	table        *catalog.Table
-	needsCascade bool
+	table *catalog.Table
+	// If the table is the parent of referential actions, either we execute them or the source has logged them.
+	needsCascade, hasLoggedCascade bool
 	// before is absent for an insert, and after for a delete.
 	before, after image
 	// stored is the row at getKey in the decoder's view, or nil if there was none.
@@ -105,14 +106,14 @@ func (d *decoder) appendRows(rows []decodedRow, events []binlog.RowsEvent, optio
 				catalog.QuoteIdentifier(event.Table.Database), catalog.QuoteIdentifier(event.Table.Name))
 		}
 		var err error
-		if rows, err = d.appendEventRows(rows, event, table, event.NeedsCascade() && hasReferentialActions(schema, table)); err != nil {
+		if rows, err = d.appendEventRows(rows, event, table, hasReferentialActions(schema, table)); err != nil {
 			return rows, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
 		}
 	}
 	return rows, nil
 }
 
-func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, table *catalog.Table, needsCascade bool) ([]decodedRow, error) {
+func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, table *catalog.Table, isParent bool) ([]decodedRow, error) {
 	if err := d.rows.Reset(event, table); err != nil {
 		return rows, err
 	}
@@ -120,7 +121,7 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 		if hasRow, err := d.rows.Next(); !hasRow {
 			return rows, err
 		}
-		row := decodedRow{table: table, needsCascade: needsCascade}
+		row := decodedRow{table: table, needsCascade: isParent && event.NeedsCascade(), hasLoggedCascade: isParent && !event.NeedsCascade()}
 		if event.Operation != binlog.OperationInsert {
 			if !identifiesRow(table, &d.rows.Before) {
 				return rows, fmt.Errorf("%w: the before image lacks a column of the table's key", binlog.ErrUnsupported)

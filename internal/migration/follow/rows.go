@@ -162,6 +162,15 @@ func (r *rowResolver) allocateRowID(table *catalog.Table) (rowID uint64, err err
 
 // resolveCopiedRow resolves an update or delete of a row that the cluster must have.
 func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
+	if row.hasLoggedCascade && !row.after.exists() && row.before.key != nil {
+		// When the cascade of a delete comes back to its own row, MySQL 9.6 logs that delete or update
+		// first, and then the delete with the outdated before image.
+		if stored, isPending, err := r.changes.find(row.before.key); err != nil {
+			return err
+		} else if isPending {
+			return r.changes.put(row.table, row.before.key, stored, nil)
+		}
+	}
 	key, stored, err := r.findLoggedRow(row)
 	if err != nil {
 		return err
