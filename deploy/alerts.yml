@@ -1,0 +1,37 @@
+# Prometheus alert rules for nodes that are scraped as job "transload".
+groups:
+  - name: transload
+    rules:
+      - alert: TransloadNodeDown
+        expr: up{job="transload"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: TransloadNoLeader
+        expr: max(transload_is_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The cluster has no leader and refuses writes."}
+      - alert: TransloadNoSpareNode
+        expr: transload_members_reachable <= floor(transload_members / 2) + 1 and transload_is_leader == 1 and transload_members > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "One more failure loses the quorum."}
+      - alert: TransloadFrequentElections
+        expr: max(delta(transload_raft_term[10m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Leadership changes often; check the network and the disks."}
+      - alert: TransloadMigrationStopped
+        expr: max(transload_migration_stopped) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The migration has stopped; `transload migrate status` gives the cause."}
+      - alert: TransloadPurgeMarginLow
+        expr: transload_migration_purge_margin_seconds < 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The source may purge unapplied transactions within an hour."}
+      - alert: TransloadReverseStreamStopped
+        expr: transload_reverse_stream_running == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The old source does not follow the cluster, so a rollback is not possible now."}

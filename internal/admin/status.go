@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/migration"
+)
+
+// Status is one node's view of the cluster. It is the output of `status --json`.
+type Status struct {
+	// Leader is the leader's SQL address, or empty when there is none.
+	Leader    string                   `json:"leader"`
+	Nodes     []consensus.MemberStatus `json:"nodes"`
+	Migration migration.Status         `json:"migration"`
+	Reporter  Reporter                 `json:"reporter"`
+}
+
+// Reporter describes the node that produced a Status.
+type Reporter struct {
+	SQLAddress string         `json:"sql_address"`
+	Version    string         `json:"version"`
+	ClusterID  string         `json:"cluster_id"`
+	Role       consensus.Role `json:"role"`
+	Term       uint64         `json:"term"`
+	// WaitingFor says why the node does not vote or answer, and the remedy.
+	WaitingFor   string                    `json:"waiting_for,omitempty"`
+	Snapshot     *consensus.SnapshotStatus `json:"snapshot,omitempty"`
+	CommitIndex  uint64                    `json:"commit_index"`
+	AppliedIndex uint64                    `json:"applied_index"`
+	DataBytes    int64                     `json:"data_bytes"`
+	LogBytes     int64                     `json:"log_bytes"`
+}
+
+// IsFromLeader reports whether the leader produced s.
+func (s Status) IsFromLeader() bool { return s.Reporter.Role == consensus.RoleLeader }

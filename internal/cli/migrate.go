@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/progress"
+)
+
+const sourcePasswordVariable = "TRANSLOAD_SOURCE_PASSWORD"
+
+func newMigrateCommand() *cobra.Command {
+	return newGroupCommand("migrate", "Take over from a MySQL server",
+		newCheckCommand(), newStartCommand(), newMigrationStatusCommand(), newWaitCommand(),
+		newPlainMigrationCommand(admin.PauseMigration, "pause", "Stop reading from the source until `migrate resume`"),
+		newResumeCommand(), newThrottleCommand(), newVerifyCommand(), newCutoverCommand(), newAbortCommand(), newRollbackCommand(),
+		newPlainMigrationCommand(admin.FinishMigration, "finish", "End the reverse stream and forget the source's credentials"),
+	)
+}
+
+type sourceFlags struct{ url, passwordPath string }
+
+func (f *sourceFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.url, "source", "", "`URL` of the source: mysql://USER[:PASSWORD]@HOST:PORT[?ssl-mode=MODE&ssl-ca=FILE]")
+	command.Flags().StringVar(&f.passwordPath, "source-password-file", "", "`file` with the source's password, in place of $"+sourcePasswordVariable)
+}
+
+// resolveURL returns a URL that needs no file or variable of this machine.
+func (f *sourceFlags) resolveURL() (string, error) {
+	if f.url == "" {
+		return "", nil
+	}
+	config, err := source.ParseURL(f.url)
+	if err == nil && (config.Password == "" || f.passwordPath != "") {
+		config.Password, err = readPassword(f.passwordPath, sourcePasswordVariable)
+	}
+	return config.URL(), err
+}
+
+// newStartRequestCommand completes command with the flags that `check` and `start` share.
+func newStartRequestCommand(command *cobra.Command, run func(context.Context, *remote, migration.StartRequest) error) *cobra.Command {
+	var sourceFlags sourceFlags
+	var request migration.StartRequest
+	sourceFlags.register(command)
+	command.Flags().Var((*nameList)(&request.Databases), "databases", "`names` of the databases to migrate (default: all user databases)")
+	command.Flags().StringVar(&request.DumpPath, "dump", "", "load this mysqldump file or mydumper directory, a `path` on the nodes, in place of a snapshot")
+	command.Flags().Var((*byteSize)(&request.MaxBytesPerSecond), "max-rate", "bytes per second to read from the source (default: unlimited)")
+	requireFlags(command, "source")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
+		if request.SourceURL, err = sourceFlags.resolveURL(); err != nil {
+			return err
+		}
+		if request.DumpPath != "" {
+			if request.DumpPath, err = filepath.Abs(request.DumpPath); err != nil {
+				return err
+			}
+		}
+		return run(ctx, session, request)
+	})
+}
+
+func newCheckCommand() *cobra.Command {
+	return newStartRequestCommand(&cobra.Command{
+		Use:     "check",
+		Short:   "List what must be fixed before a migration can start",
+		Example: "  transload migrate check --cluster db1:4000 --source mysql://migrator@old-db:3306",
+	}, func(ctx context.Context, session *remote, request migration.StartRequest) error {
+		report, err := admin.CheckMigration.Call(ctx, session.client, request)
+		if err == nil {
+			err = printResult(session, report, printPreflightReport)
+		}
+		if err == nil && report.Err() != nil {
+			return errors.New("the migration cannot start until the errors above are fixed")
+		}
+		return err
+	})
+}
+
+func newStartCommand() *cobra.Command {
+	return newStartRequestCommand(&cobra.Command{
+		Use:   "start",
+		Short: "Check the source, then record a migration that loads and follows it",
+		Example: `  TRANSLOAD_SOURCE_PASSWORD=secret transload migrate start --cluster db1:4000 \
+    --source 'mysql://migrator@old-db:3306?ssl-ca=ca.pem' --databases orders,billing --max-rate 200MB`,
+	}, func(ctx context.Context, session *remote, request migration.StartRequest) error {
+		return callAndPrint(ctx, session, admin.StartMigration, request, printMigrationStatus)
+	})
+}
+
+func newMigrationStatusCommand() *cobra.Command {
+	return newRemoteCommand(&cobra.Command{Use: "status", Short: "Show the phase, progress and lag"},
+		func(ctx context.Context, session *remote) error {
+			status, err := session.client.WaitForLeader(ctx)
+			if err == nil {
+				err = printResult(session, status.Migration, printMigrationStatus)
+			}
+			if err == nil && status.Migration.Failure != "" {
+				return errors.New("the migration has stopped")
+			}
+			return err
+		})
+}
+
+func newWaitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "wait", Short: "Show progress until the lag is under one second"}
+	timeout := command.Flags().Duration("timeout", 0, "fail after this long (default: never)")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		display := progress.NewDisplay(session.progressOutput)
+		status, err := session.client.WaitForCatchUp(ctx, display.NewMigrationObserver())
+		display.End(err == nil)
+		if err != nil {
+			return err
+		}
+		return printResult(session, status, printMigrationStatus)
+	})
+}
+
+func newPlainMigrationCommand(operation admin.Operation[admin.Empty, migration.Status], name, summary string) *cobra.Command {
+	return newRemoteCommand(&cobra.Command{Use: name, Short: summary}, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, operation, admin.Empty{}, printMigrationStatus)
+	})
+}
+
+func newResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "resume",
+		Short:   "Continue a paused or stopped migration, optionally from a promoted replica of the source",
+		Example: "  transload migrate resume --cluster db1:4000 --source mysql://migrator@old-replica:3306",
+	}
+	var sourceFlags sourceFlags
+	sourceFlags.register(command)
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		url, err := sourceFlags.resolveURL()
+		if err != nil {
+			return err
+		}
+		return callAndPrint(ctx, session, admin.ResumeMigration, migration.ResumeRequest{SourceURL: url}, printMigrationStatus)
+	})
+}
+
+func newThrottleCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "throttle",
+		Short:   "Change the limit on reads from the source",
+		Example: "  transload migrate throttle --cluster db1:4000 --max-rate 50MB",
+	}
+	var request migration.ThrottleRequest
+	command.Flags().Var((*byteSize)(&request.MaxBytesPerSecond), "max-rate", "bytes per second; 0 is unlimited")
+	requireFlags(command, "max-rate")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.ThrottleMigration, request, printMigrationStatus)
+	})
+}
+
+func newVerifyCommand() *cobra.Command {
+	return newRemoteCommand(&cobra.Command{Use: "verify", Short: "Compare every row with the source, while both keep running"},
+		func(ctx context.Context, session *remote) error {
+			report, err := admin.VerifyMigration.Call(ctx, session.client, admin.Empty{})
+			if err == nil {
+				err = printResult(session, report, printVerifyReport)
+			}
+			if err == nil && !report.IsEqual {
+				return errors.New("the cluster differs from the source")
+			}
+			return err
+		})
+}
+
+func newCutoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cutover",
+		Short:   "Fence the source and enable writes on the cluster",
+		Example: "  transload migrate cutover --cluster db1:4000 --timeout 5s",
+	}
+	var request migration.CutoverRequest
+	addFreezeTimeoutFlag(command, &request.Timeout)
+	command.Flags().BoolVar(&request.ExternalFence, "external-fence", false, "all writes to the source have been stopped by other means")
+	command.Flags().BoolVar(&request.NoReverseStream, "no-reverse-stream", false, "do not make the source follow the cluster; there is then no rollback")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.CutOver, request, printCutoverResult)
+	})
+}
+
+func newAbortCommand() *cobra.Command {
+	command := &cobra.Command{Use: "abort", Short: "Abort the running cutover attempt or, if there is none, the migration"}
+	var request migration.AbortRequest
+	command.Flags().BoolVar(&request.Discard, "discard", false, "also drop the copied databases and the recorded position")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.AbortMigration, request, printMigrationStatus)
+	})
+}
+
+func newRollbackCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rollback", Short: "Fence the cluster and make the source writable again, with all writes"}
+	var request migration.RollbackRequest
+	addFreezeTimeoutFlag(command, &request.Timeout)
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.RollBack, request, printMigrationStatus)
+	})
+}
+
+func addFreezeTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
+	command.Flags().DurationVar(timeout, "timeout", migration.DefaultTimeout, "abort the attempt and lift the fence after this long")
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/progress"
+)
+
+func printMigrationStatus(output io.Writer, status migration.Status) {
+	fields := newTableWriter(output)
+	printField := func(name, value string) {
+		if value != "" {
+			fmt.Fprintf(fields, "%s:\t%s\n", name, value)
+		}
+	}
+	phase := string(status.Phase)
+	if status.Paused {
+		phase += " (paused)"
+	}
+	printField("Migration", phase)
+	printField("Source", status.Source)
+	printField("Databases", strings.Join(status.Databases, ", "))
+	printField("Applied GTID set", status.AppliedGTIDSet)
+	if status.MaxBytesPerSecond > 0 {
+		printField("Throttle", progress.FormatBytes(status.MaxBytesPerSecond)+"/s")
+	}
+	if status.Load != nil {
+		printField("Load", progress.DescribeLoad(status.Load))
+	}
+	if status.Stream != nil {
+		printField("Stream", progress.DescribeStream(status.Stream))
+	}
+	if reverse := status.ReverseStream; reverse != nil {
+		printField("Reverse stream", strings.TrimSpace(fmt.Sprintf("running: %t, %d transactions behind. %s", reverse.Running, reverse.LagTransactions, reverse.Error)))
+	}
+	printField("Retrying after", status.RetryError)
+	printField("Last attempt", status.CutoverFailure)
+	printField("Stopped", status.Failure)
+	_ = fields.Flush()
+	if status.Phase == migration.PhaseLoading && status.Load != nil {
+		printTableProgress(output, status.Load.Tables)
+	}
+}
+
+func printTableProgress(output io.Writer, tables []migration.TableStatus) {
+	writer := newTableWriter(output)
+	defer writer.Flush()
+	fmt.Fprintln(writer, "\nTABLE\tROWS\tBYTES\tESTIMATED BYTES\tCOMPLETE")
+	for _, table := range tables {
+		fmt.Fprintf(writer, "%s.%s\t%s\t%s\t%s\t%t\n", table.Database, table.Name, humanize.Comma(table.CopiedRows),
+			progress.FormatBytes(table.CopiedBytes), progress.FormatBytes(table.EstimatedBytes), table.Complete)
+	}
+}
+
+func printCutoverResult(output io.Writer, result migration.CutoverResult) {
+	fmt.Fprintf(output, "The cluster accepts writes. Final GTID set of the source: %s\n", result.FinalGTIDSet)
+	if result.FreezeSeconds > 0 {
+		fmt.Fprintf(output, "Writes were frozen for %.0f ms.\n", 1000*result.FreezeSeconds)
+	}
+	if result.ReverseStream {
+		fmt.Fprintln(output, "The source follows the cluster: `transload migrate rollback` goes back, `transload migrate finish` ends that.")
+	}
+	for _, note := range result.Notes {
+		fmt.Fprintln(output, note)
+	}
+}
+
+func printPreflightReport(output io.Writer, report *preflight.Report) {
+	if report.SourceVersion != "" {
+		fmt.Fprintf(output, "Source %s: %d tables in %s, about %s rows and %s. Estimated load time: %s.\n", report.SourceVersion,
+			report.TableCount, strings.Join(report.Databases, ", "), humanize.Comma(report.EstimatedRows),
+			progress.FormatBytes(report.EstimatedBytes), time.Duration(report.EstimatedSeconds+1)*time.Second)
+	}
+	for _, finding := range report.Findings {
+		fmt.Fprintln(output, finding)
+	}
+	if report.Err() == nil {
+		fmt.Fprintln(output, "The migration can start.")
+	}
+}
+
+func printVerifyReport(output io.Writer, report *verify.Report) {
+	fmt.Fprintf(output, "Compared %s rows (%s) of %d tables in %.1f s, at %s.\n", humanize.Comma(report.ComparedRows),
+		progress.FormatBytes(report.ComparedBytes), len(report.Tables), report.Seconds, report.GTIDSet)
+	for _, difference := range report.ListDifferences() {
+		fmt.Fprintln(output, difference)
+	}
+	if report.IsEqual {
+		fmt.Fprintln(output, "The cluster equals the source.")
+	}
+}

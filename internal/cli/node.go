@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/secret"
+)
+
+// nodeFlags adds the flags of a cluster member to serverFlags.
+type nodeFlags struct {
+	serverFlags
+	tlsDirectory, peerSecretPath string
+}
+
+func newNodeCommand(version string) *cobra.Command {
+	return addNodeFlags(&cobra.Command{
+		Use:   "node",
+		Short: "Run one node in the foreground",
+		Example: `  transload node --data-dir /var/lib/transload --listen db1:4000 --peer-listen db1:4010 \
+    --peers db1:4010,db2:4010,db3:4010 --tls-dir /etc/transload/tls --password-file /etc/transload/password`,
+	}, version, (*serverFlags).run)
+}
+
+// addNodeFlags completes command with the flags of a node and a body that gets them resolved.
+func addNodeFlags(command *cobra.Command, version string, run func(*serverFlags, *cobra.Command) error) *cobra.Command {
+	var f nodeFlags
+	f.register(command, version)
+	config, flags := &f.config.Consensus, command.Flags()
+	flags.StringVar(&config.SQLAddress, "advertise", "", "SQL `address` that clients use (default: --listen)")
+	flags.StringVar(&config.ListenAddress, "peer-listen", "", "`address` on which to serve other nodes; without it the node is a cluster of one")
+	flags.StringVar(&config.PeerAddress, "peer-advertise", "", "peer `address` that other nodes use (default: --peer-listen)")
+	flags.Var((*nameList)(&config.InitialPeers), "peers", "peer `addresses` of the initial members, or of a cluster to join; used only while --data-dir is empty")
+	flags.StringToStringVar(&config.DialAddresses, "peer-route", nil, "`PEER=ADDRESS`: reach a peer through another address, such as a tunnel's")
+	flags.StringVar(&f.tlsDirectory, "tls-dir", "", "`directory` from `transload certificates`; required for peers on other machines")
+	flags.StringVar(&f.peerSecretPath, "peer-secret-file", "", "`file` with the secret that authenticates loopback peers without TLS (default: the password)")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "time without a leader's messages after which a node campaigns (default 500ms)")
+	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a node that is behind (default: a quarter of the data, at least 2GiB)")
+	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "bytes per second at which to receive a snapshot (default 400MiB)")
+	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "vote at once, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := f.resolve(command.ErrOrStderr()); err != nil {
+			return err
+		}
+		if err := f.resolvePeers(); err != nil {
+			return err
+		}
+		return run(&f.serverFlags, command)
+	}
+	return command
+}
+
+func (f *nodeFlags) resolvePeers() (err error) {
+	config := &f.config.Consensus
+	if config.PeerAddress = cmp.Or(config.PeerAddress, config.ListenAddress); config.PeerAddress == "" {
+		if len(config.InitialPeers) > 0 {
+			return errors.New("--peers requires --peer-listen")
+		}
+		return nil
+	}
+	if err := errors.Join(checkReachable("advertise", config.SQLAddress), checkReachable("peer-advertise", config.PeerAddress),
+		validateAddresses("peers", config.InitialPeers...)); err != nil {
+		return err
+	}
+	switch {
+	case f.tlsDirectory != "":
+		return f.loadCertificates()
+	case f.peerSecretPath != "":
+		config.Secret, err = secret.Read(f.peerSecretPath)
+		return err
+	case f.config.Password == "":
+		return errors.New("peers must authenticate each other: pass --tls-dir, or set the same " + secret.PasswordVariable + " on all nodes")
+	}
+	config.Secret = f.config.Password
+	return nil
+}
+
+// loadCertificates also offers the node's certificate to SQL clients, unless they have one of their own.
+func (f *nodeFlags) loadCertificates() (err error) {
+	if f.config.Consensus.TLS, err = transport.LoadTLSConfig(f.tlsDirectory); err == nil && f.config.ClientTLS == nil {
+		f.config.ClientTLS = &tls.Config{Certificates: f.config.Consensus.TLS.Certificates}
+	}
+	return err
+}
+
+func newCertificatesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "certificates HOST...",
+		Short: "Create the TLS certificates of the nodes on the given hosts",
+		Long: "Creates a certificate authority in --output, unless it has one, and a directory for each HOST.\n" +
+			"Copy that directory to its host and pass it as --tls-dir. Keep the authority's key off the nodes.",
+		Example: "  transload certificates --output tls db1 db2 db3 db4 db5",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	directory := command.Flags().String("output", "", "`directory` of the authority and the certificates")
+	requireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, hosts []string) error {
+		if err := transport.GenerateCertificates(*directory, hosts); err != nil {
+			return err
+		}
+		for _, host := range hosts {
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s to %s.\n", filepath.Join(*directory, host), host)
+		}
+		return nil
+	}
+	return command
+}

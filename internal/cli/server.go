@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/binlogserver"
+	"github.com/transload/transload/internal/node"
+	"github.com/transload/transload/internal/pidfile"
+	"github.com/transload/transload/internal/ports"
+	"github.com/transload/transload/internal/secret"
+)
+
+const (
+	defaultSQLPort      = 4000
+	defaultMemoryBudget = 4 << 30
+	minimumMemoryBudget = 256 << 20
+)
+
+// serverFlags are the flags that `node` and `upstream` share.
+type serverFlags struct {
+	config                         node.Config
+	passwordPath, pagePasswordPath string
+	certificatePath, keyPath       string
+	pidPath, logFormat             string
+	logLevel                       slog.Level
+	exitsWithStdin                 bool
+}
+
+func (f *serverFlags) register(command *cobra.Command, version string) {
+	config, flags := &f.config, command.Flags()
+	config.Version, config.MemoryBudget = version, defaultMemoryBudget
+	addDataDirectoryFlag(command, &config.DataDirectory)
+	addPasswordFlag(command, &f.passwordPath)
+	flags.StringVar(&config.SQLListenAddress, "listen", ports.FormatAddress(defaultSQLPort), "`address` on which to serve SQL")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`address` on which to serve health checks, metrics and the status page")
+	flags.StringVar(&f.pagePasswordPath, "page-password-file", "", "`file` with a password for the status page, which otherwise is served on loopback only")
+	flags.StringVar(&f.certificatePath, "sql-tls-cert", "", "certificate `file` with which to offer TLS to SQL clients")
+	flags.StringVar(&f.keyPath, "sql-tls-key", "", "key `file` of --sql-tls-cert")
+	flags.Var((*byteSize)(&config.MemoryBudget), "memory", "memory budget of the process")
+	flags.DurationVar(&config.BinlogRetention, "retention", binlogserver.DefaultRetention, "age at which the binlog is purged")
+	flags.IntVar(&config.MaxConnections, "max-connections", 4096, "limit on client connections")
+	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", time.Second, "log statements that take longer")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.StringVar(&f.pidPath, "pid-file", "", "`file` in which to record the process id")
+	flags.BoolVar(&f.exitsWithStdin, "exit-with-stdin", false, "stop when standard input is closed")
+	command.MarkFlagsRequiredTogether("sql-tls-cert", "sql-tls-key")
+	command.Args = cobra.NoArgs
+}
+
+// resolve validates the flags and reads the files that they name into f.config.
+func (f *serverFlags) resolve(logOutput io.Writer) (err error) {
+	config := &f.config
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	switch f.logFormat {
+	case "text":
+		config.Logger = slog.New(slog.NewTextHandler(logOutput, options))
+	case "json":
+		config.Logger = slog.New(slog.NewJSONHandler(logOutput, options))
+	default:
+		return fmt.Errorf("--log-format: expected text or json, got %q", f.logFormat)
+	}
+	switch {
+	case config.MemoryBudget < minimumMemoryBudget:
+		return fmt.Errorf("--memory must be at least 256MiB, got %s", (*byteSize)(&config.MemoryBudget))
+	case config.BinlogRetention < time.Second:
+		return fmt.Errorf("--retention must be at least 1s, got %s", config.BinlogRetention)
+	case config.MaxConnections < 1:
+		return fmt.Errorf("--max-connections must be at least 1, got %d", config.MaxConnections)
+	}
+	config.Consensus.SQLAddress = cmp.Or(config.Consensus.SQLAddress, config.SQLListenAddress)
+	if err := validateAddresses("listen", config.SQLListenAddress); err != nil {
+		return err
+	}
+	if config.Password, err = readPassword(f.passwordPath, secret.PasswordVariable); err != nil {
+		return err
+	}
+	if f.pagePasswordPath != "" {
+		if config.PagePassword, err = secret.Read(f.pagePasswordPath); err != nil {
+			return err
+		}
+	}
+	if f.certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		return err
+	}
+	return nil
+}
+
+func (f *serverFlags) run(command *cobra.Command) error {
+	slog.SetDefault(f.config.Logger)
+	if f.pidPath != "" {
+		pidFile, err := pidfile.Acquire(f.pidPath)
+		if err != nil {
+			return err
+		}
+		defer pidFile.Close()
+	}
+	ctx, stop := context.WithCancel(command.Context())
+	defer stop()
+	if f.exitsWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			stop()
+		}()
+	}
+	return node.Run(ctx, f.config)
+}
+
+func newUpstreamCommand(version string) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "upstream",
+		Short:   "Run a single server that acts as a MySQL source, with a row binlog and GTIDs",
+		Example: "  transload upstream --data-dir upstream --listen 127.0.0.1:3307 --retention 24h",
+	}
+	var flags serverFlags
+	flags.register(command, version)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := flags.resolve(command.ErrOrStderr()); err != nil {
+			return err
+		}
+		return flags.run(command)
+	}
+	return command
+}
+
+// checkReachable refuses an address that other machines could not dial.
+func checkReachable(flagName, address string) error {
+	if err := validateAddresses(flagName, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return errors.New("other nodes cannot reach " + address + "; set --" + flagName + " to this machine's HOST:PORT")
+	}
+	return nil
+}

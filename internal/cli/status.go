@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/progress"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newRemoteCommand(&cobra.Command{
+		Use:     "status",
+		Short:   "Show the nodes and the migration",
+		Example: "  transload status --cluster 127.0.0.1:4000 --json",
+	}, func(ctx context.Context, session *remote) error {
+		status, err := session.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return printResult(session, status, printStatus)
+	})
+}
+
+func printStatus(output io.Writer, status admin.Status) {
+	reporter := status.Reporter
+	if status.Leader == "" {
+		fmt.Fprintf(output, "No leader. This is the view of %s, which is %s.\n", reporter.SQLAddress, reporter.Role)
+	} else {
+		fmt.Fprintf(output, "Leader %s, term %d, %s of data.\n", status.Leader, reporter.Term, progress.FormatBytes(reporter.DataBytes))
+	}
+	if reporter.WaitingFor != "" {
+		fmt.Fprintln(output, "It is waiting for:", reporter.WaitingFor)
+	}
+	fmt.Fprintln(output)
+	printMembers(output, status.Nodes)
+	fmt.Fprintln(output)
+	printMigrationStatus(output, status.Migration)
+}
+
+func printMembers(output io.Writer, members []consensus.MemberStatus) {
+	table := newTableWriter(output)
+	defer table.Flush()
+	fmt.Fprintln(table, "SQL ADDRESS\tPEER ADDRESS\tROLE\tLOG INDEX\tAPPLIED INDEX")
+	for _, member := range members {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n", member.SQLAddress, member.PeerAddress, member.Role, member.LastIndex, member.AppliedIndex)
+	}
+}
+
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}

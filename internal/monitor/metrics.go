@@ -1,0 +1,71 @@
+package monitor
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/transload/transload/internal/migration"
+)
+
+// statusCollector exports a node's status. Which metrics exist depends on the role and the phase,
+// so it is an unchecked collector, one that describes nothing.
+type statusCollector struct{ node Node }
+
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status, sink := c.node.GetStatus(), metricSink(metrics)
+	reporter := status.Reporter
+	reachableCount := 0
+	for _, member := range status.Nodes {
+		if member.Reachable {
+			reachableCount++
+		}
+	}
+	sink.addGauge("build_info", "The version of the node, as a label.", 1, prometheus.Labels{"version": reporter.Version})
+	sink.addGauge("is_leader", "Whether this node is the leader.", convertBool(status.IsFromLeader()), nil)
+	sink.addGauge("has_leader", "Whether this node knows a leader.", convertBool(status.Leader != ""), nil)
+	sink.addGauge("members", "Members of the cluster.", float64(len(status.Nodes)), nil)
+	sink.addGauge("members_reachable", "Members that this node has heard from recently.", float64(reachableCount), nil)
+	sink.addGauge("raft_term", "The current Raft term.", float64(reporter.Term), nil)
+	sink.addGauge("raft_commit_index", "The last log index known to be committed.", float64(reporter.CommitIndex), nil)
+	sink.addGauge("raft_applied_index", "The last log index applied on this node.", float64(reporter.AppliedIndex), nil)
+	sink.addGauge("raft_log_bytes", "Disk space of the log and its bulk files.", float64(reporter.LogBytes), nil)
+	sink.addGauge("data_bytes", "Disk space of the database.", float64(reporter.DataBytes), nil)
+	sink.addGauge("receiving_snapshot", "Whether this node is receiving a snapshot.", convertBool(reporter.Snapshot != nil), nil)
+	sink.addMigration(status.Migration)
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) addGauge(name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("transload_"+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (s metricSink) addMigration(status migration.Status) {
+	s.addGauge("migration_phase", "The phase of the migration, as a label.", 1, prometheus.Labels{"phase": string(status.Phase)})
+	s.addGauge("migration_stopped", "Whether the migration has stopped on an error.", convertBool(status.Failure != ""), nil)
+	if load := status.Load; load != nil {
+		s.addGauge("migration_copied_bytes", "Bytes that the load has copied.", float64(load.CopiedBytes), nil)
+		s.addGauge("migration_estimated_bytes", "Estimated size of the load.", float64(load.EstimatedBytes), nil)
+	}
+	if stream := status.Stream; stream != nil {
+		s.addGauge("migration_connected", "Whether the stream is connected to the source.", convertBool(stream.Connected), nil)
+		s.addGauge("migration_lag_seconds", "Age of the oldest unapplied source transaction.", stream.LagSeconds, nil)
+		s.addGauge("migration_lag_transactions", "Source transactions not yet applied.", float64(stream.LagTransactions), nil)
+		s.addGauge("migration_transactions_per_second", "Rate of applied source transactions.", stream.TransactionsPerSecond, nil)
+		if stream.PurgeMarginSeconds != nil {
+			s.addGauge("migration_purge_margin_seconds", "Time until the source may purge an unapplied transaction.", *stream.PurgeMarginSeconds, nil)
+		}
+	}
+	if reverse := status.ReverseStream; reverse != nil {
+		s.addGauge("reverse_stream_running", "Whether the old source follows the cluster.", convertBool(reverse.Running), nil)
+		s.addGauge("reverse_stream_lag_transactions", "Cluster transactions that the old source lacks.", float64(reverse.LagTransactions), nil)
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

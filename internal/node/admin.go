@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/backup"
+	"github.com/transload/transload/internal/command"
+)
+
+func (n *node) newAdminServer() (*admin.Server, error) {
+	server := &admin.Server{}
+	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return n.GetStatus(), nil })
+
+	admin.CheckMigration.Handle(server, n.migration.Check)
+	admin.StartMigration.Handle(server, n.migration.Start)
+	admin.PauseMigration.Handle(server, ignoreRequest(n.migration.Pause))
+	admin.ResumeMigration.Handle(server, n.migration.Resume)
+	admin.ThrottleMigration.Handle(server, n.migration.SetThrottle)
+	admin.VerifyMigration.Handle(server, ignoreRequest(n.migration.Verify))
+	admin.CutOver.Handle(server, n.migration.Cutover)
+	admin.AbortMigration.Handle(server, n.migration.Abort)
+	admin.RollBack.Handle(server, n.migration.Rollback)
+	admin.FinishMigration.Handle(server, ignoreRequest(n.migration.Finish))
+
+	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
+	admin.RemoveMember.Handle(server, adaptMemberChange(n.consensus.RemoveMember))
+	admin.TransferLeadership.Handle(server, adaptMemberChange(n.consensus.TransferLeadership))
+	admin.RequestHash.Handle(server, ignoreRequest(n.requestHash))
+	admin.WaitForHash.Handle(server, n.machine.WaitForHash)
+	return server, n.registerBackup(server)
+}
+
+func ignoreRequest[Response any](handler func(context.Context) (Response, error)) func(context.Context, admin.Empty) (Response, error) {
+	return func(ctx context.Context, _ admin.Empty) (Response, error) { return handler(ctx) }
+}
+
+func adaptMemberChange(change func(ctx context.Context, address string) error) func(context.Context, admin.MemberRequest) (admin.Empty, error) {
+	return func(ctx context.Context, request admin.MemberRequest) (admin.Empty, error) {
+		return admin.Empty{}, change(ctx, request.Address)
+	}
+}
+
+func (n *node) requestHash(ctx context.Context) (uint64, error) {
+	epoch, err := n.pipeline.Epoch()
+	if err != nil {
+		return 0, err
+	}
+	if err := epoch.Commit(ctx, &command.Transaction{Origin: command.OriginInternal, RequestHash: true}); err != nil {
+		return 0, err
+	}
+	return n.machine.State().HashRequestCount, nil
+}
+
+func (n *node) registerBackup(server *admin.Server) error {
+	exporter, err := backup.NewExporter(n.getPath(backupDirectory), func(directory string) (uint64, error) {
+		index, _, _, err := n.machine.Checkpoint(directory)
+		return index, err
+	})
+	if err != nil {
+		return err
+	}
+	admin.BeginBackup.Handle(server, func(ctx context.Context, _ admin.Empty) (backup.Export, error) {
+		// The backup must have every write that was acknowledged before it began, on a follower too.
+		if err := n.consensus.ReadIndex(ctx); err != nil {
+			return backup.Export{}, err
+		}
+		return exporter.Begin()
+	})
+	admin.ReadBackupBlock.Handle(server, func(_ context.Context, request backup.BlockRequest) (backup.Block, error) {
+		return exporter.ReadBlock(request)
+	})
+	admin.EndBackup.Handle(server, func(_ context.Context, exportID string) (admin.Empty, error) {
+		return admin.Empty{}, exporter.End(exportID)
+	})
+	return nil
+}

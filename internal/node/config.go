@@ -1,0 +1,44 @@
+// Package node assembles one Transload server from its subsystems.
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/transload/transload/internal/consensus"
+)
+
+// Config configures Run.
+type Config struct {
+	DataDirectory string
+	// SQLListenAddress is bound, and Consensus.SQLAddress is what other nodes tell clients.
+	SQLListenAddress string
+	// HTTPListenAddress is empty for no health checks, metrics and status page.
+	HTTPListenAddress string
+	// Consensus lacks Directory and Logger, which Run sets.
+	Consensus consensus.Config
+	// ClientTLS is offered to SQL clients. It may be nil.
+	ClientTLS *tls.Config
+	// Password becomes root's when the cluster is new. If it is empty then, one is generated.
+	Password     string
+	PagePassword string
+
+	MemoryBudget       int64
+	BinlogRetention    time.Duration
+	MaxConnections     int
+	SlowQueryThreshold time.Duration
+
+	Version string
+	Logger  *slog.Logger
+}
+
+// The subdirectories of DataDirectory.
+const (
+	consensusDirectory = "raft"
+	stateDirectory     = "state"
+	binlogDirectory    = "binlog"
+	backupDirectory    = "backup"
+	// restoreDirectory exists until a restore is complete.
+	restoreDirectory = "restore"
+)

@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/binlogserver"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/monitor"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/secret"
+	"github.com/transload/transload/internal/sqlengine"
+	"github.com/transload/transload/internal/sqlserver"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/txn"
+)
+
+const (
+	lockFileName      = "LOCK"
+	httpHeaderTimeout = 10 * time.Second
+	// The block cache and the memtables are on the Go heap, so the budget is also the heap's limit,
+	// and collections need not start before that nears.
+	garbageCollectionPercent = 400
+)
+
+type node struct {
+	Config
+	binlog    *binlogserver.Log
+	machine   *statemachine.Machine
+	consensus *consensus.Node
+	pipeline  *commit.Pipeline
+	engine    *sqlengine.Engine
+	migration *migration.Manager
+}
+
+// Run serves until ctx ends, and then hands leadership over. It returns an error if a fault stops the node.
+func Run(ctx context.Context, config Config) error {
+	debug.SetMemoryLimit(config.MemoryBudget)
+	debug.SetGCPercent(garbageCollectionPercent)
+	n := &node{Config: config}
+	if _, err := os.Stat(n.getPath(restoreDirectory)); err == nil {
+		return fmt.Errorf("data directory %s holds an interrupted restore; empty it and restore again", n.DataDirectory)
+	}
+	return n.withStorage(func() error {
+		// Binding comes first, so that a node with a mistaken address never joins the cluster.
+		listener, err := net.Listen("tcp", config.SQLListenAddress)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		if n.consensus, err = consensus.Start(n.getConsensusConfig(), n.machine); err != nil {
+			return err
+		}
+		n.pipeline = commit.NewPipeline(n.consensus, n.machine)
+		defer n.pipeline.Close()
+		return errors.Join(n.serve(ctx, listener), n.consensus.Close())
+	})
+}
+
+// withStorage calls use with the data directory locked, and with the binlog and the state machine open.
+func (n *node) withStorage(use func() error) (err error) {
+	if err := os.MkdirAll(n.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(n.getPath(lockFileName))
+	if err != nil {
+		return fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
+	}
+	defer lock.Close()
+	if n.binlog, err = binlogserver.Open(n.getPath(binlogDirectory), binlogserver.Options{Retention: n.BinlogRetention, Logger: n.Logger}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.binlog.Close()) }()
+	options := statemachine.Options{MemoryBudget: n.MemoryBudget / 2, Observer: n.binlog, Logger: n.Logger}
+	if n.machine, err = statemachine.Open(n.getPath(stateDirectory), options); err != nil {
+		return err
+	}
+	return errors.Join(use(), n.machine.Close())
+}
+
+func (n *node) getPath(name string) string { return filepath.Join(n.DataDirectory, name) }
+
+func (n *node) getConsensusConfig() consensus.Config {
+	config := n.Consensus
+	config.Directory, config.Logger = n.getPath(consensusDirectory), n.Logger
+	return config
+}
+
+func (n *node) serve(ctx context.Context, listener net.Listener) error {
+	server, err := n.newSQLServer(listener)
+	if err != nil {
+		return err
+	}
+	defer n.engine.Close()
+	httpServer := &http.Server{Handler: monitor.NewHandler(n, n.PagePassword, server), ReadHeaderTimeout: httpHeaderTimeout}
+	group, groupContext := errgroup.WithContext(ctx)
+	if n.HTTPListenAddress != "" {
+		httpListener, err := net.Listen("tcp", n.HTTPListenAddress)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return ignoreShutdown(groupContext, httpServer.Serve(httpListener)) })
+	}
+	group.Go(func() error { return ignoreShutdown(groupContext, server.Serve()) })
+	group.Go(func() error { return ignoreShutdown(groupContext, n.migration.Run(groupContext)) })
+	group.Go(func() error { n.releaseAbandonedIndexes(groupContext); return nil })
+	group.Go(func() error { n.serveStatusToPeers(groupContext); return nil })
+	group.Go(func() error {
+		select {
+		case <-groupContext.Done():
+		case <-n.consensus.Done():
+		}
+		// Consensus ends first, so that clients learn the outcome of the commits in progress.
+		_ = httpServer.Close()
+		_ = n.consensus.Close()
+		server.Close()
+		return consensus.ErrClosed // It ends the other goroutines.
+	})
+	n.Logger.Info("node started", "version", n.Version, "sql_address", n.Consensus.SQLAddress, "data_directory", n.DataDirectory)
+	return errors.Join(ignoreShutdown(ctx, group.Wait()), n.consensus.Err())
+}
+
+// releaseAbandonedIndexes frees, in each term of leadership, what interrupted schema changes have left.
+func (n *node) releaseAbandonedIndexes(ctx context.Context) {
+	for {
+		epoch, err := n.pipeline.WaitForEpoch(ctx)
+		if err != nil {
+			return
+		}
+		if err := schemachange.ReleaseAbandonedIDs(ctx, epoch); err != nil {
+			n.Logger.Warn("unfinished indexes are kept until the next schema change", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-epoch.Context().Done():
+		}
+	}
+}
+
+func ignoreShutdown(ctx context.Context, err error) error {
+	if ctx.Err() != nil || errors.Is(err, http.ErrServerClosed) || errors.Is(err, consensus.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
+	binlog := binlogserver.NewServer(n.binlog, n.machine.State, n.consensus.ReadIndex)
+	registry := accounts.NewRegistry(n.machine)
+	n.engine = sqlengine.New(sqlengine.Config{
+		Pipeline: n.pipeline, Transactions: txn.NewManager(n.pipeline), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
+		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, Logger: n.Logger,
+	})
+	n.migration = migration.NewManager(migration.Config{
+		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory,
+		SQLAddress: n.Consensus.SQLAddress, SQLUsesTLS: n.ClientTLS != nil, Logger: n.Logger,
+	})
+	adminServer, err := n.newAdminServer()
+	if err != nil {
+		return nil, err
+	}
+	password, err := n.getBootstrapPassword()
+	if err != nil {
+		return nil, err
+	}
+	return sqlserver.New(sqlserver.Config{
+		Listener: listener, TLS: n.ClientTLS, Engine: n.engine, Accounts: registry, Pipeline: n.pipeline, Cluster: n.consensus,
+		Binlog: binlog, Admin: adminServer.Execute, BootstrapPassword: password,
+		MaxConnections: n.MaxConnections, SlowQueryThreshold: n.SlowQueryThreshold, Logger: n.Logger,
+	})
+}
+
+// getBootstrapPassword generates a password if none is given and this node may yet have to create root.
+func (n *node) getBootstrapPassword() (string, error) {
+	if n.Password != "" || n.hasAccounts() {
+		return n.Password, nil
+	}
+	path := n.getPath(secret.PasswordFileName)
+	n.Logger.Warn("no password is set: if this node is the first leader of a new cluster, root gets the password in this file", "path", path)
+	return secret.ReadOrGenerate(path)
+}
+
+func (n *node) hasAccounts() bool { return n.machine.State().Record(accounts.RecordName) != nil }

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/consensus"
+)
+
+const (
+	// statusService is the peer service that answers each connection with a status.
+	statusService      = "status"
+	statusWriteTimeout = 5 * time.Second
+)
+
+func (n *node) GetStatus() admin.Status {
+	status := n.consensus.Status()
+	leader, _ := n.consensus.Leader()
+	return admin.Status{
+		Leader: leader.SQLAddress, Nodes: status.Members, Migration: n.migration.Status(),
+		Reporter: admin.Reporter{
+			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
+			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+			DataBytes: n.machine.Size(), LogBytes: status.LogBytes,
+		},
+	}
+}
+
+func (n *node) FetchLeaderStatus(ctx context.Context) (status admin.Status, err error) {
+	if status = n.GetStatus(); status.IsFromLeader() {
+		return status, nil
+	}
+	leader, isKnown := n.consensus.Leader()
+	if !isKnown {
+		return status, consensus.ErrNoQuorum
+	}
+	connection, err := n.consensus.Dial(ctx, leader, statusService)
+	if err != nil {
+		return status, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	var leaderStatus admin.Status
+	err = json.NewDecoder(connection).Decode(&leaderStatus)
+	return leaderStatus, err
+}
+
+func (n *node) serveStatusToPeers(ctx context.Context) {
+	listener := n.consensus.Listen(statusService)
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer connection.Close()
+			_ = connection.SetWriteDeadline(time.Now().Add(statusWriteTimeout))
+			_ = json.NewEncoder(connection).Encode(n.GetStatus())
+		}()
+	}
+}
+
+// CheckReady also requires the accounts, which the first leader creates.
+func (n *node) CheckReady(ctx context.Context) error {
+	if err := n.consensus.ReadIndex(ctx); err != nil {
+		return err
+	}
+	if !n.hasAccounts() {
+		return errors.New("the first leader has not created root yet")
+	}
+	return nil
+}
