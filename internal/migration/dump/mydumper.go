@@ -21,8 +21,9 @@ var (
 	fileNamePattern = regexp.MustCompile(`^([^.]+?)(?:\.(.+?))?(?:-(schema(?:-create|-view|-post|-triggers)?)|(?:\.\d+)*)\.sql(?:\.gz|\.zst)?$`)
 )
 
-// schemaFileOrder lists the kinds of schema files in the order of their execution.
-var schemaFileOrder = []string{"schema-create", "schema", "schema-post", "schema-view", "schema-triggers"}
+// schemaFileOrder lists the kinds of schema files in the order of their execution. The files of
+// routines and triggers are not read: their statements cannot be told apart by SQL's rules.
+var schemaFileOrder = []string{"schema-create", "schema", "schema-view"}
 
 type mydumperFile struct{ path, database, table, kind string }
 
@@ -55,7 +56,7 @@ func openMydumper(directory string) (*Dump, error) {
 		file := mydumperFile{path: path, database: match[1], table: match[2], kind: match[3]}
 		if file.kind == "" {
 			dump.dataScripts = append(dump.dataScripts, file.newScript())
-		} else {
+		} else if slices.Contains(schemaFileOrder, file.kind) {
 			schemaFiles = append(schemaFiles, file)
 		}
 		if file.kind == "schema-view" {

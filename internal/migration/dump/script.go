@@ -23,8 +23,6 @@ type Statement struct {
 	// Database is the default database.
 	Database string
 	SQLMode  string
-	// Collation is the name of collation_connection, or empty.
-	Collation string
 }
 
 // Handler receives the content of a dump. ExecuteDDL is never called concurrently with itself, and
@@ -38,7 +36,7 @@ var (
 	versionCommentPattern = regexp.MustCompile(`/\*!\d*|\*/`)
 	gtidPurgedPattern     = regexp.MustCompile(`(?is)^(?:/\*\s*)?SET\s+@@GLOBAL\.GTID_PURGED\s*=\s*(?:/\*!\d+\s*'\+'\s*\*/)?\s*'\+?([^']*)'`)
 	headerDatabasePattern = regexp.MustCompile(`^-- Host: .*\sDatabase: (.*?)\r?$`)
-	assignmentPattern     = regexp.MustCompile(`(?i)(?:^SET|,)\s*(?:SESSION\s+|@@SESSION\.|@@)?(NAMES|sql_mode|time_zone|collation_connection)(?:\s*=\s*|\s+)('[^']*'|[@\w]+)`)
+	assignmentPattern     = regexp.MustCompile(`(?i)(?:^SET|,)\s*(?:SESSION\s+|@@SESSION\.|@@)?(NAMES|sql_mode|time_zone)(?:\s*=\s*|\s+)('[^']*'|[@\w]+)`)
 	ignoredPattern        = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
 )
 
@@ -203,8 +201,6 @@ func (s *script) applyAssignments(code string) error {
 			}
 		case "sql_mode":
 			s.session.SQLMode = strings.ToUpper(value)
-		case "collation_connection":
-			s.session.Collation = value
 		case "time_zone":
 			// Events set their own zone and restore it.
 			if s.timeZone == "" {

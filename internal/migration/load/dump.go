@@ -67,18 +67,8 @@ func (l *loader) startDump(ctx context.Context, conn *source.Conn, currentStage 
 	}
 	schema.Definitions = slices.DeleteFunc(schema.Definitions, func(definition source.Definition) bool { return definition.Kind != source.KindDatabase })
 	state := l.epoch.State()
-	removal := &catalog.Change{BaseVersion: state.Catalog.Version}
-	for _, table := range state.Catalog.AllTables() {
-		if l.includesDatabase(table.Database) {
-			removal.DropTables = append(removal.DropTables, table.ID)
-		}
-	}
-	for _, object := range state.Catalog.AllObjects() {
-		if l.includesDatabase(object.Database) {
-			removal.DropObjects = append(removal.DropObjects, object.Key())
-		}
-	}
-	emptied, err := state.Catalog.Apply(removal)
+	// No table is complete before the end of the dump.
+	emptied, err := l.keepCompleteTables(state)
 	if err != nil {
 		return err
 	}
@@ -110,10 +100,8 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 	if statement.Database == "" && len(l.options.Databases) == 1 {
 		statement.Database = l.options.Databases[0]
 	}
-	session, err := newDefinitionSession(statement.Database, statement.SQLMode, statement.Collation)
-	if err != nil {
-		return err
-	}
+	// Views and stored programs only let the stream's DDL find them; the source's definitions replace them.
+	session := ddl.Session{Database: statement.Database, SQLMode: statement.SQLMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition}
 	classification, err := ddl.Classify(session, statement.SQL)
 	if err != nil {
 		return err

@@ -45,9 +45,12 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	if definition.Kind == source.KindDatabase {
 		basis = catalog.New()
 	}
-	session, err := newDefinitionSession(definition.Database, definition.SQLMode, definition.Collation)
-	if err != nil {
-		return err
+	session := ddl.Session{Database: definition.Database, SQLMode: definition.SQLMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition}
+	if definition.Collation != "" {
+		var isSupported bool
+		if session.Collation, isSupported = catalog.LookupCollation(definition.Collation); !isSupported {
+			return fmt.Errorf("collation_connection %s is not supported", definition.Collation)
+		}
 	}
 	result, err := ddl.Plan(basis, session, definition.SQL)
 	if err != nil {
@@ -70,33 +73,22 @@ func appendCounters(counters []command.CounterAdvance, result *ddl.Result) []com
 	return counters
 }
 
-// newDefinitionSession returns the session for the text that SHOW CREATE prints. collationName may be empty.
-func newDefinitionSession(database, sqlMode, collationName string) (ddl.Session, error) {
-	session := ddl.Session{Database: database, SQLMode: sqlMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition}
-	if collationName != "" {
-		var isSupported bool
-		if session.Collation, isSupported = catalog.LookupCollation(collationName); !isSupported {
-			return session, fmt.Errorf("collation_connection %s is not supported", collationName)
-		}
-	}
-	return session, nil
-}
-
-// dropTablesWithoutRows removes the tables that a dump has not filled, so that they get the source's
-// definitions. Those of a dump have rounded FLOAT defaults.
-func (l *loader) dropTablesWithoutRows(state *statemachine.State) (*catalog.Catalog, error) {
+// keepCompleteTables removes everything else of the migrated databases, so that it gets the source's
+// definition. A dump rounds FLOAT defaults, and may lack routines or their sql_mode.
+func (l *loader) keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 	change := &catalog.Change{BaseVersion: state.Catalog.Version}
 	for _, table := range state.Catalog.AllTables() {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err
 		}
-		if record.isComplete() || !l.includesDatabase(table.Database) {
-			continue
+		if !record.isComplete() && l.includesDatabase(table.Database) {
+			change.DropTables = append(change.DropTables, table.ID)
 		}
-		change.DropTables = append(change.DropTables, table.ID)
-		for _, trigger := range state.Catalog.Triggers(table) {
-			change.DropObjects = append(change.DropObjects, trigger.Key())
+	}
+	for _, object := range state.Catalog.AllObjects() {
+		if l.includesDatabase(object.Database) {
+			change.DropObjects = append(change.DropObjects, object.Key())
 		}
 	}
 	return state.Catalog.Apply(change)
@@ -120,7 +112,7 @@ func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *
 	}
 	base := state.Catalog
 	if currentStage == stageReconcile {
-		if base, err = l.dropTablesWithoutRows(state); err != nil {
+		if base, err = l.keepCompleteTables(state); err != nil {
 			return err
 		}
 	}

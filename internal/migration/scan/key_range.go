@@ -127,6 +127,8 @@ func FormatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
 		return "NULL", nil
 	case t.Kind.HasLabels() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear:
 		return strconv.FormatUint(rowcodec.DecodeUint(t, value), 10), nil
+	case t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble:
+		return strconv.FormatFloat(rowcodec.DecodeFloat(value), 'g', -1, 64), nil
 	case t.Kind.IsText() && strings.HasPrefix(t.Collation.CharsetName(), "utf8") && utf8.Valid(value):
 		return catalog.QuoteString(string(value)), nil
 	case t.Kind.IsText():

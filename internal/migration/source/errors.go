@@ -45,7 +45,8 @@ func IsTransient(err error) bool {
 		case mysql.ER_CON_COUNT_ERROR, mysql.ER_SERVER_SHUTDOWN, mysql.ER_ABORTING_CONNECTION, mysql.ER_NET_READ_ERROR,
 			mysql.ER_NET_READ_INTERRUPTED, mysql.ER_NET_ERROR_ON_WRITE, mysql.ER_NET_WRITE_INTERRUPTED,
 			mysql.ER_TOO_MANY_USER_CONNECTIONS, mysql.ER_USER_LIMIT_REACHED, sqlerror.LockWaitTimeout, sqlerror.Deadlock,
-			sqlerror.QueryInterrupted, sqlerror.OptionPrevents, queryTimeout, sessionWasKilled, clientInteractionTimeout:
+			sqlerror.QueryInterrupted, sqlerror.OptionPrevents, sqlerror.TableDefinitionStale,
+			queryTimeout, sessionWasKilled, clientInteractionTimeout:
 			return true
 		}
 		return false
