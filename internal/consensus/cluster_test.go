@@ -3,12 +3,15 @@ package consensus
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +34,11 @@ const (
 	testDirectory       = "/consensus"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
+func TestMain(m *testing.M) {
+	// The tests mostly wait for timers, so more of them than cores can run at once.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(6, runtime.GOMAXPROCS(0))))
+	goleak.VerifyTestMain(m, goleak.IgnoreCurrent())
+}
 
 // testCluster runs nodes in this process, on crashable in-memory filesystems and
 // loopback TCP, with a proxy for each ordered pair.
@@ -108,7 +115,10 @@ func newTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *
 func startTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *testCluster {
 	cluster := newTestCluster(t, nodeCount, configure...)
 	cluster.startNodes(cluster.nodes...)
-	cluster.writeValues(1, 0)
+	cluster.waitUntil("the first configuration is applied", func() bool {
+		_, _, configuration := cluster.nodes[0].node().list.Applied()
+		return configuration != nil
+	})
 	cluster.requireConverged(cluster.nodes...)
 	return cluster
 }

@@ -3,7 +3,7 @@ package consensus
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/transload/transload/internal/consensus/membership"
@@ -92,7 +92,7 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 	leader, hasLeader := result.findLeader(known.ClusterID)
 	switch {
 	case previous.ID == n.identity.ID && known.Quorum() == 1 && !previous.Learner, self.PeerAddress == "":
-		return nil, fmt.Errorf("%w, and no other voter has them; %s", errLostEntries, overrideHint)
+		return nil, errors.New("the data directory is an old copy that lacks acknowledged writes, and there is no other voter; to accept their loss, start the node once with --trust-disk")
 	case !isAdmitted && slices.Contains(known.RemovedIDs, n.identity.ID):
 		return nil, newRemovedError(self.PeerAddress)
 	case !isAdmitted:

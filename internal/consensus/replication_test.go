@@ -73,16 +73,17 @@ func TestProposeBlocksWhileTheWindowIsFull(t *testing.T) {
 	cluster := startTestCluster(t, 1, withoutListener, func(node *testNode) { node.config.segmentSize = 1 << 20 })
 	leader, term := cluster.waitForLeader(cluster.nodes...)
 	leader.node().list.applyGate.Lock()
-	for range proposalWindowSize / (proposalOverhead + 1) {
-		_, err := leader.node().Propose(cluster.ctx, term, []byte{0}, nil)
-		require.NoError(t, err)
+	var err error
+	for count := 0; err == nil && count <= proposalWindowSize/proposalOverhead; count++ {
+		ctx, cancel := context.WithTimeout(cluster.ctx, 3*testElectionTimeout)
+		value := cluster.newValue()
+		if _, err = leader.node().Propose(ctx, term, []byte(value), nil); err != nil {
+			cluster.recordOutcome(value, err)
+		}
+		cancel()
 	}
-	ctx, cancel := context.WithTimeout(cluster.ctx, 3*testElectionTimeout)
-	defer cancel()
-	_, err := leader.node().Propose(ctx, term, padValue("refused", proposalOverhead), nil)
 	leader.node().list.applyGate.Unlock()
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	cluster.recordOutcome("refused", err)
 	cluster.requireConverged(leader)
 }
 

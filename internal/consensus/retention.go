@@ -69,7 +69,7 @@ func (r *replica) compactLog() error {
 			return fmt.Errorf("flush the state machine: %w", err)
 		}
 	}
-	if time.Since(node.startTime) < startupGracePeriod*node.config.ElectionTimeout {
+	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod*node.config.ElectionTimeout {
 		return nil
 	}
 	index, throttledRate := r.planRetention()

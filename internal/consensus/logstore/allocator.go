@@ -70,7 +70,10 @@ func createSegment(options Options, number uint64, recycledPath string) (_ *segm
 	if err := created.file.Sync(); err != nil {
 		return nil, err
 	}
-	return created, diskfile.RenameDurably(options.FS, path, options.segmentPath(number))
+	if err := diskfile.RenameDurably(options.FS, path, options.segmentPath(number)); err != nil {
+		return nil, err
+	}
+	return created, nil
 }
 
 // fillWithZeros extends file to size bytes.

@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+const slowSnapshotFileCount = 32
+
+// withSlowSnapshots makes a transfer take about two seconds.
+func withSlowSnapshots(node *testNode) {
+	node.paddingFileCount = slowSnapshotFileCount
+	node.config.SnapshotBytesPerSecond = slowSnapshotFileCount * paddingFileSize / 2
+}
+
+// leaveBehind stops node and compacts the other nodes' logs beyond its own.
+func (c *testCluster) leaveBehind(node *testNode) {
+	c.t.Helper()
+	for _, other := range c.listOthers(node) {
+		c.waitUntil("the node does not pin the log", func() bool {
+			last, reachable := other.node().loadReport(node.node().Self().ID)
+			return reachable && !last.isPinning && !node.node().buildReport().isPinning
+		})
+	}
+	lastIndex := node.node().Status().LastIndex
+	node.kill()
+	c.compactBeyond(lastIndex+10, c.listOthers(node)...)
+}
+
+func (n *testNode) waitForSnapshotProgress() SnapshotStatus {
+	var progress *SnapshotStatus
+	n.cluster.waitUntil("a quarter of a snapshot is received", func() bool {
+		progress = n.node().Status().Snapshot
+		return progress != nil && progress.ReceivedBytes > progress.TotalBytes/4
+	})
+	return *progress
+}
+
+func (c *testCluster) findByAddress(address string) *testNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.config.PeerAddress == address })]
+}
+
+// countStagedFiles counts the snapshot files that node finishes from now on.
+func countStagedFiles(node *testNode) *atomic.Int64 {
+	count := &atomic.Int64{}
+	node.setInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.HasSuffix(operation.Path, "/partial") {
+			count.Add(1)
+		}
+		return nil
+	})
+	return count
+}
+
+func TestOneSnapshotSufficesWhileTheLogGrowsAndCompacts(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	stopWriters := cluster.startWriters(2, 4<<10)
+	cluster.startNodes(behind)
+	behind.waitForSnapshotProgress()
+	require.ErrorIs(t, behind.node().ConfirmCaughtUp(cluster.ctx), ErrBehind)
+	cluster.waitUntil("the follower answers reads", func() bool { return behind.node().ReadIndex(cluster.ctx) == nil })
+	require.Equal(t, 1, behind.node().list.loadInstallCount())
+	stopWriters()
+	cluster.requireConverged(cluster.nodes...)
+
+	cluster.compactBeyond(behind.node().Status().LastIndex, cluster.nodes...)
+	for _, node := range cluster.nodes {
+		checkpoints, err := node.disk.List(testDirectory + "/" + outgoingDirectoryName)
+		require.NoError(t, err)
+		require.Empty(t, checkpoints)
+	}
+}
+
+func TestSnapshotResumesAfterTheReceiverLosesPower(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	cluster.startNodes(behind)
+	behind.waitForSnapshotProgress()
+	behind.cutPower(nil)
+	stagedCount := countStagedFiles(behind)
+	cluster.startNodes(behind)
+	cluster.requireConverged(cluster.nodes...)
+	require.Less(t, stagedCount.Load(), int64(slowSnapshotFileCount))
+}
+
+func TestSnapshotResumesAfterTheSenderLosesPower(t *testing.T) {
+	cluster := startTestCluster(t, 5, withShortRetention, withSlowSnapshots, func(node *testNode) { node.config.ElectionTimeout *= 3 })
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	stagedCount := countStagedFiles(behind)
+	cluster.startNodes(behind)
+	sender := cluster.findByAddress(behind.waitForSnapshotProgress().Source)
+	sender.cutPower(nil)
+	cluster.startNodes(sender)
+	cluster.requireConverged(cluster.nodes...)
+	require.EqualValues(t, slowSnapshotFileCount+1, stagedCount.Load())
+}
+
+func TestSnapshotMovesToAnotherSourceWhenTheSenderIsGone(t *testing.T) {
+	cluster := startTestCluster(t, 5, withShortRetention, withSlowSnapshots)
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	cluster.startNodes(behind)
+	sender := cluster.findByAddress(behind.waitForSnapshotProgress().Source)
+	sender.kill()
+	cluster.requireConverged(cluster.listOthers(sender)...)
+}
+
+func TestSnapshotWaitsForFreeDiskSpace(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	var isFull atomic.Bool
+	isFull.Store(true)
+	behind.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: paddingFileSize, TotalBytes: 1 << 30})
+	behind.setInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpGetDiskUsage && !isFull.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	cluster.startNodes(behind)
+	cluster.waitUntil("the status names the missing space", func() bool { return strings.Contains(behind.node().Status().WaitingFor, "free disk space") })
+	isFull.Store(false)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestPinnedLogThrottlesWritesNearTheDiskBudget(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots, func(node *testNode) {
+		node.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4 << 20, TotalBytes: 1 << 30})
+	})
+	behind := cluster.nodes[0]
+	cluster.leaveBehind(behind)
+	cluster.startNodes(behind)
+	behind.waitForSnapshotProgress()
+	behind.kill() // The pin outlasts a restart of the receiver.
+	isThrottled := func(node *testNode) bool {
+		queue := node.node().proposals
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.bytesPerSecond > 0
+	}
+	cluster.waitUntil("writes are throttled", func() bool {
+		cluster.writeValues(1, 32<<10)
+		return slices.ContainsFunc(cluster.listOthers(behind), isThrottled)
+	})
+	cluster.startNodes(behind)
+	cluster.requireConverged(cluster.nodes...)
+	require.Equal(t, 1, behind.node().list.loadInstallCount())
+	cluster.waitUntil("the throttle is lifted", func() bool { return !slices.ContainsFunc(cluster.nodes, isThrottled) })
+}
+
+func TestSnapshotReplacesAConflictingLog(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention)
+	var old *testNode
+	cluster.waitUntil("an isolated leader has a long uncommitted log", func() bool {
+		var term uint64
+		cluster.setPartition()
+		old, term = cluster.waitForLeader(cluster.nodes...)
+		cluster.setPartition(old)
+		for range 3000 {
+			if _, err := old.node().Propose(cluster.ctx, term, []byte("conflicting"), nil); err != nil {
+				return false
+			}
+		}
+		return true
+	})
+	cluster.refused = append(cluster.refused, "conflicting")
+	cluster.compactBeyond(old.node().Status().CommitIndex+10, cluster.listOthers(old)...)
+	require.Greater(t, old.node().Status().LastIndex, cluster.listOthers(old)[0].node().Status().LastIndex)
+	cluster.setPartition()
+	cluster.requireConverged(cluster.nodes...)
+	require.Equal(t, 1, old.node().list.loadInstallCount())
+}
+
+func TestNodeWhoseTablesWereDeletedInstallsASnapshot(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention)
+	cluster.compactBeyond(10, cluster.nodes...)
+	node := cluster.nodes[0]
+	node.kill()
+	require.NoError(t, node.disk.Remove(machineStatePath))
+	cluster.startNodes(node)
+	cluster.requireConverged(cluster.nodes...)
+	require.Equal(t, 1, node.node().list.loadInstallCount())
+}
