@@ -203,7 +203,9 @@ func (b *tableBuilder) resolveColumn(definition *syntax.Column) catalog.Column {
 	if definition.Default != nil {
 		column.Default = b.resolveDefault(&column, definition.Default)
 	}
-	if column.Default == nil && column.Nullable && column.Generated == nil && !column.AutoIncrement {
+	// SHOW CREATE TABLE prints DEFAULT NULL for all other types unless the default was dropped.
+	hasImplicitDefault := b.session.Origin != OriginDefinition || column.Type.Kind == catalog.KindText || column.Type.Kind == catalog.KindBlob
+	if hasImplicitDefault && column.Default == nil && column.Nullable && column.Generated == nil && !column.AutoIncrement {
 		column.Default = &catalog.Default{}
 	}
 	column.OnUpdateCurrentTimestamp = definition.OnUpdateScale != nil

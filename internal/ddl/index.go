@@ -37,7 +37,12 @@ func (b *tableBuilder) buildIndexes() {
 			b.fail(1069, "Too many keys specified; max %d keys allowed", maxIndexCount)
 		}
 	}
+	// MySQL ranks an index before a later primary key makes its columns NOT NULL.
+	ranks := map[*catalog.Index]int{}
 	for i, index := range indexes {
+		if b.session.Origin != OriginDefinition {
+			ranks[index] = b.getIndexRank(index)
+		}
 		if index.Name == "" {
 			index.Name = b.generateIndexName(index, indexes[:i])
 		}
@@ -54,7 +59,7 @@ func (b *tableBuilder) buildIndexes() {
 	for _, index := range indexes {
 		b.checkIndex(index, slices.Contains(oldIndexes, index))
 	}
-	slices.SortStableFunc(indexes, func(x, y *catalog.Index) int { return cmp.Compare(b.getIndexRank(x), b.getIndexRank(y)) })
+	slices.SortStableFunc(indexes, func(x, y *catalog.Index) int { return ranks[x] - ranks[y] })
 	for ordinal, index := range indexes {
 		index.Ordinal = ordinal
 	}

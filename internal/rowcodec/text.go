@@ -210,6 +210,12 @@ const (
 	doubleDisplayWidth = 22
 )
 
+// FitsDisplayWidth reports whether the result of AppendText is also what MySQL makes of the value when
+// it converts it to a string. MySQL shortens a FLOAT or DOUBLE there, though not in a result set.
+func FitsDisplayWidth(t *catalog.Type, text []byte) bool {
+	return t.Precision > 0 || (t.Kind != catalog.KindFloat || len(text) <= floatDisplayWidth) && (t.Kind != catalog.KindDouble || len(text) <= doubleDisplayWidth)
+}
+
 func appendNumberText(dst []byte, t *catalog.Type, value Value) (text []byte, err error) {
 	var width int
 	switch {

@@ -128,6 +128,11 @@ func (e *weightEncoder) appendKeyFromWeights(dst, text []byte) []byte {
 	// The weight string is kept in dst while the codes are appended after it.
 	start := len(dst)
 	dst = e.collation.WeightString(dst, text, 0)
+	// Zero weights separate levels. Without the trailing ones, a string of ignorable characters equals
+	// the empty string, whose weight string has none.
+	for !e.padsSpace && e.weightSize == 2 && len(dst) > start && dst[len(dst)-1]|dst[len(dst)-2] == 0 {
+		dst = dst[:len(dst)-2]
+	}
 	end, spaceCount := len(dst), 0
 	for offset := start; offset < end; offset += e.weightSize {
 		weight := decodeBigEndian(dst[offset : offset+e.weightSize])

@@ -27,7 +27,7 @@ func (c converter) formatSource(value rowcodec.Value) ([]byte, catalog.Collation
 		return d.AppendDateTimeText(nil, c.from.Scale), catalog.CollationDefault
 	}
 	text, err := rowcodec.AppendText(nil, c.from, value)
-	if err != nil {
+	if err != nil || !rowcodec.FitsDisplayWidth(c.from, text) {
 		return nil, 0
 	}
 	if c.from.Kind.HasLabels() {

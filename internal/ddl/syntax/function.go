@@ -55,8 +55,6 @@ func formatCall(name string, arguments []operand) operand {
 		name, arguments = "locate", []operand{arguments[1], first}
 	case "round/1", "week/1":
 		arguments = append(arguments, operand{text: "0"})
-	case "if/3":
-		arguments[0] = first.toCondition()
 	}
 	call := operand{text: name + "(" + joinOperands(arguments) + ")", isBoolean: booleanFunctions[name]}
 	if len(arguments) == 1 {

@@ -59,7 +59,7 @@ CREATE TABLE e (a varchar(10000), b varchar(10000))
 CREATE TABLE e (a int) engine=nope
 CREATE TABLE e (`a ` int)
 CREATE TABLE e (aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa int)
-CREATE TABLE e (select int)
+CREATE TABLE e (order int)
 CREATE TABLE e (a int,)
 CREATE TABLE e (a varchar)
 CREATE TABLE e (a int) garbage

@@ -32,7 +32,7 @@ func (a *arena) release() {
 
 func (a *arena) allocateNodes(count int) []Node {
 	if cap(a.nodes)-len(a.nodes) < count {
-		a.nodes = make([]Node, 0, max(count, min(2*cap(a.nodes), maxPooledNodeCount)))
+		a.nodes = make([]Node, 0, max(count, min(2*cap(a.nodes)+8, maxPooledNodeCount)))
 	}
 	start := len(a.nodes)
 	a.nodes = a.nodes[:start+count]

@@ -43,14 +43,13 @@ func parseDocument(dst, text []byte, keepsDecimal bool) ([]byte, error) {
 	if p.skipSpace(); p.offset == len(text) {
 		return nil, p.newError("The document is empty.")
 	}
-	var root Node
-	if err := p.parseValue(&root, 0); err != nil {
+	if err := p.parseValue(nil, 0); err != nil {
 		return nil, err
 	}
 	if p.skipSpace(); p.offset < len(text) {
 		return nil, p.newError("The document root must not be followed by other values.")
 	}
-	return Append(dst, &root)
+	return Append(dst, &p.pending[0])
 }
 
 func (p *parser) newError(cause string) error { return &SyntaxError{Cause: cause, Offset: p.offset} }
@@ -73,14 +72,17 @@ func (p *parser) accept(expected byte) bool {
 	return false
 }
 
-func (p *parser) parseValue(n *Node, depth int) (err error) {
+// parseValue appends the next value to p.pending.
+func (p *parser) parseValue(key []byte, depth int) (err error) {
+	p.pending = append(p.pending, Node{Key: key})
+	n := &p.pending[len(p.pending)-1]
 	switch p.skipSpace() {
 	case '{':
 		n.Kind = KindObject
-		return p.parseContainer(n, '}', depth)
+		return p.parseChildren(KindObject, '}', depth)
 	case '[':
 		n.Kind = KindArray
-		return p.parseContainer(n, ']', depth)
+		return p.parseChildren(KindArray, ']', depth)
 	case '"':
 		n.Kind = KindString
 		n.Bytes, err = p.parseString()
@@ -101,7 +103,8 @@ func (p *parser) parseValue(n *Node, depth int) (err error) {
 	return nil
 }
 
-func (p *parser) parseContainer(n *Node, closer byte, depth int) (err error) {
+// parseChildren completes the container that is last in p.pending.
+func (p *parser) parseChildren(kind Kind, closer byte, depth int) (err error) {
 	if depth >= MaxDepth {
 		return ErrTooDeep
 	}
@@ -111,31 +114,31 @@ func (p *parser) parseContainer(n *Node, closer byte, depth int) (err error) {
 	}
 	start := len(p.pending)
 	for {
-		var child Node
-		if n.Kind == KindObject {
+		var key []byte
+		if kind == KindObject {
 			if p.skipSpace() != '"' {
 				return p.newError("Missing a name for object member.")
 			}
-			if child.Key, err = p.parseString(); err != nil {
+			if key, err = p.parseString(); err != nil {
 				return err
 			}
 			if p.skipSpace(); !p.accept(':') {
 				return p.newError("Missing a colon after a name of object member.")
 			}
 		}
-		if err := p.parseValue(&child, depth+1); err != nil {
+		if err := p.parseValue(key, depth+1); err != nil {
 			return err
 		}
-		p.pending = append(p.pending, child)
 		if p.skipSpace(); p.accept(closer) {
 			break
 		} else if p.accept(',') {
 			continue
-		} else if n.Kind == KindObject {
+		} else if kind == KindObject {
 			return p.newError("Missing a comma or '}' after an object member.")
 		}
 		return p.newError("Missing a comma or ']' after an array element.")
 	}
+	n := &p.pending[start-1]
 	n.Children = p.allocateNodes(len(p.pending) - start)
 	copy(n.Children, p.pending[start:])
 	clear(p.pending[start:])
