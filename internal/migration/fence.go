@@ -15,7 +15,11 @@ import (
 const controlLock = "'transload.control'"
 
 // MySQL error numbers.
-const errorNoSuchThread = 1094
+const (
+	errorNoSuchThread = 1094
+	// errorNotConvertible comes from INNODB_TRX while any statement has a supplementary character.
+	errorNotConvertible = 3854
+)
 
 // controlSession is the only way in which a leader changes the source. It holds controlLock, it has
 // confirmed leadership, phase and attempt after taking the lock, and it never reconnects. A successor
@@ -154,10 +158,10 @@ func (s controlSession) drainXATransactions(ctx context.Context) error {
 			"trx_rows_modified > 0 OR (trx_mysql_thread_id = CONNECTION_ID() AND trx_query LIKE '%%%d%%')", time.Now().UnixNano()))
 		if source.IsAccessDenied(err) {
 			return fmt.Errorf("%w; the source runs XA transactions, so grant PROCESS and CONNECTION_ADMIN to the source account", err)
-		} else if err != nil {
+		} else if err != nil && source.GetErrorNumber(err) != errorNotConvertible {
 			return err
 		}
-		if len(rows) == 1 && rows[0][1] == "0" {
+		if err == nil && len(rows) == 1 && rows[0][1] == "0" {
 			return s.Execute(ctx, "COMMIT")
 		}
 		for _, row := range rows {

@@ -46,9 +46,7 @@ func (m *Manager) Run(ctx context.Context) error {
 			return err
 		}
 		current := newTerm(ctx, m, epoch)
-		m.term.Store(current)
 		current.run()
-		m.term.Store(nil)
 	}
 }
 

@@ -28,6 +28,8 @@ type record struct {
 	DumpPath          string        `json:"dump_path,omitempty"`
 	MaxBytesPerSecond int64         `json:"max_bytes_per_second,omitempty"`
 	StartedAt         time.Time     `json:"started_at,omitzero"`
+	// ServerUUID is that of the cluster that wrote the record.
+	ServerUUID string `json:"server_uuid"`
 	// RunNumber increases with every start and resume.
 	RunNumber uint64 `json:"run_number"`
 	Paused    bool   `json:"paused,omitempty"`
@@ -84,6 +86,7 @@ func readRecord(state *statemachine.State) (record, error) {
 
 // addToTransaction makes transaction store r, on the condition that the record is still as in state.
 func (r *record) addToTransaction(transaction *command.Transaction, state *statemachine.State) error {
+	r.ServerUUID = gtid.FormatUUID(state.ServerUUID)
 	encoded, err := json.Marshal(r)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/migration/follow"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/statemachine"
 )
@@ -55,6 +56,15 @@ func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {
 func (t *term) run() {
 	defer t.cancel()
 	defer context.AfterFunc(t.epoch.Context(), t.cancel)()
+	if err := retry(t.ctx, follow.IsTransient, func(context.Context) error { return t.detachRestoredRecord() }); err != nil {
+		if t.ctx.Err() == nil {
+			t.logger.Error("migration cannot run", "error", err)
+		}
+		<-t.ctx.Done()
+		return
+	}
+	t.manager.term.Store(t)
+	defer t.manager.term.Store(nil)
 	for t.reconcileTasks(); t.ctx.Err() == nil; t.reconcileTasks() {
 		select {
 		case <-t.recordChanged:
@@ -69,10 +79,7 @@ func (t *term) run() {
 func (t *term) reconcileTasks() {
 	t.tasksMutex.Lock()
 	defer t.tasksMutex.Unlock()
-	current, err := readRecord(t.machine.State())
-	if err != nil {
-		t.logger.Error("migration cannot run", "error", err)
-	}
+	current, _ := readRecord(t.machine.State()) // run has decoded it once, and only this term writes it.
 	var copyKey, monitorKey, switchKey taskKey
 	if t.ctx.Err() == nil && current.isMigrating() {
 		if monitorKey.number = current.RunNumber; !current.Paused && current.Failure == "" {

@@ -1,0 +1,32 @@
+package migration
+
+import (
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
+)
+
+// detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
+// original, which may have moved on to any later phase. Such a cluster has a new server UUID.
+func (t *term) detachRestoredRecord() error {
+	return t.updateRecord(func(current *record, transaction *command.Transaction) error {
+		if current.Phase == PhaseNone || current.ServerUUID == gtid.FormatUUID(t.machine.State().ServerUUID) {
+			return errNoChange
+		}
+		const cause = "this cluster was restored from a backup, so it has left the source as it is"
+		switch {
+		case current.isCuttingOver():
+			current.Phase, current.Paused, transaction.Gate = PhaseFollowing, true, current.newGate(command.GateFollowing)
+			current.AttemptFailure = cause + "; the source may still be fenced"
+		case current.isMigrating():
+			current.Paused = true
+		case current.Phase == PhaseRollingBack || current.Phase == PhaseRestoringSource:
+			current.Phase = PhaseCompleted
+			current.AttemptFailure = cause + "; the source may accept writes, so the cluster stays read-only until SET GLOBAL super_read_only = OFF"
+		}
+		if current.Cutover != nil {
+			current.Cutover.ReverseStream = false
+		}
+		current.Attempt, current.Reverse = nil, nil
+		return nil
+	})
+}

@@ -1,0 +1,37 @@
+package migration
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit/committest"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+func TestRestoredClusterLeavesTheSourceAlone(t *testing.T) {
+	for phase, expected := range map[Phase]Phase{
+		PhaseLoading: PhaseLoading, PhaseFollowing: PhaseFollowing, PhaseCuttingOver: PhaseFollowing, PhaseUnfencing: PhaseFollowing,
+		PhaseCompleted: PhaseCompleted, PhaseRollingBack: PhaseCompleted, PhaseRestoringSource: PhaseCompleted,
+	} {
+		node := committest.Start(t)
+		epoch := node.WaitForEpoch(t)
+		original := record{Version: recordVersion, Phase: phase, RunNumber: 1, AttemptNumber: 1, Attempt: &attempt{}, Reverse: &reverseStream{}}
+		var transaction command.Transaction
+		var originalState statemachine.State
+		originalState.ServerUUID = [16]byte{1}
+		require.NoError(t, original.addToTransaction(&transaction, &originalState))
+		require.NoError(t, epoch.Commit(t.Context(), &transaction))
+
+		manager := NewManager(Config{Pipeline: node.Pipeline, Machine: node.Machine, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, newTerm(t.Context(), manager, epoch).detachRestoredRecord())
+		actual, err := readRecord(node.Machine.State())
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.Phase)
+		require.Equal(t, actual.isMigrating(), actual.Paused, phase)
+		require.Nil(t, actual.Attempt, phase)
+		require.Nil(t, actual.Reverse, phase)
+	}
+}
