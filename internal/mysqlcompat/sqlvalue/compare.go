@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Compare orders two data of type t as ORDER BY does: NULL is first, and ENUM and SET go by number.
@@ -141,15 +142,21 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 		duration, _ := c.ToTime(v)
 		return duration
 	}
-	parsed := c.readTemporal(v, false, DateRules{c.Mode.NoZeroDate, c.Mode.NoZeroInDate, true})
-	if parsed.problem != problemNone {
-		c.Warn(1292, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
+	converted, isValid := c.ToDateTimeQuietly(v)
+	if !isValid {
+		c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
 	}
+	return converted
+}
+
+// ToDateTimeQuietly converts v for a comparison with a date. Input that is no date gives the zero date.
+func (c *Context) ToDateTimeQuietly(v Value) (converted DateTime, isValid bool) {
+	parsed := c.readTemporal(v, false, c.GetDateRules())
 	if !parsed.isValid {
-		return DateTime(0)
+		return 0, false
 	}
 	c.addToday(&parsed.Temporal)
-	return NewDateTime(parsed.Fields)
+	return NewDateTime(parsed.Fields), true
 }
 
 // Compare orders two results of Convert that are not NULL.

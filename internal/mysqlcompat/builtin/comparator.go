@@ -1,0 +1,142 @@
+package builtin
+
+import (
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// Comparator compares two operands as the comparison operators do.
+//
+// Mostly the operands' types decide how. But MySQL first tries to store a constant in the type of a
+// BIGINT, YEAR or temporal column that it is compared with, and compares in that type if the constant fits.
+type Comparator struct {
+	general sqlvalue.Comparison
+	// column is nil, or the type in which the operand at constantIndex is tried.
+	column        *catalog.Column
+	inColumnType  sqlvalue.Comparison
+	constantIndex int
+}
+
+// Operand is a value in the form in which it is compared.
+type Operand struct {
+	Comparison *sqlvalue.Comparison
+	Datum      sqlvalue.Datum
+}
+
+// NewComparator returns the comparator of the named operation.
+func NewComparator(settings *sqlvalue.Settings, operation string, left, right Argument) (*Comparator, error) {
+	general, err := settings.NewComparison(operation, left.Type, right.Type)
+	m := &Comparator{general: general, constantIndex: 1}
+	if left.IsConstant && !right.IsConstant {
+		left, right, m.constantIndex = right, left, 0
+	}
+	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
+		return m, err
+	}
+	kind, isText := left.Type.Kind, right.Type.Class() == sqlvalue.ClassString
+	switch {
+	case kind == catalog.KindDecimal && isText:
+		m.general, err = settings.NewComparison(operation, left.Type, left.Type)
+	case !left.Type.IsColumn:
+	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
+		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal():
+		m.column = &catalog.Column{Type: catalog.Type{Kind: kind, Unsigned: left.Type.Unsigned && kind.IsInteger()}}
+		if kind.IsTemporal() {
+			m.column.Type.Scale = left.Type.Scale
+		}
+		m.inColumnType, err = settings.NewComparison(operation, left.Type, left.Type)
+	}
+	return m, err
+}
+
+// GetGeneralComparison returns the comparison of operands that are not constant.
+func (m *Comparator) GetGeneralComparison() *sqlvalue.Comparison { return &m.general }
+
+// Prepare converts the operand that is constant, or else the right one. The result says how to convert the other.
+func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
+	if m.column != nil && !v.IsNull() {
+		if converted, fits := m.convertToColumnType(c, v); fits {
+			return Operand{&m.inColumnType, converted}
+		}
+	}
+	return Operand{&m.general, m.general.Convert(c, v)}
+}
+
+func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
+	var stored rowcodec.Value
+	fits = c.Try(func(trial *sqlvalue.Context) {
+		trial.Mode.NoZeroDate, trial.Mode.NoZeroInDate, trial.Mode.AllowInvalidDates = false, false, true
+		stored = trial.Store(nil, m.column, v)
+		converted = trial.Load(&m.column.Type, stored)
+		// A BIGINT must not be rounded.
+		if m.column.Type.Kind == catalog.KindBigInt && !trial.ToDecimal(v).Equal(trial.ToDecimal(value{Type: m.inColumnType.Type, Datum: converted})) {
+			trial.Note(0, "")
+		}
+	})
+	return converted, fits
+}
+
+// Compare orders v and a prepared operand. It reports false if either is NULL.
+func (o Operand) Compare(c *sqlvalue.Context, v sqlvalue.Value) (order int, isKnown bool) {
+	if v.IsNull() || o.Datum == nil {
+		return 0, false
+	}
+	return o.Comparison.Compare(c, o.Comparison.Convert(c, v), o.Datum), true
+}
+
+// compareArguments orders two arguments of a call. It reports false if either is NULL.
+func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order int, isKnown bool) {
+	sign := 1
+	if m.constantIndex == 0 {
+		leftIndex, rightIndex, sign = rightIndex, leftIndex, -1
+	}
+	left := c.get(leftIndex)
+	if left.IsNull() {
+		return 0, false
+	}
+	if m.column == nil && c.function.arguments[rightIndex].Type.Class() == m.general.Type.Class() {
+		order, isKnown = m.Prepare(&c.Context, c.get(rightIndex)).Compare(&c.Context, left)
+	} else {
+		// The key includes both indexes, because one constant may be compared with several arguments.
+		order, isKnown = deriveKeyed(c, rightIndex, leftIndex, func() Operand { return m.prepareConstant(c, rightIndex) }).Compare(&c.Context, left)
+	}
+	return order * sign, isKnown
+}
+
+// prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
+func (m *Comparator) prepareConstant(c *Call, index int) Operand {
+	v := c.get(index)
+	if m.general.Type.Class() == sqlvalue.ClassDateTime && c.function.arguments[index].IsConstant && c.function.rejectsInvalidDates &&
+		v.Type.Class() == sqlvalue.ClassString && !v.IsNull() {
+		if _, isValid := c.ToDateTimeQuietly(v); !isValid {
+			c.Fail(1525, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
+		}
+	}
+	return m.Prepare(&c.Context, v)
+}
+
+func (b *binder) newComparator(leftIndex, rightIndex int) *Comparator {
+	comparator, err := NewComparator(&b.Settings, b.name, b.arguments[leftIndex], b.arguments[rightIndex])
+	b.FailWith(err)
+	return comparator
+}
+
+// newListComparators compares the first argument with each other one, in one collation for all strings.
+func (b *binder) newListComparators(indexes []int) []*Comparator {
+	types := []*sqlvalue.Type{b.types[0]}
+	for _, index := range indexes {
+		types = append(types, b.types[index])
+	}
+	joint, err := b.NewComparison(b.name, types...)
+	b.FailWith(err)
+	comparators := make([]*Comparator, len(indexes))
+	for i, index := range indexes {
+		if joint.Type.Class() == sqlvalue.ClassString {
+			comparators[i] = &Comparator{general: joint, constantIndex: 1}
+		} else {
+			comparators[i] = b.newComparator(0, index)
+		}
+	}
+	return comparators
+}

@@ -1,0 +1,229 @@
+package builtin
+
+import (
+	"slices"
+
+	"vitess.io/vitess/go/mysql/collations/colldata"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+)
+
+var comparisonDefinitions = map[string]definition{
+	"=":        defineComparison(func(order int) bool { return order == 0 }),
+	"<>":       defineComparison(func(order int) bool { return order != 0 }),
+	"<":        defineComparison(func(order int) bool { return order < 0 }),
+	"<=":       defineComparison(func(order int) bool { return order <= 0 }),
+	">":        defineComparison(func(order int) bool { return order > 0 }),
+	">=":       defineComparison(func(order int) bool { return order >= 0 }),
+	"<=>":      {2, 2, bindNullSafeEqual},
+	"between":  {3, 3, bindBetween},
+	"in":       {2, anyCount, bindIn},
+	"like":     {2, 3, bindLike},
+	"greatest": {2, anyCount, func(b *binder) *Function { return bindExtreme(b, 1) }},
+	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, -1) }},
+	"strcmp": {2, 2, func(b *binder) *Function {
+		collation := b.mergeCollations(true, b.types...).Collation
+		return newStrict(sqlvalue.NewInteger(1, false), func(c *Call) datum {
+			return int64(min(max(sqlvalue.CompareStrings(c.ToString(c.get(0), collation), c.ToString(c.get(1), collation), collation), -1), 1))
+		})
+	}},
+}
+
+func newPredicate(comparators []*Comparator, evaluate func(*Call) datum) *Function {
+	return &Function{Type: sqlvalue.TypeBoolean, comparators: comparators, evaluate: evaluate}
+}
+
+func defineComparison(accepts func(order int) bool) definition {
+	return definition{2, 2, func(b *binder) *Function {
+		comparator := b.newComparator(0, 1)
+		function := newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+			if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
+				return sqlvalue.NewBoolean(accepts(order))
+			}
+			return nil
+		})
+		function.rejectsInvalidDates = true
+		return function
+	}}
+}
+
+func bindNullSafeEqual(b *binder) *Function {
+	comparator := b.newComparator(0, 1)
+	function := newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
+			return sqlvalue.NewBoolean(order == 0)
+		}
+		return sqlvalue.NewBoolean(c.get(0).IsNull() && c.get(1).IsNull())
+	})
+	function.rejectsInvalidDates = true
+	return function
+}
+
+func (b *binder) refuseJSON() {
+	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassJSON }) {
+		b.Refuse("JSON values in %s", b.name)
+	}
+}
+
+// bindBetween compares all three arguments in one type, unless the bounds are tried in a column's type.
+func bindBetween(b *binder) *Function {
+	b.refuseJSON()
+	joint, err := b.NewComparison(b.name, b.types...)
+	b.FailWith(err)
+	comparators := b.newListComparators([]int{1, 2})
+	if comparators[0].column == nil && comparators[1].column == nil {
+		comparators[0] = &Comparator{general: joint, constantIndex: 1}
+		comparators[1] = comparators[0]
+	}
+	return newPredicate(comparators, func(c *Call) datum {
+		lowerOrder, isLowerKnown := comparators[0].compareArguments(c, 0, 1)
+		upperOrder, isUpperKnown := comparators[1].compareArguments(c, 0, 2)
+		if isOutside := lowerOrder < 0 || upperOrder > 0; isOutside || isLowerKnown && isUpperKnown {
+			return sqlvalue.NewBoolean(!isOutside)
+		}
+		return nil
+	})
+}
+
+// constantList is the list of an IN whose members are constant and compare in one type.
+type constantList struct {
+	comparison *sqlvalue.Comparison
+	sorted     []datum
+	hasNull    bool
+}
+
+func bindIn(b *binder) *Function {
+	const minSortedCount = 4
+	b.refuseJSON()
+	var indexes []int
+	for i := 1; i < len(b.arguments); i++ {
+		indexes = append(indexes, i)
+	}
+	comparators := b.newListComparators(indexes)
+	isConstant := len(indexes) >= minSortedCount && !b.arguments[0].IsConstant &&
+		!slices.ContainsFunc(b.arguments[1:], func(argument Argument) bool { return !argument.IsConstant })
+	return newPredicate(comparators, func(c *Call) datum {
+		left := c.get(0)
+		if left.IsNull() {
+			return nil
+		}
+		var list *constantList
+		if isConstant {
+			list = deriveOnce(c, 1, func() *constantList { return sortConstants(c, comparators) })
+		}
+		isFound, hasNull := false, list != nil && list.hasNull
+		if list != nil {
+			_, isFound = slices.BinarySearchFunc(list.sorted, list.comparison.Convert(&c.Context, left), func(a, b datum) int {
+				return list.comparison.Compare(&c.Context, a, b)
+			})
+		}
+		for i := 0; list == nil && i < len(comparators) && !isFound; i++ {
+			order, isKnown := comparators[i].compareArguments(c, 0, i+1)
+			isFound, hasNull = isKnown && order == 0, hasNull || !isKnown
+		}
+		if !isFound && hasNull {
+			return nil
+		}
+		return sqlvalue.NewBoolean(isFound)
+	})
+}
+
+// sortConstants returns nil if the members do not all compare in one type.
+func sortConstants(c *Call, comparators []*Comparator) *constantList {
+	list := &constantList{}
+	for i, comparator := range comparators {
+		switch member := comparator.Prepare(&c.Context, c.get(i+1)); {
+		case member.Datum == nil:
+			list.hasNull = true
+		case list.comparison != nil && (member.Comparison.Type.Class() != list.comparison.Type.Class() ||
+			member.Comparison.Type.Collation != list.comparison.Type.Collation) || !member.Comparison.IsExact():
+			return nil
+		default:
+			list.comparison, list.sorted = member.Comparison, append(list.sorted, member.Datum)
+		}
+	}
+	if list.comparison == nil {
+		return nil
+	}
+	slices.SortFunc(list.sorted, func(a, b datum) int { return list.comparison.Compare(&c.Context, a, b) })
+	return list
+}
+
+// GetLikeEscape returns the escape character of a LIKE without an ESCAPE clause, or -1 if there is none.
+func GetLikeEscape(mode sqlvalue.Mode) rune {
+	if mode.NoBackslashEscapes {
+		return -1
+	}
+	return '\\'
+}
+
+func bindLike(b *binder) *Function {
+	rule := b.mergeCollations(true, b.types[:2]...)
+	collation := rule.Collation
+	if len(b.arguments) == 3 && !b.arguments[2].IsConstant {
+		b.Fail(1210, "Incorrect arguments to ESCAPE")
+	}
+	comparator := &Comparator{general: sqlvalue.Comparison{Type: rule.NewString(0)}, constantIndex: 1}
+	return newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+		if c.get(0).IsNull() || c.get(1).IsNull() {
+			return nil
+		}
+		pattern := deriveOnce(c, 1, func() colldata.WildcardPattern {
+			return collation.Implementation().Wildcard([]byte(c.ToString(c.get(1), collation)), '_', '%', c.getEscape(collation))
+		})
+		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(c.ToString(c.get(0), collation))))
+	})
+}
+
+func (c *Call) getEscape(collation catalog.Collation) rune {
+	if c.count() < 3 || c.get(2).IsNull() {
+		return GetLikeEscape(c.Mode)
+	}
+	text := c.ToString(c.get(2), collation)
+	escape, size, _ := collation.Charset().DecodeRune(sqlvalue.ViewBytes(text))
+	switch {
+	case size < len(text):
+		c.Fail(1210, "Incorrect arguments to ESCAPE")
+	case text == "":
+		return -1
+	case collation.MaxBytesPerCharacter() == 1:
+		return rune(text[0])
+	}
+	return escape
+}
+
+// bindExtreme binds GREATEST if sign is 1, and LEAST if it is -1.
+func bindExtreme(b *binder, sign int) *Function {
+	b.refuseJSON()
+	resultType := b.mergeTypes(b.types...)
+	comparedType := resultType
+	var dateTypes []*sqlvalue.Type
+	for _, t := range b.types {
+		if t.Kind.IsTemporal() && !resultType.Kind.IsTemporal() {
+			if dateTypes = append(dateTypes, t); t.Kind == catalog.KindTime || slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) {
+				return b.refuse("%s of a temporal value and a value of another type", b.name)
+			}
+			comparedType = b.mergeTypes(dateTypes...)
+		}
+	}
+	if comparedType.Class() == sqlvalue.ClassString {
+		b.mergeCollations(true, b.types...)
+	}
+	return newStrict(resultType, func(c *Call) datum {
+		var best datum
+		for i := range c.count() {
+			v := c.get(i)
+			if len(dateTypes) > 0 && !v.Type.Kind.IsTemporal() {
+				if parsed, isValid := c.ParseTemporal(v, false, c.GetDateRules()); !isValid || parsed.Scale > comparedType.Scale ||
+					parsed.HasTime && comparedType.Kind == catalog.KindDate {
+					return c.Refuse("%s of a date and a string of another form", b.name)
+				}
+			}
+			if candidate := c.Coerce(v, comparedType); i == 0 || c.Compare(comparedType, candidate, best)*sign > 0 {
+				best = candidate
+			}
+		}
+		return c.Coerce(value{Type: comparedType, Datum: best}, resultType)
+	})
+}

@@ -1,0 +1,122 @@
+package builtin
+
+import (
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+)
+
+var controlDefinitions = map[string]definition{
+	"and": defineJunction(false),
+	"or":  defineJunction(true),
+	"xor": {2, 2, func(*binder) *Function {
+		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0) != c.isTrue(1)) })
+	}},
+	"not": {1, 1, func(*binder) *Function {
+		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(!c.isTrue(0)) })
+	}},
+	// "truth" turns any value into 1, 0 or NULL, for the SQL engine's own conditions.
+	"truth": {1, 1, func(*binder) *Function {
+		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0)) })
+	}},
+	"isnull":   defineTest(func(c *Call) bool { return c.get(0).IsNull() }),
+	"is true":  defineTest(func(c *Call) bool { return c.isTrue(0) }),
+	"is false": defineTest(func(c *Call) bool { return !c.get(0).IsNull() && !c.isTrue(0) }),
+	"coalesce": {1, anyCount, bindCoalesce},
+	"ifnull":   {2, 2, bindCoalesce},
+	"nullif":   {2, 2, bindNullIf},
+	"if":       {3, 3, func(b *binder) *Function { return bindCase(b, 0) }},
+	// The arguments are condition, result, ..., else; "case of" starts with the value that is compared.
+	"case":    {3, anyCount, func(b *binder) *Function { return bindCase(b, 0) }},
+	"case of": {4, anyCount, func(b *binder) *Function { return bindCase(b, 1) }},
+}
+
+// isTrue evaluates a condition. MySQL compares a document with the number 0.
+func (c *Call) isTrue(index int) bool {
+	if document, isJSON := c.get(index).Datum.(*sqlvalue.JSON); isJSON {
+		zero := c.ToJSONNode(value{Type: sqlvalue.TypeSigned, Datum: int64(0)})
+		return c.CompareJSON(document.GetRoot(&c.Context), &zero) != 0
+	}
+	return c.ToBoolean(c.get(index))
+}
+
+// defineJunction defines the operator whose result is decisive if one operand is.
+func defineJunction(decisive bool) definition {
+	return definition{2, 2, func(*binder) *Function {
+		return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
+			result := sqlvalue.NewBoolean(!decisive)
+			for i := range c.count() {
+				if c.get(i).IsNull() {
+					result = nil
+				} else if c.isTrue(i) == decisive {
+					return sqlvalue.NewBoolean(decisive)
+				}
+			}
+			return result
+		})
+	}}
+}
+
+func defineTest(test func(*Call) bool) definition {
+	return definition{1, 1, func(*binder) *Function {
+		return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(test(c)) })
+	}}
+}
+
+func bindCoalesce(b *binder) *Function {
+	resultType := b.mergeTypes(b.types...)
+	return newLazy(resultType, func(c *Call) datum {
+		for i := range c.count() {
+			if v := c.get(i); !v.IsNull() {
+				return c.Coerce(v, resultType)
+			}
+		}
+		return nil
+	})
+}
+
+func bindNullIf(b *binder) *Function {
+	comparator, resultType := b.newComparator(0, 1), b.mergeTypes(b.types[0])
+	if t := b.types[0]; t.Kind.IsTemporal() {
+		resultType = b.newASCIIType(t.Length)
+	} else if t.Kind == catalog.KindYear {
+		resultType = sqlvalue.TypeYear
+	}
+	return newLazy(resultType, func(c *Call) datum {
+		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
+			return nil
+		}
+		return c.Coerce(c.get(0), resultType)
+	})
+}
+
+// bindCase binds the pairs of condition and result that start at firstIndex.
+func bindCase(b *binder, firstIndex int) *Function {
+	elseIndex := len(b.arguments) - 1
+	var conditionIndexes []int
+	var resultTypes []*sqlvalue.Type
+	for i := firstIndex; i < elseIndex; i += 2 {
+		conditionIndexes, resultTypes = append(conditionIndexes, i), append(resultTypes, b.types[i+1])
+	}
+	matches := func(c *Call, branch int) bool { return c.isTrue(conditionIndexes[branch]) }
+	if firstIndex > 0 {
+		for _, index := range append([]int{0}, conditionIndexes...) {
+			if b.types[index].Class() == sqlvalue.ClassJSON {
+				return b.refuse("comparing JSON values in CASE")
+			}
+		}
+		comparators := b.newListComparators(conditionIndexes)
+		matches = func(c *Call, branch int) bool {
+			order, isKnown := comparators[branch].compareArguments(c, 0, conditionIndexes[branch])
+			return isKnown && order == 0
+		}
+	}
+	resultType := b.mergeTypes(append(resultTypes, b.types[elseIndex])...)
+	return newLazy(resultType, func(c *Call) datum {
+		for branch, index := range conditionIndexes {
+			if matches(c, branch) {
+				return c.Coerce(c.get(index+1), resultType)
+			}
+		}
+		return c.Coerce(c.get(elseIndex), resultType)
+	})
+}

@@ -1,0 +1,296 @@
+// Package builtin implements MySQL's operators, scalar functions and aggregates. Binding one to the
+// types of its arguments fixes its result type, as MySQL does before it reads a row. A function or a
+// case that is not implemented exactly is refused with error 1235.
+package builtin
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+type (
+	datum = sqlvalue.Datum
+	value = sqlvalue.Value
+)
+
+// Argument is what is known about an argument before execution.
+type Argument struct {
+	Type *sqlvalue.Type
+	// IsConstant says that the argument has one value during a statement, as a parameter has.
+	IsConstant bool
+	// Known is that value if it is the same in every execution, and otherwise nil.
+	Known *sqlvalue.Value
+}
+
+// Function is an operator or function that is bound to its arguments. It is immutable.
+type Function struct {
+	Type *sqlvalue.Type
+	// IsVolatile says that equal arguments may give different results, as with RAND.
+	IsVolatile bool
+	// DependsOnSession says that the result depends on the statement's time.
+	DependsOnSession bool
+
+	arguments []Argument
+	// propagatesNull makes the result NULL, without a call of evaluate, if an argument is NULL.
+	propagatesNull bool
+	// rejectsInvalidDates makes it an error to compare a date with a constant that is not one.
+	rejectsInvalidDates bool
+	// comparators compare the first argument with each later one, in a predicate.
+	comparators []*Comparator
+	evaluate    func(*Call) datum
+}
+
+// GetComparator returns how a comparison, BETWEEN or IN compares its first argument with the one at index.
+func (f *Function) GetComparator(index int) *Comparator { return f.comparators[index-1] }
+
+// newStrict returns a function that is NULL if any argument is.
+func newStrict(resultType *sqlvalue.Type, evaluate func(*Call) datum) *Function {
+	return &Function{Type: resultType, propagatesNull: true, evaluate: evaluate}
+}
+
+// newLazy returns a function that evaluates only the arguments that it asks for.
+func newLazy(resultType *sqlvalue.Type, evaluate func(*Call) datum) *Function {
+	return &Function{Type: resultType, evaluate: evaluate}
+}
+
+const anyCount = math.MaxInt
+
+type definition struct {
+	minimumCount, maximumCount int
+	bind                       func(*binder) *Function
+}
+
+var definitions = mergeDefinitions(
+	arithmeticDefinitions, mathDefinitions, comparisonDefinitions, controlDefinitions, castDefinitions, stringDefinitions,
+	searchDefinitions, encodingDefinitions, regexpDefinitions, datePartDefinitions, dateArithmeticDefinitions,
+	dateConversionDefinitions, dateFormatDefinitions, jsonQueryDefinitions, jsonUpdateDefinitions,
+)
+
+func mergeDefinitions(groups ...map[string]definition) map[string]definition {
+	merged := map[string]definition{}
+	for _, group := range groups {
+		maps.Copy(merged, group)
+	}
+	return merged
+}
+
+// ListNames returns the lowercase names of all functions and operators, sorted. An operator's name is
+// its symbol or its keywords, which no function call can spell.
+func ListNames() []string { return slices.Sorted(maps.Keys(definitions)) }
+
+// Bind returns the named function for the given arguments. The name must be one of ListNames.
+func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Function, error) {
+	found := definitions[name]
+	if len(arguments) < found.minimumCount || len(arguments) > found.maximumCount {
+		return nil, sqlerror.New(1582, "Incorrect parameter count in the call to native function '%s'", name)
+	}
+	b := newBinder(settings, name, arguments)
+	function := found.bind(b)
+	if err := b.Err(); err != nil {
+		return nil, err
+	}
+	function.arguments = arguments
+	return function, nil
+}
+
+// binder derives a function's result type. Its Context takes the first error, and drops warnings.
+type binder struct {
+	sqlvalue.Context
+	name      string
+	arguments []Argument
+	types     []*sqlvalue.Type
+}
+
+func newBinder(settings *sqlvalue.Settings, name string, arguments []Argument) *binder {
+	b := &binder{Context: sqlvalue.Context{Settings: *settings}, name: name, arguments: arguments}
+	for _, argument := range arguments {
+		b.types = append(b.types, argument.Type)
+	}
+	return b
+}
+
+// getKnownInteger reports false if the argument is missing, NULL or not known before execution.
+func (b *binder) getKnownInteger(index int) (number int64, isKnown bool) {
+	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() {
+		return 0, false
+	}
+	return b.ToInteger(*b.arguments[index].Known).Saturate(), true
+}
+
+// getKnownText is like getKnownInteger.
+func (b *binder) getKnownText(index int) (text string, isKnown bool) {
+	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() {
+		return "", false
+	}
+	return b.ToUTF8(*b.arguments[index].Known), true
+}
+
+// getKnownLength returns a known argument that counts characters, or else fallback.
+func (b *binder) getKnownLength(index, fallback int) int {
+	if length, isKnown := b.getKnownInteger(index); isKnown {
+		return int(min(max(length, 0), math.MaxInt32))
+	}
+	return fallback
+}
+
+func (b *binder) mergeCollations(isComparison bool, types ...*sqlvalue.Type) sqlvalue.TextRule {
+	rule, err := sqlvalue.MergeCollations(b.Collation, b.name, isComparison, types...)
+	if b.FailWith(err); err != nil {
+		return b.getConnectionRule()
+	}
+	return rule
+}
+
+func (b *binder) mergeTypes(types ...*sqlvalue.Type) *sqlvalue.Type {
+	merged, err := b.MergeTypes(b.name, types...)
+	if b.FailWith(err); err != nil {
+		return sqlvalue.TypeNull
+	}
+	return merged
+}
+
+// getConnectionRule returns the collation of ASCII text that a function produces.
+func (b *binder) getConnectionRule() sqlvalue.TextRule {
+	return sqlvalue.TextRule{Collation: b.Collation, Coercibility: sqlvalue.CoercibilityLiteral, IsASCII: true}
+}
+
+func (b *binder) newASCIIType(length int) *sqlvalue.Type {
+	if sqlvalue.IsWide(b.Collation) {
+		b.Refuse("%s with the connection character set %s", b.name, b.Collation.CharsetName())
+	}
+	return b.getConnectionRule().NewString(length)
+}
+
+func newBinaryType(length int) *sqlvalue.Type {
+	return sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityLiteral, length)
+}
+
+// refuse ends a bind function with error 1235.
+func (b *binder) refuse(format string, arguments ...any) *Function {
+	b.Refuse(format, arguments...)
+	return nil
+}
+
+// Operands gives a Call its arguments.
+type Operands interface {
+	// EvaluateOperand returns an argument, and reports an error to the call's Context.
+	EvaluateOperand(index int) sqlvalue.Datum
+	// String returns the SQL text of the call, for error messages.
+	fmt.Stringer
+}
+
+// Environment is the state of the running statement.
+type Environment struct {
+	sqlvalue.Context
+	cache map[cacheKey]any
+}
+
+type cacheKey struct {
+	function       *Function
+	index, variant int
+}
+
+// ClearCache forgets what was derived from constant arguments. Call it when parameters change.
+func (e *Environment) ClearCache() { clear(e.cache) }
+
+// Call is one evaluation of a function. It may be reused for the next one.
+type Call struct {
+	*Environment
+	function *Function
+	operands Operands
+	// values holds the arguments that were evaluated; the others have a nil Type.
+	values []value
+}
+
+// Evaluate returns the function's result. The caller then checks environment.Err.
+func (c *Call) Evaluate(environment *Environment, function *Function, operands Operands) sqlvalue.Datum {
+	c.Environment, c.function, c.operands = environment, function, operands
+	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
+	clear(c.values)
+	for i := 0; function.propagatesNull && i < len(c.values); i++ {
+		if c.get(i).IsNull() {
+			return nil
+		}
+	}
+	return function.evaluate(c)
+}
+
+func (c *Call) count() int { return len(c.values) }
+
+// get returns an argument. After an error, every argument that was not yet evaluated is NULL.
+func (c *Call) get(index int) value {
+	if c.values[index].Type == nil {
+		c.values[index] = c.evaluateArgument(index)
+	}
+	return c.values[index]
+}
+
+func (c *Call) evaluateArgument(index int) value {
+	result := value{Type: c.function.arguments[index].Type}
+	if !c.HasFailed() {
+		result.Datum = c.operands.EvaluateOperand(index)
+	}
+	return result
+}
+
+func (c *Call) getDouble(index int) float64           { return c.ToDouble(c.get(index)) }
+func (c *Call) getDecimal(index int) sqlvalue.Decimal { return c.ToDecimal(c.get(index)) }
+func (c *Call) getInteger(index int) sqlvalue.Integer { return c.ToInteger(c.get(index)) }
+func (c *Call) getUTF8(index int) string              { return c.ToUTF8(c.get(index)) }
+
+// getInt returns an argument that counts or indexes, saturated so that sums of a few do not overflow.
+func (c *Call) getInt(index int) int {
+	return int(min(max(c.getInteger(index).Saturate(), -1<<60), 1<<60))
+}
+
+// getBytes returns the text of an argument in its own character set.
+func (c *Call) getBytes(index int) string {
+	text, _ := c.GetText(c.get(index))
+	return text
+}
+
+// getText returns the text of an argument in the character set of the result.
+func (c *Call) getText(index int) string { return c.ToString(c.get(index), c.function.Type.Collation) }
+
+// fitsPacket reports whether a result of size bytes is allowed, and warns if not.
+func (c *Call) fitsPacket(name string, size int) bool {
+	if size > c.MaxPacketSize {
+		c.Warn(1301, "Result of %s() was larger than max_allowed_packet (%d) - truncated", name, c.MaxPacketSize)
+	}
+	return size <= c.MaxPacketSize
+}
+
+func (c *Call) failOutOfRange(typeName string) datum {
+	return c.Fail(1690, "%s value is out of range in '%s'", typeName, c.operands)
+}
+
+// deriveOnce returns derive's result, which is kept for the statement if the argument is constant.
+func deriveOnce[T any](c *Call, index int, derive func() T) T {
+	return deriveKeyed(c, index, -1, derive)
+}
+
+// deriveKeyed is deriveOnce for an argument from which several results, told apart by variant, are derived.
+func deriveKeyed[T any](c *Call, index, variant int, derive func() T) T {
+	if !c.function.arguments[index].IsConstant {
+		return derive()
+	}
+	key := cacheKey{c.function, index, variant}
+	if cached, found := c.cache[key]; found {
+		result, _ := cached.(T) // a nil interface has no type
+		return result
+	}
+	result := derive()
+	if !c.HasFailed() {
+		if c.cache == nil {
+			c.cache = map[cacheKey]any{}
+		}
+		c.cache[key] = result
+	}
+	return result
+}

@@ -1,0 +1,247 @@
+package builtin
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/jsonpath"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/rowcodec/binaryjson"
+)
+
+var jsonUpdateDefinitions = map[string]definition{
+	"json_array":          {0, anyCount, bindJSONArray},
+	"json_object":         {0, anyCount, bindJSONObject},
+	"json_set":            defineJSONEdit(2, func(e jsonEdit) { e.assign(true, true) }),
+	"json_insert":         defineJSONEdit(2, func(e jsonEdit) { e.assign(true, false) }),
+	"json_replace":        defineJSONEdit(2, func(e jsonEdit) { e.assign(false, true) }),
+	"json_remove":         defineJSONEdit(1, jsonEdit.remove),
+	"json_array_append":   defineJSONEdit(2, jsonEdit.appendElement),
+	"json_array_insert":   defineJSONEdit(2, jsonEdit.insertElement),
+	"json_merge_preserve": {2, anyCount, bindJSONMergePreserve},
+	"json_merge_patch":    {2, anyCount, bindJSONMergePatch},
+}
+
+// newDocument checks the depth of a result, which also bounds the recursion of later functions.
+func newDocument(c *sqlvalue.Context, root node) datum {
+	if getDepth(&root) > binaryjson.MaxDepth+1 {
+		return c.Fail(3157, "The JSON document exceeds the maximum depth.")
+	}
+	return sqlvalue.NewJSON(root)
+}
+
+func bindJSONArray(*binder) *Function {
+	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
+		elements := make([]node, c.count())
+		for i := range elements {
+			elements[i] = c.ToJSONNode(c.get(i))
+		}
+		return newDocument(&c.Context, newArray(elements...))
+	})
+}
+
+func newMember(c *sqlvalue.Context, key, content value) node {
+	if key.IsNull() {
+		c.Fail(3158, "JSON documents may not contain NULL member names.")
+	} else if key.Type.IsBinaryString() {
+		c.Fail(3144, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
+	}
+	member := c.ToJSONNode(content)
+	member.Key = []byte(c.ToUTF8(key))
+	return member
+}
+
+func newObject(members []node) node {
+	return node{Kind: binaryjson.KindObject, Children: binaryjson.SortMembers(members)}
+}
+
+func (b *binder) requireCount(isValid bool) {
+	if !isValid {
+		b.Fail(1582, "Incorrect parameter count in the call to native function '%s'", b.name)
+	}
+}
+
+func bindJSONObject(b *binder) *Function {
+	b.requireCount(len(b.arguments)%2 == 0)
+	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
+		members := make([]node, c.count()/2)
+		for i := range members {
+			members[i] = newMember(&c.Context, c.get(2*i), c.get(2*i+1))
+		}
+		return newDocument(&c.Context, newObject(members))
+	})
+}
+
+func cloneTree(n node) node {
+	n.Children = slices.Clone(n.Children)
+	for i := range n.Children {
+		n.Children[i] = cloneTree(n.Children[i])
+	}
+	return n
+}
+
+// jsonEdit is one path and value of a function that changes a private copy of a document.
+type jsonEdit struct {
+	call  *Call
+	root  *node
+	path  jsonpath.Path
+	value node
+}
+
+// defineJSONEdit defines a function whose arguments after the document come in groups of groupSize.
+func defineJSONEdit(groupSize int, apply func(jsonEdit)) definition {
+	return definition{1 + groupSize, anyCount, func(b *binder) *Function {
+		b.requireCount((len(b.arguments)-1)%groupSize == 0)
+		return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
+			original := c.getRoot(b.name, 0)
+			if original == nil {
+				return nil
+			}
+			root := cloneTree(*original)
+			for i := 1; i < c.count(); i += groupSize {
+				path, isValid := c.getPath(i, true)
+				if !isValid {
+					return nil
+				}
+				edit := jsonEdit{call: c, root: &root, path: path}
+				if groupSize == 2 {
+					edit.value = cloneTree(c.ToJSONNode(c.get(i + 1)))
+				}
+				apply(edit)
+			}
+			return newDocument(&c.Context, root)
+		})
+	}}
+}
+
+// findParent returns nil if the path without its last step matches nothing. The path must not be empty.
+func (e jsonEdit) findParent() (parent *node, last jsonpath.Step) {
+	if matches := e.path[:len(e.path)-1].Find(e.root); len(matches) > 0 {
+		parent = matches[0]
+	}
+	return parent, e.path[len(e.path)-1]
+}
+
+func replaceNode(target *node, replacement node) {
+	replacement.Key = target.Key
+	*target = replacement
+}
+
+func (e jsonEdit) assign(inserts, replaces bool) {
+	if matches := e.path.Find(e.root); len(matches) > 0 {
+		if replaces {
+			replaceNode(matches[0], e.value)
+		}
+		return
+	}
+	parent, last := e.findParent()
+	if parent == nil || !inserts {
+		return
+	}
+	if last.Kind == jsonpath.StepElement {
+		replaceNode(parent, newArray(getElements(parent)...))
+	}
+	if position, _ := last.FindChild(parent); position >= 0 {
+		e.value.Key = last.Key
+		parent.Children = slices.Insert(parent.Children, position, e.value)
+	}
+}
+
+func (e jsonEdit) remove() {
+	if len(e.path) == 0 {
+		e.call.Fail(3153, "The path expression '$' is not allowed in this context.")
+	} else if parent, last := e.findParent(); parent != nil {
+		if position, isFound := last.FindChild(parent); isFound {
+			parent.Children = slices.Delete(parent.Children, position, position+1)
+		}
+	}
+}
+
+func (e jsonEdit) appendElement() {
+	if matches := e.path.Find(e.root); len(matches) > 0 {
+		replaceNode(matches[0], newArray(append(getElements(matches[0]), e.value)...))
+	}
+}
+
+func (e jsonEdit) insertElement() {
+	if len(e.path) == 0 || e.path[len(e.path)-1].Kind != jsonpath.StepElement {
+		e.call.Fail(3165, "A path expression is not a path to a cell in an array.")
+	} else if parent, last := e.findParent(); parent != nil {
+		if position, _ := last.FindChild(parent); position >= 0 {
+			parent.Children = slices.Insert(parent.Children, position, e.value)
+		}
+	}
+}
+
+func mergePreserving(left, right node) node {
+	if left.Kind != binaryjson.KindObject || right.Kind != binaryjson.KindObject {
+		return newArray(slices.Concat(getElements(&left), getElements(&right))...)
+	}
+	members := slices.Clone(left.Children)
+	for _, member := range right.Children {
+		if index, isFound := left.FindMember(member.Key); isFound {
+			replaceNode(&members[index], mergePreserving(members[index], member))
+		} else {
+			members = append(members, member)
+		}
+	}
+	return newObject(members)
+}
+
+func bindJSONMergePreserve(b *binder) *Function {
+	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
+		var result node
+		for i := range c.count() {
+			switch next := c.getRoot(b.name, i); {
+			case next == nil:
+				return nil
+			case i == 0:
+				result = *next
+			default:
+				result = mergePreserving(result, *next)
+			}
+		}
+		return newDocument(&c.Context, result)
+	})
+}
+
+// applyMergePatch implements RFC 7396.
+func applyMergePatch(target, patch node) node {
+	if patch.Kind != binaryjson.KindObject {
+		return patch
+	}
+	result := node{Kind: binaryjson.KindObject}
+	if target.Kind == binaryjson.KindObject {
+		result.Children = slices.Clone(target.Children)
+	}
+	for _, member := range patch.Children {
+		index, isFound := result.FindMember(member.Key)
+		if !isFound {
+			result.Children = slices.Insert(result.Children, index, node{Key: member.Key})
+		}
+		if member.Kind == binaryjson.KindNull {
+			result.Children = slices.Delete(result.Children, index, index+1)
+		} else {
+			replaceNode(&result.Children[index], applyMergePatch(result.Children[index], member))
+		}
+	}
+	return result
+}
+
+// bindJSONMergePatch is NULL after a NULL argument, until a patch that is no object replaces everything.
+func bindJSONMergePatch(b *binder) *Function {
+	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
+		result := c.getRoot(b.name, 0)
+		for i := 1; i < c.count(); i++ {
+			if patch := c.getRoot(b.name, i); patch == nil || patch.Kind != binaryjson.KindObject {
+				result = patch
+			} else if result != nil {
+				merged := applyMergePatch(*result, *patch)
+				result = &merged
+			}
+		}
+		if result == nil {
+			return nil
+		}
+		return newDocument(&c.Context, *result)
+	})
+}

@@ -1,0 +1,151 @@
+package builtin
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+)
+
+// The second argument of a trim function is the text to remove, and is a space if it is omitted.
+var searchDefinitions = map[string]definition{
+	"trim":            defineTrim(2, true, true),
+	"trim leading":    defineTrim(2, true, false),
+	"trim trailing":   defineTrim(2, false, true),
+	"ltrim":           defineTrim(1, true, false),
+	"rtrim":           defineTrim(1, false, true),
+	"replace":         {3, 3, bindReplace},
+	"substring_index": {3, 3, bindSubstringIndex},
+	"locate":          {2, 3, func(b *binder) *Function { return bindLocate(b, 1, 0) }},
+	"instr":           {2, 2, func(b *binder) *Function { return bindLocate(b, 0, 1) }},
+	"find_in_set":     {2, 2, bindFindInSet},
+	"field":           {2, anyCount, bindField},
+}
+
+// requireSearchable refuses the character sets in which matching bytes need not be matching characters.
+func (b *binder) requireSearchable(t *sqlvalue.Type) *sqlvalue.Type {
+	if t.Collation.MaxBytesPerCharacter() > 1 && !isUTF8(t.Collation) {
+		b.Refuse("%s in the character set %s", b.name, t.Collation.CharsetName())
+	}
+	return t
+}
+
+func defineTrim(maximumCount int, trimsStart, trimsEnd bool) definition {
+	return definition{1, maximumCount, func(b *binder) *Function {
+		return newStrict(b.requireSearchable(b.newTextType(b.types[0].Length)), func(c *Call) datum {
+			text, removed := c.getText(0), " "
+			if c.count() == 2 {
+				removed = c.getText(1)
+			}
+			for isFound := trimsStart && removed != ""; isFound; {
+				text, isFound = strings.CutPrefix(text, removed)
+			}
+			for isFound := trimsEnd && removed != ""; isFound; {
+				text, isFound = strings.CutSuffix(text, removed)
+			}
+			return text
+		})
+	}}
+}
+
+func bindReplace(b *binder) *Function {
+	return newStrict(b.requireSearchable(b.newTextType(min(b.types[0].Length, maxBlobWidth)*min(max(b.types[2].Length, 1), maxBlobWidth))), func(c *Call) datum {
+		text, searched, replacement := c.getText(0), c.getText(1), c.getText(2)
+		if searched == "" {
+			return text
+		}
+		if !c.fitsPacket("replace", len(text)+strings.Count(text, searched)*(len(replacement)-len(searched))) {
+			return nil
+		}
+		return strings.ReplaceAll(text, searched, replacement)
+	})
+}
+
+func bindSubstringIndex(b *binder) *Function {
+	resultType := b.requireSearchable(b.newTextType(b.types[0].Length))
+	return newStrict(resultType, func(c *Call) datum {
+		text, delimiter, count := c.getText(0), c.getText(1), c.getInt(2)
+		if delimiter == "" || count == 0 {
+			return ""
+		}
+		// Overlapping delimiters are counted from the left in multi-byte text, and otherwise from the side that is kept.
+		if count < 0 && resultType.Collation.MaxBytesPerCharacter() == 1 {
+			end := len(text)
+			for ; count < 0; count++ {
+				if end = strings.LastIndex(text[:end], delimiter); end < 0 {
+					return text
+				}
+			}
+			return text[end+len(delimiter):]
+		}
+		parts := strings.Split(text, delimiter)
+		if count > 0 {
+			return strings.Join(parts[:min(count, len(parts))], delimiter)
+		}
+		return strings.Join(parts[max(len(parts)+count, 0):], delimiter)
+	})
+}
+
+// bindLocate compares, as MySQL does, the searched text with each part that has its size in bytes.
+func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
+	collation := b.mergeCollations(false, b.types[textIndex]).Collation
+	return newStrict(sqlvalue.NewInteger(10, false), func(c *Call) datum {
+		text, searched, position := c.ToString(c.get(textIndex), collation), c.ToString(c.get(searchedIndex), collation), 1
+		if c.count() == 3 {
+			if position = c.getInt(2); position < 1 || position > sqlvalue.CountCharacters(text, collation)+1 {
+				return int64(0)
+			}
+			text = dropCharacters(text, collation, position-1)
+		}
+		for implementation := collation.Implementation(); len(text) >= len(searched); position++ {
+			if implementation.Collate(sqlvalue.ViewBytes(text[:len(searched)]), sqlvalue.ViewBytes(searched), false) == 0 {
+				return int64(position)
+			}
+			text = text[max(len(takeCharacters(text, collation, 1)), 1):]
+		}
+		return int64(0)
+	})
+}
+
+func bindFindInSet(b *binder) *Function {
+	collation := b.requireSearchable(b.mergeCollations(true, b.types...).NewString(0)).Collation
+	return newStrict(sqlvalue.NewInteger(2, false), func(c *Call) datum {
+		searched, list := c.ToString(c.get(0), collation), c.ToString(c.get(1), collation)
+		members := strings.Split(list, ",")
+		// The position in a SET column is that of the label.
+		if t := c.get(1).Type; t.Kind == catalog.KindSet && c.function.arguments[0].IsConstant {
+			index := slices.IndexFunc(t.Labels, func(label string) bool { return sqlvalue.CompareStrings(label, searched, t.Collation) == 0 })
+			if index >= 0 && c.getInteger(1).Bits&(1<<index) != 0 {
+				return int64(index + 1)
+			}
+		}
+		if list == "" {
+			return int64(0)
+		}
+		return int64(1 + slices.IndexFunc(members, func(member string) bool {
+			return collation.Implementation().Collate(sqlvalue.ViewBytes(member), sqlvalue.ViewBytes(searched), false) == 0
+		}))
+	})
+}
+
+func bindField(b *binder) *Function {
+	// Dates and documents compare as text, and NULL counts as a string.
+	types := make([]*sqlvalue.Type, len(b.types))
+	for i, t := range b.types {
+		if types[i] = t; !t.IsNumber() && t.Class() != sqlvalue.ClassString {
+			types[i] = t.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindVarChar })
+		}
+	}
+	comparison, err := b.NewComparison(b.name, append(types, types[0])...)
+	b.FailWith(err)
+	return newLazy(sqlvalue.NewInteger(2, false), func(c *Call) datum {
+		searched := comparison.Convert(&c.Context, c.get(0))
+		for i := 1; i < c.count() && searched != nil; i++ {
+			if member := comparison.Convert(&c.Context, c.get(i)); member != nil && comparison.Compare(&c.Context, searched, member) == 0 {
+				return int64(i)
+			}
+		}
+		return int64(0)
+	})
+}
