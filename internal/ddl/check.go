@@ -87,8 +87,8 @@ func (b *tableBuilder) buildChecks() {
 		}
 		return i
 	}
-	for _, constraint := range b.change.DropConstraints {
-		if constraint.Keyword != "check" {
+	for position, constraint := range b.change.DropConstraints {
+		if constraint.Keyword != "check" || slices.Index(b.change.DropConstraints, constraint) < position {
 			continue
 		}
 		if i := findExisting(constraint.Name); i >= 0 {

@@ -89,7 +89,7 @@ func (b *tableBuilder) retainColumns() []draftColumn {
 		if index := slices.IndexFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.OldName, column.Name) }); index >= 0 {
 			draft.definition = b.change.Columns[index]
 			draft.Name = draft.definition.Name
-		} else if b.change.ConvertTo != nil {
+		} else if b.change.ConvertsCharset {
 			b.convertCharset(&draft.Column)
 		}
 		drafts = append(drafts, draft)
@@ -111,7 +111,7 @@ func (b *tableBuilder) convertCharset(column *catalog.Column) {
 	if from.Collation == 0 || from.Collation == catalog.CollationBinary {
 		return
 	}
-	t.Collation = b.resolveTableCollation(*b.change.ConvertTo)
+	t.Collation = b.table.Collation
 	if t.Kind == catalog.KindText {
 		t.Length = getBlobLength(from.Length / from.Collation.MaxBytesPerCharacter() * t.Collation.MaxBytesPerCharacter())
 	}
@@ -131,7 +131,7 @@ func (b *tableBuilder) editColumns(drafts []draftColumn) {
 	for _, edit := range b.change.ColumnEdits {
 		index := slices.IndexFunc(drafts, func(d draftColumn) bool {
 			if d.definition != nil {
-				return edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
+				return d.source == NewColumn && edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
 			}
 			return strings.EqualFold(b.old.Columns[d.source].Name, edit.Name)
 		})

@@ -52,6 +52,15 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case isLargeObject(&column.Type):
 		b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+	case column.Type.Kind.HasLabels() && literal.Kind == syntax.LiteralExact:
+		// A number is the index of a label, or the bits of a SET.
+		number, err := strconv.ParseUint(literal.Text, 10, 64)
+		value := rowcodec.AppendUint(nil, &column.Type, number)
+		if _, rangeErr := rowcodec.AppendText(nil, &column.Type, value); err != nil || rangeErr != nil ||
+			rowcodec.DecodeUint(&column.Type, value) != number || (number == 0 && column.Type.Kind == catalog.KindEnum) {
+			b.failInvalidDefault(column)
+		}
+		return &catalog.Default{Value: value}
 	default:
 		from, value := getLiteralValue(&column.Type, literal)
 		return &catalog.Default{Value: b.convertDefault(column, from, value)}

@@ -109,11 +109,22 @@ func (b *tableBuilder) findExistingIndex(indexes []*catalog.Index, name string) 
 	return i
 }
 
+// findIndexedColumn returns the column that takes over an index part, or -1. MySQL matches parts by
+// name, so a column that is dropped and added again stays indexed.
+func (b *tableBuilder) findIndexedColumn(oldPosition int) int {
+	for position, source := range b.sources {
+		if source == oldPosition || (source == NewColumn && strings.EqualFold(b.table.Columns[position].Name, b.old.Columns[oldPosition].Name)) {
+			return position
+		}
+	}
+	return -1
+}
+
 func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
 	var parts []catalog.IndexPart
 	for _, part := range old.Parts {
 		if part.Expression == "" {
-			if part.Column = b.findNewPosition(part.Column); part.Column < 0 {
+			if part.Column = b.findIndexedColumn(part.Column); part.Column < 0 {
 				continue
 			}
 			if t := &b.table.Columns[part.Column].Type; !t.Kind.IsString() || (!isLargeObject(t) && part.PrefixLength >= t.Length) {

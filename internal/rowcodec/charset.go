@@ -22,7 +22,7 @@ func Transcode(dst []byte, to, from catalog.Collation, text []byte) (result []by
 	if from == catalog.CollationBinary {
 		return append(dst, text...), charset.Validate(target, text)
 	}
-	if target.Name() == source.Name() || (getMinCharacterSize(to) == 1 && getMinCharacterSize(from) == 1 &&
+	if target.Name() == source.Name() || (GetMinCharacterSize(to) == 1 && GetMinCharacterSize(from) == 1 &&
 		target.Name() != "swe7" && source.Name() != "swe7" && isASCII(text)) {
 		return append(dst, text...), true
 	}
@@ -51,7 +51,7 @@ func TruncateCharacters(collation catalog.Collation, text []byte, characterCount
 		return text
 	}
 	decoder := collation.Charset()
-	if decoder.MaxWidth() == 1 || (getMinCharacterSize(collation) == 1 && isASCII(text[:characterCount])) {
+	if decoder.MaxWidth() == 1 || (GetMinCharacterSize(collation) == 1 && isASCII(text[:characterCount])) {
 		return text[:characterCount]
 	}
 	length := 0
@@ -82,7 +82,8 @@ func TrimTrailingSpaces(collation catalog.Collation, text []byte) []byte {
 	return text
 }
 
-func getMinCharacterSize(collation catalog.Collation) int {
+// GetMinCharacterSize returns the length of the shortest character of the character set of collation.
+func GetMinCharacterSize(collation catalog.Collation) int {
 	switch collation.Charset().(type) {
 	case charset.Charset_ucs2, charset.Charset_utf16, charset.Charset_utf16le:
 		return 2

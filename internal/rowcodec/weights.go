@@ -78,7 +78,7 @@ func newWeightEncoder(collation catalog.Collation) *weightEncoder {
 		code++
 	}
 	e.gapCodes = append(e.gapCodes, code)
-	if getMinCharacterSize(collation) == 1 {
+	if GetMinCharacterSize(collation) == 1 {
 		e.fillASCIICodes()
 	}
 	return e

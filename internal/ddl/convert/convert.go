@@ -29,7 +29,7 @@ const (
 	lossUnsupported loss = -1
 	lossOutOfRange  loss = sqlerror.OutOfRange
 	lossTruncated   loss = sqlerror.DataTruncated
-	lossTemporal    loss = sqlerror.IncorrectValue
+	lossInvalid     loss = sqlerror.IncorrectValue
 	lossIncorrect   loss = sqlerror.IncorrectColumnValue
 	lossTooLong     loss = sqlerror.DataTooLong
 	lossInvalidJSON loss = sqlerror.InvalidJSONText

@@ -17,6 +17,8 @@ import (
 // numberPattern matches the numeric prefix of a string.
 var numberPattern = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?`)
 
+var temporalSeparatorRemover = strings.NewReplacer("-", "", " ", "", ":", "")
+
 func (c converter) convertToNumber(dst []byte, value rowcodec.Value) ([]byte, loss) {
 	isFloat := c.from.Kind == catalog.KindFloat || c.from.Kind == catalog.KindDouble
 	switch kind := c.from.Kind; {
@@ -28,6 +30,13 @@ func (c converter) convertToNumber(dst []byte, value rowcodec.Value) ([]byte, lo
 			return c.storeInteger(dst, true, -uint64(number))
 		}
 		return c.storeInteger(dst, false, uint64(number))
+	case kind.IsTemporal() && c.to.Kind.IsNumeric() && (c.from.Scale == 0 || c.to.Kind == catalog.KindDecimal):
+		// The number is the digits of the text, such as 20210304050607.
+		text, isKnown := c.formatSourceAsUTF8(value)
+		if !isKnown {
+			return nil, lossUnsupported
+		}
+		return c.storeExact(dst, text[:1]+temporalSeparatorRemover.Replace(text[1:]))
 	case kind.IsTemporal(), kind.IsString() && c.to.Kind == catalog.KindBit:
 		return nil, lossUnsupported
 	case kind.IsString():
@@ -74,7 +83,7 @@ func (c converter) storeString(dst []byte, value rowcodec.Value) ([]byte, loss) 
 		return nil, lossUnsupported
 	}
 	if c.to.Kind == catalog.KindDecimal {
-		return result, lossIncorrect
+		return result, lossInvalid
 	}
 	return result, lossTruncated
 }

@@ -64,7 +64,7 @@ func (c converter) readDateTime(value rowcodec.Value) (scalar.DateTime, loss) {
 		if f := matchFields(dateTimePatterns, text); f != nil {
 			d := scalar.DateTime{Year: f[0], Month: f[1], Day: f[2], Hour: f[3], Minute: f[4], Second: f[5], Microsecond: f[6]}
 			if !d.IsInRange() {
-				return scalar.DateTime{}, lossTemporal
+				return scalar.DateTime{}, lossInvalid
 			}
 			return d, lossNone
 		}
@@ -72,7 +72,7 @@ func (c converter) readDateTime(value rowcodec.Value) (scalar.DateTime, loss) {
 			return scalar.DateTime{}, lossNone
 		}
 		if !strings.ContainsAny(text, "0123456789") {
-			return scalar.DateTime{}, lossTemporal
+			return scalar.DateTime{}, lossInvalid
 		}
 	}
 	return scalar.DateTime{}, lossUnsupported
@@ -88,7 +88,7 @@ func (c converter) convertToDateTime(dst []byte, value rowcodec.Value) ([]byte, 
 		return rowcodec.AppendZero(dst, c.to), lossNone
 	case d.IsValidDate():
 	case d.IsZero(), c.to.Kind == catalog.KindTimestamp, hasZeroField && c.NoZeroInDate, !hasZeroField && !c.AllowInvalidDates:
-		return rowcodec.AppendZero(dst, c.to), lossTemporal
+		return rowcodec.AppendZero(dst, c.to), lossInvalid
 	}
 	if fraction := c.roundFraction(time.Duration(d.Microsecond) * time.Microsecond); fraction < time.Second {
 		d.Microsecond = int(fraction / time.Microsecond)
@@ -97,20 +97,14 @@ func (c converter) convertToDateTime(dst []byte, value rowcodec.Value) ([]byte, 
 	} else {
 		return nil, lossUnsupported
 	}
-	switch {
-	case c.to.Kind == catalog.KindDate && d.Hour|d.Minute|d.Second != 0:
-		// Whether MySQL reports the lost time as an error depends on the source type.
-		if c.from.Kind.IsTemporal() && c.Strict {
-			cause = lossTemporal
-		}
-	case c.to.Kind == catalog.KindTimestamp:
+	if c.to.Kind == catalog.KindTimestamp {
 		if c.from.Kind != catalog.KindTimestamp {
 			if d, cause = c.convertToUTC(d); cause != lossNone {
 				return nil, cause
 			}
 		}
 		if !rowcodec.CanHoldDateTime(c.to, d) {
-			return rowcodec.AppendZero(dst, c.to), lossTemporal
+			return rowcodec.AppendZero(dst, c.to), lossInvalid
 		}
 	}
 	return rowcodec.AppendDateTime(dst, c.to, d), cause
@@ -128,7 +122,7 @@ func (c converter) convertToUTC(d scalar.DateTime) (scalar.DateTime, loss) {
 			return scalar.NewDateTime(instant), lossNone
 		}
 	}
-	return d, lossTemporal
+	return d, lossInvalid
 }
 
 func (c converter) roundFraction(duration time.Duration) time.Duration {
@@ -145,7 +139,7 @@ func (c converter) convertToTime(dst []byte, value rowcodec.Value) ([]byte, loss
 		duration = rowcodec.DecodeTime(value)
 	case kind.IsTemporal():
 		d, isKnown := c.decodeDateTime(value)
-		if !isKnown {
+		if !isKnown || (d.Month == 0 && d.Day != 0) {
 			return nil, lossUnsupported
 		}
 		duration = newDuration(d.Hour, d.Minute, d.Second, d.Microsecond)

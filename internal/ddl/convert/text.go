@@ -51,6 +51,9 @@ func (c converter) convertToString(dst []byte, value rowcodec.Value) ([]byte, lo
 	if text == nil || (c.from.Kind == catalog.KindBit && (c.to.Kind == catalog.KindText || c.to.Kind == catalog.KindBlob)) {
 		return nil, lossUnsupported
 	}
+	if collation == catalog.CollationBinary && len(text)%rowcodec.GetMinCharacterSize(c.to.Collation) != 0 {
+		return nil, lossUnsupported
+	}
 	text, isExact := rowcodec.Transcode(nil, c.to.Collation, collation, text)
 	cause := lossNone
 	if !isExact {
@@ -61,16 +64,11 @@ func (c converter) convertToString(dst []byte, value rowcodec.Value) ([]byte, lo
 	if kept := c.truncate(text); len(kept) < len(text) {
 		onlySpacesLost := c.to.Kind.IsText() && len(rowcodec.TrimTrailingSpaces(c.to.Collation, text[len(kept):])) == 0
 		switch {
-		case c.from.Kind == catalog.KindFloat || c.from.Kind == catalog.KindDouble:
+		case c.from.Kind == catalog.KindFloat, c.from.Kind == catalog.KindDouble, onlySpacesLost && (isWide(c.from) || isWide(c.to)):
 			return nil, lossUnsupported
-		case onlySpacesLost && c.to.Kind != catalog.KindChar:
-			// MySQL reports lost spaces on some of its copy paths only.
-			if c.Strict {
-				return nil, lossUnsupported
-			}
-		case onlySpacesLost || cause != lossNone:
 		case c.to.Kind == c.from.Kind && c.to.Collation == c.from.Collation && c.to.Kind != catalog.KindText && c.to.Kind != catalog.KindBlob:
 			cause = lossTruncated
+		case onlySpacesLost || cause != lossNone:
 		default:
 			cause = lossTooLong
 		}
@@ -81,6 +79,12 @@ func (c converter) convertToString(dst []byte, value rowcodec.Value) ([]byte, lo
 	return rowcodec.AppendString(dst, c.to, text), cause
 }
 
+// isWide reports whether t is text in UCS-2, UTF-16 or UTF-32, where MySQL's copy routines look at
+// bytes as if they were characters.
+func isWide(t *catalog.Type) bool {
+	return t.Kind.IsText() && rowcodec.GetMinCharacterSize(t.Collation) > 1
+}
+
 func (c converter) truncate(text []byte) []byte {
 	if c.to.Kind == catalog.KindText {
 		return text[:min(len(text), c.to.Length)]
@@ -89,10 +93,10 @@ func (c converter) truncate(text []byte) []byte {
 }
 
 func (c converter) convertToJSON(dst []byte, value rowcodec.Value) ([]byte, loss) {
-	if !c.from.Kind.IsText() {
+	text, isKnown := c.formatSourceAsUTF8(value)
+	if kind := c.from.Kind; !isKnown || (!kind.IsText() && !kind.IsNumeric() && !kind.IsTemporal()) {
 		return nil, lossUnsupported
 	}
-	text, _ := c.formatSourceAsUTF8(value)
 	document, err := binaryjson.Parse(dst, []byte(text))
 	if err != nil {
 		return nil, lossInvalidJSON
@@ -127,10 +131,13 @@ func (c converter) convertToLabels(dst []byte, value rowcodec.Value) ([]byte, lo
 			}
 		}
 	}
+	if cause != lossNone && isWide(c.from) {
+		return nil, lossUnsupported
+	}
 	// Text that is no label is taken as the index of one, or as the bits of a SET.
 	if trimmed := strings.Trim(text, " "); number == 0 && trimmed != "" && strings.Trim(trimmed, "+-0123456789\t\n") == "" {
 		index, err := strconv.ParseUint(text, 10, 16)
-		isLabel := index >= 1 && index <= uint64(len(c.to.Labels))
+		isLabel := index <= uint64(len(c.to.Labels))
 		switch {
 		case err != nil:
 			return nil, lossUnsupported

@@ -169,9 +169,9 @@ func (p *parser) parseAlterClause() {
 		if !p.acceptCharsetKeyword() {
 			p.FailSyntax()
 		}
-		table.ConvertTo = &CharsetClause{Charset: p.parseLowerCaseName()}
+		table.Charset, table.ConvertsCharset = CharsetClause{Charset: p.parseLowerCaseName()}, true
 		if p.Accept("collate") {
-			table.ConvertTo.Collation = p.parseLowerCaseName()
+			table.Charset.Collation = p.parseLowerCaseName()
 		}
 	case p.Accept("order", "by"):
 		sqllexer.ParseList(&p.Cursor, func() string { p.parseOptionalName(); return p.AcceptAny("asc", "desc") })
