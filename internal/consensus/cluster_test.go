@@ -222,7 +222,10 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 // requireStable checks that condition holds for many election timeouts.
 func (c *testCluster) requireStable(description string, condition func() bool) {
 	c.t.Helper()
-	require.Never(c.t, func() bool { return !condition() }, 15*testElectionTimeout, testElectionTimeout/10, description)
+	for deadline := time.Now().Add(15 * testElectionTimeout); time.Now().Before(deadline); {
+		require.True(c.t, condition(), description)
+		require.NoError(c.t, poll.Sleep(c.ctx, testElectionTimeout/10))
+	}
 }
 
 // findLeader returns the established leader of the highest term among nodes, or nil.

@@ -196,7 +196,8 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 		c.waitUntil("every node is a voter that has caught up", func() bool {
 			return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 				require.NoError(c.t, node.node().Err())
-				return node.node().Self().Learner || node.node().ReadIndex(c.ctx) != nil
+				// The read comes first: during it an old disk may turn into a learner.
+				return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
 			})
 		})
 		stopped = minority

@@ -97,7 +97,7 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 		return nil, newRemovedError(self.PeerAddress)
 	case !isAdmitted:
 		n.setWaitingFor("admission to cluster %s: add %s as a member", known.ClusterID, self.PeerAddress)
-	case !hasLeader && n.identity.HasLostEntries:
+	case !hasLeader && n.identity.HasLostEntries && previous.ID == n.identity.ID:
 		n.setWaitingFor("a leader to admit this node under a new id, since its data directory is an old copy%s; %s", result.formatFailures(), overrideHint)
 	case !hasLeader:
 		n.setWaitingFor("a leader to admit this node%s; if a majority is lost permanently, recover the cluster from a surviving node", result.formatFailures())

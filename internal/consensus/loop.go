@@ -28,8 +28,9 @@ type loopState struct {
 	// committedIndex is the last entry that is committed and synced.
 	committedIndex uint64
 	// termStartIndex is the first entry of this node's term, while it leads.
-	termStartIndex uint64
-	published      readState
+	termStartIndex     uint64
+	published          readState
+	incomingLinkCounts map[uint64]int
 	timers
 }
 

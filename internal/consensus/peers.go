@@ -107,11 +107,21 @@ func (n *Node) serveLink(_ context.Context, hello transport.Hello, stream net.Co
 	if _, isKnown := n.views.load().configuration.FindByID(hello.From); !isKnown {
 		n.unknownPeerAddress.Store(&hello.FromAddress)
 	}
+	running.countIncomingLinks(hello.From, 1)
 	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello.From)
 	n.logger.Debug("peer link ended", "peer", hello.FromAddress, "service", hello.Service, "error", err)
-	if hello.Service == controlService {
-		_ = running.runInLoop(running.ctx, func() { running.handleDisconnect(hello.From) })
-	}
+	running.countIncomingLinks(hello.From, -1)
+}
+
+// countIncomingLinks reports a disconnect when a peer's last link has ended.
+// Until then another link may still deliver a message that the peer sent earlier.
+func (r *replica) countIncomingLinks(from uint64, delta int) {
+	_ = r.runInLoop(r.ctx, func() { // It fails only if the replica has ended.
+		if r.incomingLinkCounts[from] += delta; r.incomingLinkCounts[from] == 0 {
+			delete(r.incomingLinkCounts, from)
+			r.handleDisconnect(from)
+		}
+	})
 }
 
 func (r *replica) receiveFrames(reader io.Reader, from uint64) error {

@@ -87,7 +87,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.ctx, running.stop = context.WithCancelCause(n.ctx)
 	running.peers.Store(&peerSet{})
 	running.voteFloor.Store(voteFloor)
-	running.configuration = n.identity.Configuration
+	running.configuration, running.incomingLinkCounts = n.identity.Configuration, map[uint64]int{}
 	running.appender = newAppender(running)
 
 	running.startWorker(running.appender.writeAppends)

@@ -81,8 +81,8 @@ func (r *replica) tickFollower() {
 	}
 }
 
-// handleDisconnect starts an election early when the leader's connection closes,
-// as it does when its process dies. If the leader is alive, the pre-vote fails
+// handleDisconnect starts an election early when the leader's connections close,
+// as they do when its process dies. If the leader is alive, the pre-vote fails
 // unless a quorum has lost its connection too.
 func (r *replica) handleDisconnect(from uint64) {
 	r.stepQueuedMessages()

@@ -137,7 +137,7 @@ func (n *Node) WaitForLeader(ctx context.Context) (leader Member, leadership con
 // Self returns this node's member record.
 func (n *Node) Self() Member {
 	current := n.views.load()
-	isVoter := current.configuration != nil && current.configuration.IsVoter(current.id)
+	isVoter := current.configuration != nil && current.role != RoleJoining && current.configuration.IsVoter(current.id)
 	return Member{ID: current.id, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress, Learner: !isVoter}
 }
 
