@@ -19,8 +19,8 @@ import (
 func IsExactInDump(table *catalog.Table) bool {
 	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
 		switch t := &column.Type; {
-		case column.Generated != nil:
-			// A dump omits these values.
+		case column.Generated != nil || column.Invisible:
+			// Dumps omit these values.
 			return true
 		case t.Kind == catalog.KindFloat || t.Kind == catalog.KindJSON || (t.Kind == catalog.KindDouble && t.Precision > 0):
 			// It rounds these numbers, and drops the types inside JSON.

@@ -38,9 +38,11 @@ func planJobs(state *statemachine.State) ([]*scan.Job, error) {
 		}
 		jobByTable[table] = job
 		job.IsAtomic = job.IsAtomic || record.NeedsSingleSnapshot || NeedsSingleSnapshot(state.Catalog, table)
-		job.Targets = append(job.Targets, &scan.Target{
-			Table: table, Ranges: record.listMissingRanges(), EstimatedRows: record.EstimatedRows, EstimatedBytes: record.EstimatedBytes,
-		})
+		target := &scan.Target{Table: table, Ranges: record.listMissingRanges(), EstimatedRows: record.EstimatedRows, EstimatedBytes: record.EstimatedBytes}
+		if record.CopiedRows > 0 {
+			target.RowBytes = float64(record.CopiedBytes) / float64(record.CopiedRows)
+		}
+		job.Targets = append(job.Targets, target)
 	}
 	isPrerequisite := map[*scan.Job]bool{}
 	for table, job := range jobByTable {

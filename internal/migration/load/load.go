@@ -72,6 +72,9 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 	if options.ReportRetry == nil {
 		options.ReportRetry = func(error) {}
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
 	l := &loader{epoch: epoch, options: options}
 	for delay := minimumRetryDelay; ; {
 		// Transactions of a failed round or of an earlier call may still be in flight.

@@ -37,9 +37,9 @@ type Target struct {
 	Ranges []Range
 	// EstimatedRows and EstimatedBytes size the first pieces. They may be zero or wrong.
 	EstimatedRows, EstimatedBytes int64
+	// RowBytes is the measured size of a row, or zero. Run updates it after each piece.
+	RowBytes float64
 
-	// The last piece's measurements, guarded by scheduler.mutex.
-	rowBytes      float64
 	rowsPerSecond float64
 }
 
@@ -211,7 +211,7 @@ func (j *Job) isDone() bool {
 }
 
 func (s *scheduler) chooseRowLimit(target *Target) int {
-	rowBytes := target.rowBytes
+	rowBytes := target.RowBytes
 	if rowBytes == 0 {
 		rowBytes = defaultRowBytes
 		if target.EstimatedRows > 0 && target.EstimatedBytes > 0 {
@@ -260,7 +260,7 @@ func (s *scheduler) finishPiece(job *Job, target *Target, piece *Piece) {
 		target.Ranges = append(target.Ranges, *piece.remainder)
 	}
 	if piece.rowCount == int64(piece.rowLimit) {
-		target.rowBytes = float64(piece.byteCount) / float64(piece.rowCount)
+		target.RowBytes = float64(piece.byteCount) / float64(piece.rowCount)
 		target.rowsPerSecond = float64(piece.rowCount) / piece.readDuration.Seconds()
 	}
 	job.activeCount--

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/localcluster"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/ports"
+	"github.com/transload/transload/internal/sqlclient"
+)
+
+type transloadTarget struct {
+	cluster     *localcluster.Cluster
+	reservation *ports.Reservation
+	directory   string
+}
+
+func (b *benchmark) startTransload(ctx context.Context, binaryPath string) (target, error) {
+	directory, err := b.newDirectory()
+	if err != nil {
+		return nil, err
+	}
+	reservation, err := ports.ReserveBlock()
+	if err != nil {
+		return nil, err
+	}
+	launcher := localcluster.Launcher{Executable: binaryPath, Password: "benchmark-password"}
+	layout := localcluster.Layout{NodeCount: b.nodeCount, BasePort: reservation.First}
+	t := &transloadTarget{launcher.NewCluster(directory, layout, b.nodeArguments...), reservation, directory}
+	if err := t.cluster.Up(ctx); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *transloadTarget) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if err := t.cluster.Kill(ctx); err != nil {
+		log.Print(err)
+	}
+	t.reservation.Release()
+	removeDirectory(t.directory)
+}
+
+func (t *transloadTarget) listEndpoints(ctx context.Context) ([]sqlclient.Endpoint, error) {
+	leader, err := t.cluster.WaitForLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := []sqlclient.Endpoint{leader.Endpoint}
+	for _, node := range t.cluster.Nodes {
+		if node != leader {
+			endpoints = append(endpoints, node.Endpoint)
+		}
+	}
+	return endpoints, nil
+}
+
+func (t *transloadTarget) startTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) error {
+	return t.startDumpLoad(ctx, origin, database, "")
+}
+
+func (t *transloadTarget) startDumpLoad(ctx context.Context, origin sqlclient.Endpoint, database, path string) error {
+	request := migration.StartRequest{SourceURL: origin.FormatURL(), Databases: []string{database}, DumpPath: path}
+	_, err := admin.StartMigration.Call(ctx, t.cluster.Admin(), request)
+	return err
+}
+
+func (t *transloadTarget) setFollowing(ctx context.Context, isFollowing bool) (err error) {
+	if isFollowing {
+		_, err = admin.ResumeMigration.Call(ctx, t.cluster.Admin(), migration.ResumeRequest{})
+	} else {
+		_, err = admin.PauseMigration.Call(ctx, t.cluster.Admin(), admin.Empty{})
+	}
+	return err
+}
+
+func (t *transloadTarget) checkFailure(ctx context.Context) error {
+	for _, node := range t.cluster.Nodes {
+		if pid, err := node.FindPID(); err == nil && pid == 0 {
+			return fmt.Errorf("node %s exited:\n%s", node.Address, node.ReadLogTail())
+		}
+	}
+	status, err := t.cluster.Admin().WaitForLeader(ctx)
+	if err == nil && status.Migration.Failure != "" {
+		return errors.New(status.Migration.Failure)
+	}
+	return err
+}
+
+func (t *transloadTarget) verifyAgainst(ctx context.Context, _ sqlclient.Endpoint, _ string) error {
+	report, err := admin.VerifyMigration.Call(ctx, t.cluster.Admin(), admin.Empty{})
+	if err == nil && !report.IsEqual {
+		return errors.New(strings.Join(report.ListDifferences(), "\n"))
+	}
+	return err
+}
+
+// crashLeaderInLoad kills and restarts the leader once it has copied copiedBytes, or has ended the load.
+func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
+	for {
+		status, err := t.cluster.Admin().WaitForLeader(ctx)
+		if err != nil {
+			return err
+		}
+		progress := status.Migration
+		if progress.Failure != "" {
+			return errors.New(progress.Failure)
+		}
+		if progress.Phase != migration.PhaseLoading || (progress.Load != nil && progress.Load.CopiedBytes >= copiedBytes) {
+			break
+		}
+		if err := poll.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	leader, err := t.cluster.WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := leader.Kill(ctx); err != nil {
+		return err
+	}
+	return leader.Start(ctx)
+}
+
+var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
+
+// readPeakMegabytes returns the largest resident memory that any node has had.
+func (t *transloadTarget) readPeakMegabytes() (float64, error) {
+	var peak float64
+	for _, node := range t.cluster.Nodes {
+		pid, err := node.FindPID()
+		if err != nil {
+			return 0, err
+		}
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if err != nil {
+			return 0, err
+		}
+		match := peakMemoryPattern.FindSubmatch(status)
+		if match == nil {
+			return 0, fmt.Errorf("process %d reports no VmHWM", pid)
+		}
+		kibibytes, err := strconv.ParseFloat(string(match[1]), 64)
+		if err != nil {
+			return 0, err
+		}
+		peak = max(peak, kibibytes*1024/1e6)
+	}
+	return peak, nil
+}

@@ -1,0 +1,95 @@
+//go:build mysql
+
+package load_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+func (f *fixture) runProgram(path string, arguments ...string) {
+	output, err := exec.CommandContext(f.ctx, path, arguments...).CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+}
+
+func (f *fixture) listConnectionArguments() []string {
+	return []string{"--host=127.0.0.1", "--port=" + strconv.Itoa(f.server.Port), "--user=root", "--password=" + mysqltest.Password}
+}
+
+func (f *fixture) writeMysqldump(arguments ...string) string {
+	path := filepath.Join(f.t.TempDir(), "dump.sql")
+	common := append([]string{"--no-defaults", "--single-transaction", "--max-allowed-packet=128M", "--result-file=" + path}, f.listConnectionArguments()...)
+	f.runProgram(mysqltest.GetProgramPath("mysqldump"), append(common, arguments...)...)
+	return path
+}
+
+func (f *fixture) createDumpContent() {
+	f.createEdgeValueTables()
+	f.createObjects()
+	f.execute("CREATE TABLE marked (id INT PRIMARY KEY, note CHAR(9))", "INSERT INTO marked VALUES (1, 'dump')")
+}
+
+// requireLoadedFromDump first changes a row without the binlog. That the cluster lacks the change
+// shows that it took the table from the dump, and the equality of the others that all values are exact.
+func (f *fixture) requireLoadedFromDump(path string) {
+	f.execute("INSERT INTO keyless VALUES (2, 'after the dump')", "UPDATE v0 SET n = IF(n = 5, 6, 5) WHERE id = 1",
+		"SET sql_log_bin = 0", "UPDATE marked SET note = 'source'")
+	f.resetNode()
+	f.load(load.Options{DumpPath: path})
+	require.Equal(f.t, []string{"`" + f.database + "`.`marked`: row (id=1) differs in note"}, f.verify().ListDifferences())
+	f.requireObjects()
+	f.execute("SET sql_log_bin = 0", "UPDATE marked SET note = 'dump'", "SET sql_log_bin = 1")
+}
+
+func testMysqldump(f *fixture) {
+	f.createDumpContent()
+	f.requireLoadedFromDump(f.writeMysqldump(f.database))
+	f.requireLoadedFromDump(f.writeMysqldump("--hex-blob", "--complete-insert", "--skip-extended-insert", "--routines", "--events", "--source-data=2",
+		"--ignore-table="+f.database+".v3", "--databases", f.database))
+
+	path := f.writeMysqldump("--databases", f.database, "mysql")
+	f.runProgram("gzip", "-1", path)
+	path += ".gz"
+	f.requireLoadedFromDump(path)
+
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(path, content[:len(content)-100], 0o600))
+	f.resetNode()
+	require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: path}), dump.ErrTruncated)
+	require.Equal(f.t, command.GateLoading, f.node.Machine.State().Gate.Mode)
+	require.Positive(f.t, f.countCopiedRows())
+	// The next attempt discards what the truncated one loaded.
+	require.NoError(f.t, os.WriteFile(path, content, 0o600))
+	f.load(load.Options{DumpPath: path})
+	f.requireEqual()
+
+	f.resetNode()
+	require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: f.writeMysqldump("--set-gtid-purged=OFF", f.database)}), dump.ErrNoGTIDSet)
+}
+
+func testMydumper(f *fixture) {
+	f.createDumpContent()
+	directory := f.t.TempDir()
+	f.execute("DROP TABLE `odd; 'name`")
+	f.runProgram("mydumper", append(f.listConnectionArguments(), "--database="+f.database, "--outputdir="+directory, "--compress", "--triggers", "--routines")...)
+	path := filepath.Join(directory, "metadata")
+	metadata, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	if !strings.Contains(strings.ToUpper(string(metadata)), "GTID") {
+		// An old mydumper cannot read the position of MySQL 8.4. The source is idle, so it is the present one.
+		require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: directory}), dump.ErrNoGTIDSet)
+		require.NoError(f.t, os.WriteFile(path, append([]byte("\tGTID:"+f.openSnapshot(1).GTIDSet.String()+"\n"), metadata...), 0o600))
+	}
+	f.requireLoadedFromDump(directory)
+}

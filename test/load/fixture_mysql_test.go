@@ -1,0 +1,195 @@
+//go:build mysql
+
+package load_test
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/commit/committest"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+const fixtureTimeout = 150 * time.Second
+
+// fixture is one new database on a MySQL server, and a node in this process that loads it.
+type fixture struct {
+	t        *testing.T
+	ctx      context.Context
+	server   *mysqltest.Server
+	database string
+	pool     *sql.DB
+	config   source.Config
+	node     *committest.Node
+	// renewalCount counts the calls of the load for the stream.
+	renewalCount atomic.Int64
+}
+
+var databaseCount atomic.Int64
+
+func newFixture(t *testing.T, server *mysqltest.Server) *fixture {
+	ctx, cancel := context.WithTimeout(t.Context(), fixtureTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx, server: server, database: fmt.Sprint("d", databaseCount.Add(1))}
+	_, err := server.Connect(t, "").Exec("CREATE DATABASE " + f.database)
+	require.NoError(t, err)
+	f.pool = server.Connect(t, f.database)
+	f.config, err = source.ParseURL(server.FormatURL())
+	require.NoError(t, err)
+	f.resetNode()
+	return f
+}
+
+// resetNode replaces the node with an empty one that is ready to load.
+func (f *fixture) resetNode() {
+	f.node = committest.Start(f.t)
+	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Gate: &command.Gate{Mode: command.GateLoading}}))
+}
+
+func (f *fixture) getEpoch() *commit.Epoch { return f.node.WaitForEpoch(f.t) }
+
+// execute runs statements on one session.
+func (f *fixture) execute(statements ...string) {
+	f.t.Helper()
+	connection, err := f.pool.Conn(f.ctx)
+	require.NoError(f.t, err)
+	defer connection.Close()
+	for _, statement := range statements {
+		_, err := connection.ExecContext(f.ctx, statement)
+		require.NoError(f.t, err, "%.300s", statement)
+	}
+}
+
+// insertSeries inserts the values of selectList for n from 1 to rowCount.
+func (f *fixture) insertSeries(table, selectList string, rowCount int) {
+	f.t.Helper()
+	f.execute("SET cte_max_recursion_depth = 10000000", fmt.Sprintf("INSERT IGNORE INTO %s WITH RECURSIVE s(n) AS "+
+		"(SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < %d) SELECT %s FROM s", table, rowCount, selectList))
+}
+
+func (f *fixture) followUntil(ctx context.Context, epoch *commit.Epoch, until gtid.Set, filter follow.Filter) error {
+	return follow.New(epoch, follow.Options{
+		Source: f.config, Databases: []string{f.database}, Until: &until, Filter: filter,
+		Progress: &follow.Progress{}, Logger: slog.New(slog.DiscardHandler),
+	}).Run(ctx)
+}
+
+func (f *fixture) tryLoad(ctx context.Context, options load.Options) error {
+	epoch := f.getEpoch()
+	options.Source, options.Databases = f.config, []string{f.database}
+	options.Logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	options.CatchUp = func(ctx context.Context, until gtid.Set, filter follow.Filter) error {
+		f.renewalCount.Add(1)
+		return f.followUntil(ctx, epoch, until, filter)
+	}
+	return load.Run(ctx, epoch, options)
+}
+
+func (f *fixture) load(options load.Options) {
+	f.t.Helper()
+	require.NoError(f.t, f.tryLoad(f.ctx, options))
+	require.Equal(f.t, command.GateFollowing, f.node.Machine.State().Gate.Mode)
+}
+
+// startLoad returns a function that waits for the result of the load.
+func (f *fixture) startLoad(ctx context.Context, options load.Options) func() error {
+	result := make(chan error, 1)
+	go func() {
+		err := f.tryLoad(ctx, options)
+		fmt.Fprintln(f.t.Output(), "the load returned", err)
+		result <- err
+	}()
+	return func() error { return <-result }
+}
+
+func (f *fixture) countCopiedRows() (rowCount int64) {
+	tables, err := load.ReadProgress(f.node.Machine.State())
+	require.NoError(f.t, err)
+	for _, table := range tables {
+		rowCount += table.CopiedRows
+	}
+	return rowCount
+}
+
+func (f *fixture) waitUntilCopied(rowCount int64) {
+	f.t.Helper()
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
+		if actual := f.countCopiedRows(); actual < rowCount && f.node.Machine.State().Gate.Mode == command.GateLoading {
+			return fmt.Errorf("copied rows: expected %d, actual %d", rowCount, actual)
+		}
+		return nil
+	}))
+}
+
+// verify follows the source to its present state and compares.
+func (f *fixture) verify() *verify.Report {
+	f.t.Helper()
+	report, err := verify.Run(f.ctx, verify.Options{
+		Source: f.config, Databases: []string{f.database},
+		ViewAt: func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+			set, err := openSnapshot(ctx)
+			if err == nil {
+				err = f.followUntil(ctx, f.getEpoch(), set, nil)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return f.node.Machine.View(), nil
+		},
+	})
+	require.NoError(f.t, err)
+	return report
+}
+
+// requireEqual also requires that verification saw as many rows as the source counts.
+func (f *fixture) requireEqual() {
+	f.t.Helper()
+	report := f.verify()
+	require.True(f.t, report.IsEqual, strings.Join(report.ListDifferences(), "\n"))
+	require.NotEmpty(f.t, report.Tables)
+	for _, table := range report.Tables {
+		var expected int64
+		require.NoError(f.t, f.pool.QueryRow("SELECT COUNT(*) FROM `"+table.Name+"`").Scan(&expected))
+		require.Equal(f.t, expected, table.ClusterRows, "rows of %s", table.Name)
+	}
+}
+
+// startWriters runs generated statements, whose errors it ignores, until the returned function is called.
+func (f *fixture) startWriters(generate func(sequence int64) string) (stop func()) {
+	const writerCount = 4
+	var group sync.WaitGroup
+	var isStopped atomic.Bool
+	var sequence, successCount atomic.Int64
+	for range writerCount {
+		group.Go(func() {
+			for !isStopped.Load() && f.ctx.Err() == nil {
+				if _, err := f.pool.ExecContext(f.ctx, generate(sequence.Add(1))); err == nil {
+					successCount.Add(1)
+				}
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		group.Wait()
+		require.Greater(f.t, successCount.Load(), sequence.Load()/4, "successful writes")
+	}
+}

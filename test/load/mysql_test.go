@@ -1,0 +1,42 @@
+//go:build mysql
+
+package load_test
+
+import (
+	"testing"
+
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+// TestInProcess shares one server among the tests that run the load in this process. They run in
+// sequence, because some lock or reconfigure the whole server.
+func TestInProcess(t *testing.T) {
+	server := mysqltest.Start(t, "--default-time-zone=+05:30", "--max-allowed-packet=128M")
+	for _, test := range []struct {
+		name string
+		run  func(*fixture)
+	}{
+		{"SnapshotValuesEqualBinlogValues", testSnapshotValuesEqualBinlogValues},
+		{"KeyShapesSurviveRenewalsAndLeaderChanges", testKeyShapesSurviveRenewalsAndLeaderChanges},
+		{"SparseKeysUseAllConnections", testSparseKeysUseAllConnections},
+		{"CascadesReachCopiedRows", testCascadesReachCopiedRows},
+		{"RandomSchemaChanges", testRandomSchemaChanges},
+		{"TableSwapIsNotCopiedUnderTheOldName", testTableSwapIsNotCopiedUnderTheOldName},
+		{"ThrottleIsAdjustable", testThrottleIsAdjustable},
+		{"Pitfall18SnapshotsMatchTheirSet", testSnapshotsMatchTheirSet},
+		{"Pitfall19CommitInFlight", testCommitInFlight},
+		{"Pitfall20ReadErrorIsNotTheEndOfATable", testReadErrorIsNotTheEndOfATable},
+		{"Pitfall21OtherOrderingIsRefused", testOtherOrderingIsRefused},
+		{"LongStatementDefersTheLock", testLongStatementDefersTheLock},
+		{"PreparedXADefersTheFirstSnapshot", testPreparedXADefersTheFirstSnapshot},
+		{"ObjectsCountersAccountsAndSettings", testObjectsCountersAccountsAndSettings},
+		{"AccountWithoutTheGlobalLock", testAccountWithoutTheGlobalLock},
+		{"TLS", testTLS},
+		{"VerifyNamesDifferences", testVerifyNamesDifferences},
+		{"Mysqldump", testMysqldump},
+		{"Mydumper", testMydumper},
+		{"PreflightNamesEachProblem", testPreflightNamesEachProblem},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(newFixture(t, server)) })
+	}
+}

@@ -1,0 +1,200 @@
+//go:build mysql
+
+package load_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+func (f *fixture) openSnapshot(connectionCount int) (snapshot *source.Snapshot) {
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() (err error) {
+		snapshot, err = source.OpenSnapshot(f.ctx, f.config, source.SnapshotOptions{ConnectionCount: connectionCount, Databases: []string{f.database}})
+		return err
+	}))
+	f.t.Cleanup(snapshot.Close)
+	return snapshot
+}
+
+func (f *fixture) waitForStatement(pattern string) {
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
+		var id int64
+		return f.pool.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE " + catalog.QuoteString(pattern)).Scan(&id)
+	}))
+}
+
+// requireRowsMatchSet requires that each connection sees one row of t for each transaction since base.
+func (f *fixture) requireRowsMatchSet(snapshot, base *source.Snapshot) {
+	expected := strconv.FormatUint(snapshot.GTIDSet.Subtract(base.GTIDSet).Count(), 10)
+	for _, conn := range snapshot.Connections {
+		row, err := conn.QueryRow(f.ctx, "SELECT COUNT(*) FROM "+f.database+".t", 1)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, row[0])
+	}
+	snapshot.Close()
+}
+
+func testSnapshotsMatchTheirSet(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+	base := f.openSnapshot(1)
+	stopWriters := f.startWriters(func(sequence int64) string { return fmt.Sprintf("INSERT INTO t VALUES (%d)", sequence) })
+	defer stopWriters()
+	for range 30 {
+		f.requireRowsMatchSet(f.openSnapshot(8), base)
+	}
+}
+
+// The delay holds a commit after its binlog write and before it is visible, as semi-sync does.
+func testCommitInFlight(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+	base := f.openSnapshot(1)
+	f.execute("SET GLOBAL binlog_group_commit_sync_delay = 700000")
+	defer f.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
+	stopWriters := f.startWriters(func(sequence int64) string { return fmt.Sprintf("INSERT INTO t VALUES (%d)", sequence) })
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
+		var id int64
+		return f.pool.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE STATE = 'waiting for handler commit' LIMIT 1").Scan(&id)
+	}))
+	snapshot := f.openSnapshot(2)
+	stopWriters()
+	require.False(f.t, snapshot.GTIDSet.Equal(base.GTIDSet), "the commits in flight were not drained")
+	f.requireRowsMatchSet(snapshot, base)
+}
+
+func testLongStatementDefersTheLock(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+	var longStatement sync.WaitGroup
+	// The statement ends with the kill below.
+	longStatement.Go(func() { _, _ = f.pool.Exec("SELECT SLEEP(100) FROM t") })
+	var id int64
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
+		return f.pool.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT SLEEP%' AND TIME >= 2").Scan(&id)
+	}))
+	_, err := source.OpenSnapshot(f.ctx, f.config, source.SnapshotOptions{ConnectionCount: 1})
+	require.ErrorContains(f.t, err, fmt.Sprint("connection ", id))
+	require.True(f.t, source.IsTransient(err))
+	// An attempt to flush would make this wait for the long statement.
+	f.execute("SET lock_wait_timeout = 5", "INSERT INTO t VALUES (2)", fmt.Sprint("KILL QUERY ", id))
+	longStatement.Wait()
+}
+
+func testPreparedXADefersTheFirstSnapshot(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "XA START 'x'", "INSERT INTO t VALUES (1)", "XA END 'x'", "XA PREPARE 'x'")
+	retries := make(chan error, 100)
+	wait := f.startLoad(f.ctx, load.Options{ReportRetry: func(err error) { retries <- err }})
+	require.ErrorContains(f.t, <-retries, "XA transactions are prepared")
+	f.execute("XA COMMIT 'x'")
+	require.NoError(f.t, wait())
+	f.requireEqual()
+}
+
+// Managed services grant LOCK TABLES but not RELOAD.
+func testAccountWithoutTheGlobalLock(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, j JSON DEFAULT (JSON_ARRAY(1.5)))", "CREATE USER reader IDENTIFIED BY 'p@ss/word'",
+		"GRANT REPLICATION SLAVE, REPLICATION CLIENT, PROCESS, SHOW_ROUTINE ON *.* TO reader",
+		"GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, LOCK TABLES ON "+f.database+".* TO reader")
+	f.config.User, f.config.Password = "reader", "p@ss/word"
+	report, err := preflight.Run(f.ctx, preflight.Options{Source: f.config, Databases: []string{f.database}})
+	require.NoError(f.t, err)
+	require.NoError(f.t, report.Err())
+	base := f.openSnapshot(1)
+	stopWriters := f.startWriters(func(sequence int64) string { return fmt.Sprintf("INSERT INTO t (id) VALUES (%d)", sequence) })
+	for range 10 {
+		f.requireRowsMatchSet(f.openSnapshot(4), base)
+	}
+	f.load(load.Options{})
+	stopWriters()
+	f.requireEqual()
+}
+
+func testTLS(f *fixture) {
+	connect := func(options string) (cipher string, err error) {
+		config, err := source.ParseURL(f.server.FormatURL() + "?" + options)
+		require.NoError(f.t, err)
+		config, err = source.ParseURL(config.URL())
+		require.NoError(f.t, err)
+		f.config = config
+		conn, err := source.Connect(f.ctx, config)
+		if err != nil {
+			require.NotContains(f.t, err.Error(), config.Password)
+			require.False(f.t, source.IsTransient(err))
+			return "", err
+		}
+		defer conn.Close()
+		row, err := conn.QueryRow(f.ctx, "SHOW SESSION STATUS LIKE 'Ssl_cipher'", 2)
+		require.NoError(f.t, err)
+		return row[1], nil
+	}
+	authority := "&ssl-ca=" + filepath.Join(f.server.DataDirectory(), "ca.pem")
+	_, err := connect("ssl-mode=verify-identity" + authority)
+	require.ErrorContains(f.t, err, "ssl-mode=verify-ca")
+	_, err = connect("ssl-mode=verify-ca")
+	require.ErrorContains(f.t, err, "certificate")
+	for _, options := range []string{"ssl-mode=required", "ssl-mode=verify-ca" + authority} {
+		cipher, err := connect(options)
+		require.NoError(f.t, err)
+		require.NotEmpty(f.t, cipher)
+	}
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+	f.load(load.Options{})
+	f.execute("INSERT INTO t VALUES (2)")
+	f.requireEqual()
+}
+
+func (f *fixture) planTable(snapshot *source.Snapshot, name string) *catalog.Table {
+	schema, err := snapshot.ReadSchema(f.ctx, []string{f.database})
+	require.NoError(f.t, err)
+	return load.PlanSchema(catalog.New(), schema).Catalog.Table(f.database, name)
+}
+
+// scanWithPeakConcurrency returns the most pieces with rows that were in process at once, and their number.
+func (f *fixture) scanWithPeakConcurrency(name string, connectionCount int, pieceBytes int64) (peak, pieceCount int) {
+	snapshot := f.openSnapshot(connectionCount)
+	jobs := []*scan.Job{{Targets: []*scan.Target{{Table: f.planTable(snapshot, name), Ranges: []scan.Range{{}}}}}}
+	var mutex sync.Mutex
+	var activeCount int
+	require.NoError(f.t, scan.Run(f.ctx, snapshot, jobs, scan.Options{PieceBytes: pieceBytes}, func(ctx context.Context, piece *scan.Piece) error {
+		rowCount := 0
+		if err := piece.Read(ctx, func([]byte, rowcodec.Row) error { rowCount++; return nil }); err != nil || rowCount < 10 {
+			return err
+		}
+		mutex.Lock()
+		activeCount, pieceCount, peak = activeCount+1, pieceCount+1, max(peak, activeCount+1)
+		mutex.Unlock()
+		// This stands for the commit of a chunk.
+		err := poll.Sleep(ctx, 20*time.Millisecond)
+		mutex.Lock()
+		activeCount--
+		mutex.Unlock()
+		return err
+	}))
+	return peak, pieceCount
+}
+
+// The catalog is made to disagree with the source about a key's collation.
+func testOtherOrderingIsRefused(f *fixture) {
+	f.execute("CREATE TABLE t (id VARCHAR(9) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY)", "INSERT INTO t VALUES ('a'), ('B'), ('c')")
+	snapshot := f.openSnapshot(1)
+	table := f.planTable(snapshot, "t")
+	table.Columns[0].Type.Collation = catalog.CollationUTF8MB4Binary
+	jobs := []*scan.Job{{Targets: []*scan.Target{{Table: table, Ranges: []scan.Range{{}}}}}}
+	err := scan.Run(f.ctx, snapshot, jobs, scan.Options{}, func(ctx context.Context, piece *scan.Piece) error {
+		return piece.Read(ctx, func([]byte, rowcodec.Row) error { return nil })
+	})
+	require.ErrorContains(f.t, err, "(id='B')")
+	require.False(f.t, source.IsTransient(err))
+}
