@@ -24,8 +24,8 @@ type writeSet interface {
 	// put takes ownership of its arguments.
 	put(table *catalog.Table, key, before, after []byte) error
 	// visitCandidates calls visit with at least the key of every pending row whose entry in index
-	// starts with prefix. visit may call put.
-	visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error
+	// is in searched. visit may call put.
+	visitCandidates(searched indexRange, visit func(key []byte) error) error
 }
 
 type pendingRow struct {
@@ -109,22 +109,22 @@ func (p *pendingRows) addEntries(owner *batch, table *catalog.Table, indexes []*
 		return err
 	}
 	for _, index := range indexes {
-		entryKey := viewAsString(append(rowcodec.AppendRowPrefix(nil, table, index, row), key...))
+		entryKey := viewAsString(append(rowcodec.AppendRowPrefix(nil, table, index, row), key[rowcodec.IndexPrefixSize:]...))
 		p.entries.Set(entryKey, pendingEntry{owner, key})
 		owner.indexKeys = append(owner.indexKeys, entryKey)
 	}
 	return nil
 }
 
-func (p *pendingRows) visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error {
-	if err := p.coverIndex(table, index); err != nil {
+func (p *pendingRows) visitCandidates(searched indexRange, visit func(key []byte) error) error {
+	if err := p.coverIndex(searched.table, searched.index); err != nil {
 		return err
 	}
 	// visit may change the tree, so each step seeks again.
-	for pivot := string(prefix); ; {
+	for pivot := string(searched.start); ; {
 		var rowKey []byte
 		p.entries.Ascend(pivot, func(entryKey string, entry pendingEntry) bool {
-			if strings.HasPrefix(entryKey, viewAsString(prefix)) {
+			if strings.HasPrefix(entryKey, viewAsString(searched.prefix)) {
 				pivot, rowKey = entryKey+"\x00", entry.rowKey
 			}
 			return false

@@ -28,6 +28,8 @@ type rowResolver struct {
 	view *statemachine.View
 	// lastRowIDs has the largest row ID assigned, by primary index ID.
 	lastRowIDs map[uint32]uint64
+	// searchStarts has, by row-hash prefix, where the last search for that row ended.
+	searchStarts map[string][]byte
 	// expressions caches the results of compileExpression for generated columns.
 	compileExpression func(*catalog.Table, *catalog.Column) (expression, error)
 	expressions       map[*catalog.Column]expression

@@ -3,42 +3,66 @@ package follow
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/storage"
 )
 
+// maxSearchStartCount bounds rowResolver.searchStarts.
+const maxSearchStartCount = 1 << 16
+
 var errRowFound = errors.New("row found")
 
-// findDuplicate returns one of the rows that equal the before image, in a table without a key.
+// indexRange is the entries of an index that begin with prefix, from the key start on.
+type indexRange struct {
+	table         *catalog.Table
+	index         *catalog.Index
+	prefix, start []byte
+}
+
+func (s indexRange) getEnd() []byte { return rowcodec.AppendPrefixEnd(nil, s.prefix) }
+
+// findDuplicate returns one of the rows that equal the before image, in a table without a key. It
+// continues after the last one found; otherwise deleting n equal rows would take n² steps.
 func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err error) {
 	before, err := decodeImage(row.table, row.before)
 	if err != nil {
 		return nil, nil, err
 	}
 	index := row.table.RowHashIndex()
-	err = r.visitCandidateRows(row.table, index, rowcodec.AppendRowPrefix(nil, row.table, index, before), func(candidateKey, candidate []byte) error {
-		if column, err := findDifference(row.table, row.before, candidate); column != nil || err != nil {
-			return err
+	prefix := rowcodec.AppendRowPrefix(nil, row.table, index, before)
+	for _, start := range [][]byte{r.searchStarts[string(prefix)], prefix} {
+		if start == nil {
+			continue
 		}
-		key, stored = candidateKey, candidate
-		return errRowFound
-	})
-	if err == nil {
-		return nil, nil, newDivergenceError(row.table, row.before, "the changed row does not exist")
+		err := r.visitCandidateRows(indexRange{row.table, index, prefix, start}, func(candidateKey, candidate []byte) error {
+			if column, err := findDifference(row.table, row.before, candidate); column != nil || err != nil {
+				return err
+			}
+			key, stored = candidateKey, candidate
+			return errRowFound
+		})
+		if errors.Is(err, errRowFound) {
+			if r.searchStarts == nil || len(r.searchStarts) == maxSearchStartCount {
+				r.searchStarts = map[string][]byte{}
+			}
+			r.searchStarts[string(prefix)] = slices.Concat(prefix, key[rowcodec.IndexPrefixSize:])
+			return key, stored, nil
+		}
+		if err != nil {
+			return nil, nil, err
+		}
 	}
-	if errors.Is(err, errRowFound) {
-		err = nil
-	}
-	return key, stored, err
+	return nil, nil, newDivergenceError(row.table, row.before, "the changed row does not exist")
 }
 
-// visitCandidateRows calls visit with the current version of at least every copied row whose entry in
-// index starts with prefix. A row may be visited twice, and visit may change rows.
-func (r *rowResolver) visitCandidateRows(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key, row []byte) error) error {
+// visitCandidateRows calls visit with the current version of at least every copied row that has an
+// entry in searched. A row may be visited twice, and visit may change rows.
+func (r *rowResolver) visitCandidateRows(searched indexRange, visit func(key, row []byte) error) error {
 	visitKey := func(key []byte) error {
-		if !r.isCopied(table, key) {
+		if !r.isCopied(searched.table, key) {
 			return nil
 		}
 		row, err := r.readRow(key, nil)
@@ -47,12 +71,13 @@ func (r *rowResolver) visitCandidateRows(table *catalog.Table, index *catalog.In
 		}
 		return visit(key, row)
 	}
-	if err := r.changes.visitCandidates(table, index, prefix, visitKey); err != nil {
+	err := visitRange(r.view, searched.start, searched.getEnd(), func(entry storage.Iterator) error {
+		return searched.visitRowKey(entry, visitKey)
+	})
+	if err != nil {
 		return err
 	}
-	return visitRange(r.view, prefix, rowcodec.AppendPrefixEnd(nil, prefix), func(entry storage.Iterator) error {
-		return visitRowKey(table, index, entry, visitKey)
-	})
+	return r.changes.visitCandidates(searched, visitKey)
 }
 
 // visitRange calls visit with an iterator at each key of [lower, upper).
@@ -70,12 +95,12 @@ func visitRange(reader storage.Reader, lower, upper []byte, visit func(storage.I
 	return err
 }
 
-// visitRowKey calls visit with a copy of the storage key of the row that an entry of index refers to.
-func visitRowKey(table *catalog.Table, index *catalog.Index, entry storage.Iterator, visit func(key []byte) error) error {
-	if index.ID == table.Primary.ID {
+// visitRowKey calls visit with a copy of the storage key of the row that an entry refers to.
+func (s indexRange) visitRowKey(entry storage.Iterator, visit func(key []byte) error) error {
+	if s.index.ID == s.table.Primary.ID {
 		return visit(bytes.Clone(entry.Key()))
 	}
-	key, err := rowcodec.PrimaryKeyFromIndexEntry(nil, table, entry.Key(), entry.Value())
+	key, err := rowcodec.PrimaryKeyFromIndexEntry(nil, s.table, entry.Key(), entry.Value())
 	if err != nil {
 		return err
 	}

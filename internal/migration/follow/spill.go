@@ -10,7 +10,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
-	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/storage"
 )
 
@@ -68,12 +67,12 @@ func (s *spilledRows) put(table *catalog.Table, key, before, after []byte) error
 	return s.db.Commit(writer.Batch)
 }
 
-func (s *spilledRows) visitCandidates(table *catalog.Table, index *catalog.Index, prefix []byte, visit func(key []byte) error) error {
-	return visitRange(s.db, prefix, rowcodec.AppendPrefixEnd(nil, prefix), func(entry storage.Iterator) error {
+func (s *spilledRows) visitCandidates(searched indexRange, visit func(key []byte) error) error {
+	return visitRange(s.db, searched.start, searched.getEnd(), func(entry storage.Iterator) error {
 		if len(entry.Value()) == 0 {
 			return nil
 		}
-		return visitRowKey(table, index, entry, visit)
+		return searched.visitRowKey(entry, visit)
 	})
 }
 

@@ -1,0 +1,56 @@
+# Fencing the source
+
+## Problem
+
+P8 says that the source and the cluster never both accept writes. The leader that fences may crash or be paused at any
+instruction, and the fence lives on a server that knows nothing about Raft.
+
+## Design
+
+Operations only commit a record, and each term runs the tasks that the record calls for. There is no recovery code: a new
+leader's first pass is the same as the pass after an operator's command. Abort and enable are both conditional on the record's
+phase and attempt number, so one attempt gets at most one of them.
+
+Every change to the source goes through one session that takes `GET_LOCK`, then confirms leadership and phase through a quorum,
+and never reconnects. `TestPausedLeaderCannotUnfenceAfterCutover` stops a leader between that confirmation and its unfence,
+completes a later cutover, and wakes it.
+
+## Wrong guess: `super_read_only` stops every commit
+
+Measured on MySQL 8.4.2; the first row also on 9.6.0:
+
+| After `SET GLOBAL super_read_only = ON` | Result |
+|---|---|
+| `XA COMMIT` of a prepared transaction | succeeds |
+| `XA PREPARE`, then `XA COMMIT`, of a transaction that wrote before the fence | both succeed, and the row is visible |
+| `SET GLOBAL gtid_purged = '+...'`, `CHANGE REPLICATION SOURCE`, `START REPLICA` | succeed; the reverse stream relies on this |
+
+So checking the replicated list of prepared transactions is not enough. Options for the open ones:
+
+- `performance_schema.events_transactions_current` shows the XA state, but its consumer can be off.
+- `information_schema.INNODB_TRX` is always there, but it is a cache that refreshes only after 100 ms without a reader, so a
+  monitoring agent can keep it stale. It also fails with error 3854 on 9.6 while any running statement contains an emoji.
+
+Chosen: `INNODB_TRX`, with a query that must see its own text to count as current, and only if `Com_xa_start` is not zero.
+Sources without XA pay one round trip.
+
+## Rejected: testing the privilege before the attempt
+
+`SET GLOBAL super_read_only = @@global.super_read_only` looks harmless. Sent by a deposed leader, it can read OFF just before the
+real fence and write it just after. The attempt now simply fails on the missing privilege, before anything is frozen, and the
+abort skips the unfence when the settings are unchanged.
+
+## The reverse stream's two traps
+
+- The cluster's own transactions from before the cutover, such as a trial `CREATE DATABASE shop; DROP DATABASE shop`, are in its
+  binlog. A source that auto-positions would execute them. The enabling entry records them, and they are added to the source's
+  `gtid_purged` first.
+- A connectivity check with auto-positioning would put those transactions into a relay log on the live source, and a leader crash
+  would leave the channel to start with the server. The probe therefore asks for a binlog file that does not exist: error 1236
+  proves address, TLS and account, and nothing can arrive.
+
+## Abort keeps the data
+
+Dropping the copy on `abort` would be the simple way to make the cluster writable without breaking P8. But an abort is likely
+just when the source is in trouble, and then the copy may be the only one. `abort` keeps data and position closed to writes, and
+`abort --discard` is a separate decision.
