@@ -65,7 +65,7 @@ func appendText(ctx context.Context, dst []byte, value any, t sql.Type) ([]byte,
 			dst = append(dst, byte(number.bits>>shift))
 		}
 		return dst, nil
-	case sql.YearType:
+	case types.YearType_:
 		return fmt.Appendf(dst, "%04d", number.bits), nil
 	}
 	return number.appendText(dst), nil
@@ -137,9 +137,13 @@ func (s *State) AppendResultCell(dst []byte, t *catalog.Type, cell rowcodec.Valu
 	return transcodeSuffix(dst, start, s.ResultCollation, t.Collation), nil
 }
 
+func needsTranscoding(to, from catalog.Collation) bool {
+	return to != from && to != catalog.CollationBinary && from != catalog.CollationBinary && (to != catalog.CollationDefault || !isUTF8(from))
+}
+
 // transcodeSuffix converts buffer[start:] between two character sets.
 func transcodeSuffix(buffer []byte, start int, to, from catalog.Collation) []byte {
-	if to == from || to == catalog.CollationBinary || from == catalog.CollationBinary || to == catalog.CollationDefault && isUTF8(from) {
+	if !needsTranscoding(to, from) {
 		return buffer
 	}
 	buffer, _ = rowcodec.Transcode(buffer[:start], to, from, slices.Clone(buffer[start:]))

@@ -47,6 +47,9 @@ type TreePreparer struct {
 	// ResolveVariable returns the parameter index of a stored program's variable. It may be nil.
 	ResolveVariable func(qualifier, name string) (index int, ok bool)
 	err             error
+	// These collect, for views, the references that need a default database and the names that do not.
+	unqualifiedTables []*sqlparser.AliasedTableExpr
+	commonTableNames  []string
 }
 
 // Prepare modifies tree in place.
@@ -140,6 +143,11 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.refuseIf(node.AsOf != nil, "AS OF")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")
 		p.applyIndexHints(node)
+		if name, ok := node.Expr.(sqlparser.TableName); ok && name.DbQualifier.IsEmpty() {
+			p.unqualifiedTables = append(p.unqualifiedTables, node)
+		}
+	case *sqlparser.CommonTableExpr:
+		p.commonTableNames = append(p.commonTableNames, node.As.String())
 	case *sqlparser.ParenTableExpr:
 		for ; len(node.Exprs) > 1; node.Exprs = node.Exprs[1:] {
 			node.Exprs[1] = &sqlparser.JoinTableExpr{LeftExpr: node.Exprs[0], Join: sqlparser.JoinStr, RightExpr: node.Exprs[1]}

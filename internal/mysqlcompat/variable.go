@@ -201,3 +201,25 @@ func (f *Function) Eval(ctx *sql.Context, row sql.Row) (result any, err error) {
 	}
 	return f.evaluate(ctx, arguments, argumentTypes)
 }
+
+// ToParameter is the inverse of ConvertParameter. Any value other than a number or binary string becomes text.
+func ToParameter(ctx *sql.Context, value any, t sql.Type) (sqltypes.Value, error) {
+	wireType := sqltypes.VarChar
+	switch {
+	case value == nil:
+		return sqltypes.NULL, nil
+	case classify(t) == classInteger:
+		if wireType = sqltypes.Int64; isUnsigned(t) {
+			wireType = sqltypes.Uint64
+		}
+		return sqltypes.MakeTrusted(wireType, toInteger(nil, value, t).appendText(nil)), nil
+	case classify(t) == classDouble:
+		wireType, value = sqltypes.Float64, toDouble(nil, value, t)
+	case classify(t) == classDecimal:
+		wireType = sqltypes.Decimal
+	case isBinaryType(t):
+		wireType = sqltypes.VarBinary
+	}
+	text, err := appendText(ctx, []byte{}, value, t)
+	return sqltypes.MakeTrusted(wireType, text), err
+}

@@ -104,7 +104,6 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	defer n.engine.Close()
 	httpServer := &http.Server{Handler: monitor.NewHandler(n, n.PagePassword, server), ReadHeaderTimeout: httpHeaderTimeout}
 	group, groupContext := errgroup.WithContext(ctx)
 	if n.HTTPListenAddress != "" {
@@ -166,7 +165,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{
-		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory,
+		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(),
 		SQLAddress: n.Consensus.SQLAddress, SQLUsesTLS: n.ClientTLS != nil, Logger: n.Logger,
 	})
 	adminServer, err := n.newAdminServer()

@@ -175,3 +175,13 @@ func readFirstRow(view *statemachine.View, table *catalog.Table, index *catalog.
 	}
 	return rowcodec.DecodeRow(nil, table, encoded)
 }
+
+// EstimateCardinality returns the number of distinct values of the leading parts of an index.
+func (p *Planner) EstimateCardinality(table *catalog.Table, index *catalog.Index, partCount int) (uint64, error) {
+	rowCount, err := p.EstimateRowCount(table)
+	if err != nil || index.Kind != catalog.IndexOrdered {
+		return rowCount, err
+	}
+	rowsPerKey, err := p.estimateRowsPerKey(table, index, partCount)
+	return uint64(float64(rowCount) / max(rowsPerKey, 1)), err
+}

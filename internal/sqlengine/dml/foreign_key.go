@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlerror"
@@ -194,10 +194,5 @@ func newReferencedError(reference catalog.Reference) error {
 }
 
 func describeForeignKey(table *catalog.Table, foreignKey *catalog.ForeignKey) string {
-	columns, referenced := make([]string, len(foreignKey.Columns)), make([]string, len(foreignKey.Columns))
-	for i, position := range foreignKey.Columns {
-		columns[i], referenced[i] = catalog.QuoteIdentifier(table.Columns[position].Name), catalog.QuoteIdentifier(foreignKey.ReferencedColumns[i])
-	}
-	return table.QualifiedName() + ", CONSTRAINT " + catalog.QuoteIdentifier(foreignKey.Name) + " FOREIGN KEY (" + strings.Join(columns, ", ") +
-		") REFERENCES " + catalog.QuoteIdentifier(foreignKey.ReferencedTable) + " (" + strings.Join(referenced, ", ") + ")"
+	return table.QualifiedName() + ", " + ddl.FormatForeignKey(table, foreignKey)
 }

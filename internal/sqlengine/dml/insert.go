@@ -32,9 +32,9 @@ type Source interface {
 type Insert struct {
 	Table *catalog.Table
 	// Columns are the positions that the source's values go to.
-	Columns                 []int
-	Source                  Source
-	Replaces, IgnoresErrors bool
+	Columns           []int
+	Source            Source
+	Replaces, Ignores bool
 	// onDuplicate is evaluated on the existing row followed by the refused one.
 	onDuplicate []assignment
 }
@@ -52,9 +52,12 @@ type insertion struct {
 	isAssigned []bool
 }
 
+// IgnoresErrors implements Statement.
+func (i *Insert) IgnoresErrors() bool { return i.Ignores }
+
 // Execute implements Statement.
 func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error) {
-	writer.ignoresErrors = i.IgnoresErrors
+	writer.ignoresErrors = i.Ignores
 	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
 	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), nextCount: uint64(max(i.Source.GetRowCount(), 1))}
 	if run.rules, err = writer.Host.GetRules(ctx, i.Table); err != nil {
@@ -122,7 +125,7 @@ func (r *insertion) insertRow(ctx *sql.Context, inputs []Input) error {
 			return err
 		}
 	}
-	isLenient := r.IgnoresErrors || !r.writer.isStrict(ctx) && r.Source.GetRowCount() != 1
+	isLenient := r.Ignores || !r.writer.isStrict(ctx) && r.Source.GetRowCount() != 1
 	if err := r.writer.validateRow(ctx, r.rules, row, isLenient); err != nil {
 		return err
 	}

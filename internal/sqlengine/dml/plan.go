@@ -21,6 +21,8 @@ type Planner struct {
 	Flags    *sql.QueryFlags
 	// Plans collects the analyzed trees of the statement, for EXPLAIN.
 	Plans []sql.Node
+	// Targets collects the tables that the statement changes.
+	Targets []*catalog.Table
 	// IsStateful is set if the statement must not be executed twice.
 	IsStateful bool
 }
@@ -102,7 +104,7 @@ func (p *Planner) planRowChange(ctx *sql.Context, input sql.Node, assignments []
 			}
 		}
 		if assignedCount += len(current.assignments); len(current.assignments) > 0 || len(assignments) == 0 {
-			change.targets = append(change.targets, current)
+			change.targets, p.Targets = append(change.targets, current), append(p.Targets, tables[strings.ToLower(column.Source)])
 		}
 	}
 	if len(change.targets) == 0 || assignedCount < len(assignments) {
@@ -137,7 +139,8 @@ func (p *Planner) planInsert(ctx *sql.Context, bound *plan.InsertInto) (_ Statem
 	if !ok {
 		return nil, sqlerror.NewUnsupported("inserting into a system table")
 	}
-	insert := &Insert{Table: table.Definition, Replaces: bound.IsReplace, IgnoresErrors: bound.Ignore}
+	insert := &Insert{Table: table.Definition, Replaces: bound.IsReplace, Ignores: bound.Ignore}
+	p.Targets = append(p.Targets, table.Definition)
 	insert.Columns, _ = table.Definition.FindColumns(bound.ColumnNames) // The binder has checked the names.
 	if bound.OnDupExprs.HasUpdates() {
 		if insert.onDuplicate, err = p.planOnDuplicate(ctx, bound, destination); err != nil {

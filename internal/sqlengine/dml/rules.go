@@ -6,10 +6,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 )
+
+const noPartition = 1526
 
 // RowExpression is an expression over the columns of one table. It is not safe for concurrent use.
 type RowExpression struct {
@@ -49,6 +52,8 @@ type Rules struct {
 	columns []*RowExpression
 	// checks is aligned with table.Checks, and has nil for one that is not enforced.
 	checks []*RowExpression
+	// hasPartition is nil if every row has a partition.
+	hasPartition *RowExpression
 }
 
 // NewRules compiles the expressions of table.
@@ -66,10 +71,20 @@ func NewRules(table *catalog.Table, compile func(text string) (*RowExpression, e
 			rules.checks[i], err = compile(table.Checks[i].Expression)
 		}
 	}
+	if condition := ddl.GetPartitionCondition(table); condition != "" && err == nil {
+		rules.hasPartition, err = compile(condition)
+	}
 	return rules, err
 }
 
 func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
+	if r.hasPartition != nil {
+		if value, _, err := r.hasPartition.Evaluate(ctx, row); err != nil {
+			return err
+		} else if !mysqlcompat.IsTrue(ctx, value) {
+			return sqlerror.New(noPartition, "Table has no partition for some existing values")
+		}
+	}
 	for i, check := range r.checks {
 		if check == nil {
 			continue

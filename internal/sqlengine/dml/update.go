@@ -66,6 +66,9 @@ type rowChange struct {
 	mayRepeat bool
 }
 
+// IgnoresErrors implements Statement.
+func (c *rowChange) IgnoresErrors() bool { return c.ignoresErrors }
+
 // Execute implements Statement.
 func (c *rowChange) Execute(ctx *sql.Context, writer *Writer) (Outcome, error) {
 	writer.ignoresErrors = c.ignoresErrors

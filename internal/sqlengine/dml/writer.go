@@ -58,6 +58,8 @@ type Outcome struct {
 // Statement is a planned write.
 type Statement interface {
 	Execute(ctx *sql.Context, writer *Writer) (Outcome, error)
+	// IgnoresErrors reports whether the statement has IGNORE.
+	IgnoresErrors() bool
 }
 
 func (w *Writer) isStrict(ctx *sql.Context) bool {
@@ -175,7 +177,7 @@ func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 	return false, nil
 }
 
-var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated}
+var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, noPartition}
 
 func describeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
 	state := mysqlcompat.State{Location: mysqlcompat.GetState(ctx).Location, ResultCollation: catalog.CollationDefault}

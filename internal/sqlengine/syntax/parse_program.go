@@ -226,7 +226,11 @@ func (c *cursor) parseDeclaration() Command {
 	case c.accept("condition", "for"):
 		return &DeclareCondition{Name: names[0], Condition: c.parseCondition()}
 	case c.accept("cursor", "for"):
-		return &DeclareCursor{Name: names[0], Query: c.parseQuery()}
+		query := c.parseQuery()
+		if query != nil {
+			query.IsExpression = true
+		}
+		return &DeclareCursor{Name: names[0], Query: query}
 	}
 	declaration := &DeclareVariables{Names: names, Type: c.parseType()}
 	if c.accept("default") {

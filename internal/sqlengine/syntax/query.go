@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -20,6 +21,7 @@ const maxParameters = 65535
 
 var (
 	parserPositionPattern = regexp.MustCompile(`at position (\d+)(?: near '(?s:(.*))')?`)
+	timeoutHintPattern    = regexp.MustCompile(`(?is)^/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
 
 	// unsupportedWords occur in valid MySQL statements that the parser rejects.
 	unsupportedWords = []string{"rollup", "sounds", "member", "any", "some", "xml", "weight_string", "returning", "at", "array", "nulls"}
@@ -40,6 +42,12 @@ type Query struct {
 	DiscardsRows bool
 	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
 	Writes, Locks bool
+	// IsExpression is true if the rows go to a variable or condition instead of a client.
+	IsExpression bool
+	// These are true if the text has FROM, @@warning_count or @@error_count, and LAST_INSERT_ID(expression).
+	HasFromClause, ReadsDiagnostics, SetsInsertID bool
+	// Timeout comes from the hint MAX_EXECUTION_TIME.
+	Timeout time.Duration
 
 	tree sqlparser.Statement
 }
@@ -88,11 +96,16 @@ func (c *cursor) parseQuery() *Query {
 			query.ParameterCount++
 		case first.Is("."), first.Is("@"):
 			if c.token.Kind == TokenWord && c.token.Offset == first.End() {
+				query.ReadsDiagnostics = query.ReadsDiagnostics || c.isAtAny("warning_count", "error_count")
 				c.advance()
 			}
 		case first.Is(":") && !c.token.Is("="):
 			c.failSyntax()
 		case first.Kind != TokenWord:
+		case first.Is("from"), first.Is("table"):
+			query.HasFromClause = true
+		case first.Is("last_insert_id") && c.token.Is("(") && !c.peek().Is(")"):
+			query.SetsInsertID = true
 		case first.Is("for") && c.accept("share"):
 			clause := "FOR UPDATE OF `" + ShareLockMarker + "`"
 			if c.accept("of") {
@@ -131,7 +144,14 @@ func (c *cursor) checkQuery(query *Query) {
 	if err != nil {
 		c.fail(err)
 	}
-	switch query.tree.(type) {
+	switch tree := query.tree.(type) {
+	case *sqlparser.Select:
+		if len(tree.Comments) > 0 {
+			if match := timeoutHintPattern.FindSubmatch(tree.Comments[0]); match != nil {
+				milliseconds, _ := strconv.Atoi(string(match[1]))
+				query.Timeout = time.Duration(milliseconds) * time.Millisecond
+			}
+		}
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
 		query.Writes = true
 	}
@@ -148,6 +168,7 @@ func (c *cursor) parseExpressionText(text string) *Query {
 		c.fail(inner.err)
 		return nil
 	}
+	query.IsExpression = true
 	if tree, ok := query.tree.(*sqlparser.Select); !ok || len(tree.SelectExprs) != 1 || tree.From != nil {
 		c.fail(newSyntaxError(text, 1))
 	}
@@ -168,6 +189,16 @@ func (q *Query) convertParserError(err error) error {
 		offset = max(min(position-1, len(q.Text))-len(match[2]), 0)
 	}
 	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
+}
+
+// HasWildcard reports whether a select list in text has * or table.*.
+func HasWildcard(text string, mode Mode) bool {
+	for c := newCursor(text, mode); c.token.Kind != TokenEnd; c.advance() {
+		if c.token.Is("*") && (c.peek().Is(",") || c.peek().Is("from")) {
+			return true
+		}
+	}
+	return false
 }
 
 // textEditor copies source from left to right, replacing runs of tokens.

@@ -87,8 +87,9 @@ func (c *cursor) parseAssignment(scope Scope) Assignment {
 	first := c.token
 	text := c.skipUntil(",")
 	if first == c.previous && (first.Kind == TokenWord || first.Kind == TokenQuotedIdentifier) {
-		assignment.Word = unquote(first)
-		if first.Is("on") || first.Is("default") || first.Is("all") || first.Is("binary") || first.Is("row") || first.Is("system") {
+		// A reserved word, such as ON, is not an expression.
+		attempt := *c
+		if assignment.Word = unquote(first); first.Is("default") || attempt.parseExpressionText(text) == nil {
 			return assignment
 		}
 	}

@@ -1,0 +1,47 @@
+package sqlengine
+
+import (
+	"github.com/transload/transload/internal/accounts"
+)
+
+// privileges caches the privileges of the accounts under which the session has run, while the set of accounts is unchanged.
+type privileges struct {
+	set       *accounts.Set
+	byAccount map[accounts.Name]*accounts.Access
+}
+
+// getAccess returns the privileges of the current account, or nil if the engine has no accounts.
+func (s *Session) getAccess() (*accounts.Access, error) {
+	if s.engine.config.Accounts == nil {
+		return nil, nil
+	}
+	set, err := s.engine.config.Accounts.Current()
+	if err != nil {
+		return nil, err
+	}
+	if set != s.privileges.set {
+		s.privileges = privileges{set: set, byAccount: map[accounts.Name]*accounts.Access{}}
+	}
+	access := s.privileges.byAccount[s.account]
+	if access == nil {
+		access = set.GetAccess(s.account)
+		s.privileges.byAccount[s.account] = access
+	}
+	return access, nil
+}
+
+// checkAccess runs check unless the engine has no accounts.
+func (s *Session) checkAccess(check func(access *accounts.Access) error) error {
+	access, err := s.getAccess()
+	if access == nil {
+		return err
+	}
+	return check(access)
+}
+
+func (s *Session) checkTableAccess(required accounts.Privilege, databaseName, table string) error {
+	if required == 0 {
+		return nil
+	}
+	return s.checkAccess(func(access *accounts.Access) error { return access.CheckTable(required, databaseName, table) })
+}

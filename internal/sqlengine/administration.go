@@ -1,0 +1,99 @@
+package sqlengine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/txn"
+)
+
+func (s *Session) executeUse(ctx *sql.Context, name string) error {
+	return s.runWithoutTransaction(ctx, func() error {
+		found, err := s.findDatabase(ctx, name)
+		if accessErr := s.checkAccess(func(access *accounts.Access) error { return access.CheckUse(name) }); accessErr != nil {
+			return accessErr
+		}
+		if err == nil {
+			s.SetCurrentDatabase(found.Name)
+		}
+		return err
+	})
+}
+
+// findTables qualifies names and requires that each is a table or view on which the account has the given privileges.
+func (s *Session) findTables(ctx *sql.Context, required accounts.Privilege, names ...syntax.Name) (found []syntax.Name, err error) {
+	err = s.runWithoutTransaction(ctx, func() error {
+		schema, err := s.getCatalog(ctx)
+		for i := 0; i < len(names) && err == nil; i++ {
+			var name syntax.Name
+			if name, err = s.qualify(names[i]); err == nil {
+				err = s.checkTableAccess(required, name.Database, name.Name)
+			}
+			if err == nil && schema.Table(name.Database, name.Name) == nil && schema.Object(catalog.ObjectView, name.Database, name.Name) == nil {
+				err = newNoSuchTableError(name.Database, name.Name)
+			}
+			found = append(found, name)
+		}
+		return err
+	})
+	return found, err
+}
+
+func (s *Session) executeLockTables(ctx *sql.Context, command *syntax.LockTables) error {
+	if err := s.ImplicitCommit(ctx); err != nil {
+		return err
+	}
+	locks := make([]txn.TableLock, len(command.Locks))
+	for i, lock := range command.Locks {
+		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
+		if err != nil {
+			return err
+		}
+		locks[i] = txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write}
+	}
+	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
+	s.hasLockedTables = err == nil
+	return err
+}
+
+// executeUnlockTables commits only after LOCK TABLES, so that a snapshot opened under the global read lock stays open.
+func (s *Session) executeUnlockTables(ctx *sql.Context) (err error) {
+	if s.hasLockedTables {
+		s.hasLockedTables, err = false, s.ImplicitCommit(ctx)
+	}
+	s.locks.UnlockTables()
+	return err
+}
+
+func (s *Session) executeFlush(ctx *sql.Context, command *syntax.Flush) error {
+	if err := s.ImplicitCommit(ctx); err != nil {
+		return err
+	}
+	if err := s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Reload, "FLUSH_TABLES") }); err != nil || !command.ReadLock {
+		return err
+	}
+	return s.locks.AcquireGlobalReadLock(ctx, s.settings.metadataLockTimeout)
+}
+
+// executeMaintenance has only ANALYZE TABLE to do: storage compacts itself and verifies checksums on every read.
+func (s *Session) executeMaintenance(ctx *sql.Context, f *frame, command *syntax.Maintenance) error {
+	if err := s.ImplicitCommit(ctx); err != nil {
+		return err
+	}
+	names, err := s.findTables(ctx, accounts.Select, command.Tables...)
+	if err != nil {
+		return err
+	}
+	s.engine.planner.ResetStatistics()
+	var rows []sql.Row
+	for _, name := range names {
+		row := sql.Row{name.Database + "." + name.Name, command.Operation, "status", "OK"}
+		if command.Operation != "analyze" {
+			row[2], row[3] = "note", "The storage engine for the table doesn't support "+command.Operation
+		}
+		rows = append(rows, row)
+	}
+	return s.sendListing(ctx, f, "Table,Op,Msg_type,Msg_text", rows...)
+}

@@ -1,0 +1,134 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// compiledObjects caches the table expressions and stored programs of one catalog version. Expressions keep state while they
+// are evaluated, so sessions do not share them.
+type compiledObjects struct {
+	catalogVersion uint64
+	rules          map[*catalog.Table]*dml.Rules
+	programs       map[*catalog.Object]*program
+}
+
+// getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.
+func (s *Session) getCompiled(schema *catalog.Catalog) *compiledObjects {
+	if s.compiled.rules == nil || s.compiled.catalogVersion != schema.Version {
+		s.compiled = compiledObjects{catalogVersion: schema.Version, rules: map[*catalog.Table]*dml.Rules{}, programs: map[*catalog.Object]*program{}}
+	}
+	return &s.compiled
+}
+
+// compileRowExpression binds an expression of a table's definition.
+func (s *Session) compileRowExpression(ctx *sql.Context, table *catalog.Table, text string) (*dml.RowExpression, error) {
+	query, err := syntax.ParseQuery("SELECT "+text+" FROM "+table.QualifiedName(), syntax.Mode{})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := query.TakeTree()
+	if err != nil {
+		return nil, err
+	}
+	outer := s.binding
+	s.binding = binding{table: table}
+	defer func() { s.binding = outer }()
+	bound, _, err := s.bindQuery(ctx, nil, &queryPlan{query: query}, tree)
+	if err != nil {
+		return nil, err
+	}
+	project, ok := bound.(*plan.Project)
+	if !ok || len(project.Projections) != 1 {
+		return nil, sqlerror.NewUnsupported("the expression %s in a table definition", text)
+	}
+	indexer := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
+		if field, ok := e.(*expression.GetField); ok {
+			return field.WithIndex(table.FindColumn(field.Name())), nil
+		}
+		return e, nil
+	}}
+	compiled, err := indexer.RewriteExpression(ctx, project.Projections[0])
+	if err == nil {
+		compiled, err = mysqlcompat.PrepareExpression(ctx, compiled)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return dml.NewRowExpression(ctx, table, compiled), nil
+}
+
+// writeHost implements dml.Host.
+type writeHost struct{ session *Session }
+
+func (h writeHost) GetRules(ctx *sql.Context, table *catalog.Table) (*dml.Rules, error) {
+	compiled := h.session.getCompiled(h.session.statement.catalog)
+	if rules := compiled.rules[table]; rules != nil {
+		return rules, nil
+	}
+	rules, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) { return h.session.compileRowExpression(ctx, table, text) })
+	if err == nil {
+		compiled.rules[table] = rules
+	}
+	return rules, err
+}
+
+func (h writeHost) FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error {
+	return h.session.fireTrigger(ctx, trigger, table, before, after)
+}
+
+// NewEvaluator returns the evaluator of generated columns, expression defaults and checks for schema changes.
+func (e *Engine) NewEvaluator() schemachange.Evaluator { return evaluator{e} }
+
+type evaluator struct{ engine *Engine }
+
+func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *catalog.Table, text string,
+	target *catalog.Column) (func(rowcodec.Row) (rowcodec.Value, error), error) {
+	// The session reads no table and takes no lock, so it needs no closing.
+	session := e.engine.NewSession(SessionOptions{})
+	session.variables["sql_mode"] = settings.SQLMode
+	session.variables["collation_connection"] = cmp.Or(settings.Collation, catalog.CollationDefault).Name()
+	if session.variables["time_zone"] = "UTC"; settings.TimeZone != nil {
+		session.variables["time_zone"] = settings.TimeZone.String()
+	}
+	session.refreshSettings()
+	session.values.Location, session.settings.fixedTime = cmp.Or(settings.TimeZone, session.values.Location), settings.Time
+	sqlContext := session.NewContext(ctx)
+	var compiled *dml.RowExpression
+	err := session.runRecovering(func() (err error) {
+		compiled, err = session.compileRowExpression(sqlContext, table, text)
+		return err
+	})
+	if err != nil {
+		return nil, mysqlcompat.ConvertError(err)
+	}
+	destination := mysqlcompat.Destination{Table: table.Name, Column: target, Strict: session.values.Mode.Strict}
+	return func(row rowcodec.Row) (cell rowcodec.Value, err error) {
+		destination.RowNumber++
+		session.diagnostics = diagnostics{escalates: destination.Strict}
+		err = session.runRecovering(func() error {
+			value, t, err := compiled.Evaluate(sqlContext, row)
+			if err == nil {
+				cell, err = mysqlcompat.Store(sqlContext, destination, value, t)
+			}
+			return cmp.Or(err, session.diagnostics.escalated)
+		})
+		if err != nil {
+			return nil, mysqlcompat.ConvertError(err)
+		}
+		return cell, nil
+	}, nil
+}

@@ -1,0 +1,221 @@
+package sqlengine
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+func (s *Session) newDDLSession(ctx *sql.Context) ddl.Session {
+	serverCollation, _ := catalog.LookupCollation(s.getText("collation_server"))
+	return ddl.Session{
+		Database: s.database, SQLMode: s.settings.sqlMode, Collation: s.values.Collation, ServerCollation: serverCollation,
+		DisableForeignKeyChecks: !s.settings.writes.ForeignKeyChecks, LegacyTimestampDefaults: s.getNumber("explicit_defaults_for_timestamp") == 0,
+		TimeZone: s.values.Location, Time: ctx.QueryTime(), User: s.account.User, Host: s.account.Host,
+		AutoIncrementIncrement: s.settings.writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.writes.AutoIncrementOffset,
+	}
+}
+
+func (s *Session) executeDDL(ctx *sql.Context, f *frame, statement *syntax.DDL) (Result, error) {
+	session := s.newDDLSession(ctx)
+	classification, err := ddl.Classify(session, statement.Text)
+	switch {
+	case err != nil:
+		return Result{}, err
+	case classification.Action == ddl.ActionNone:
+		return Result{}, sqlerror.NewUnsupported("%.24s", statement.Text)
+	case classification.IsTemporary:
+		return Result{}, sqlerror.NewUnsupported("temporary tables")
+	}
+	if err := s.ImplicitCommit(ctx); err != nil {
+		return Result{}, err
+	}
+	if s.isNextTransactionReadOnly() {
+		return Result{}, txn.ErrReadOnly
+	}
+	if err := s.checkAccess(func(access *accounts.Access) error { return checkDDLPrivileges(access, &classification) }); err != nil {
+		return Result{}, err
+	}
+	if classification.Object == ddl.ObjectTable && classification.Select != "" {
+		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
+	}
+	_, err = s.changeSchema(ctx, session, statement.Text, &classification)
+	if err != nil || classification.Object != ddl.ObjectDatabase {
+		return Result{}, err
+	}
+	if classification.Action == ddl.ActionDrop {
+		if classification.Targets[0].Database == s.database {
+			s.SetCurrentDatabase("")
+		}
+		return Result{}, nil
+	}
+	return Result{AffectedRows: 1}, nil
+}
+
+func (s *Session) changeSchema(ctx *sql.Context, session ddl.Session, text string, classification *ddl.Classification) (*ddl.Result, error) {
+	epoch, err := s.engine.config.Pipeline.Epoch()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilWritable(ctx, epoch, classification.Targets); err != nil {
+		return nil, err
+	}
+	result, err := schemachange.Execute(ctx, epoch, schemachange.Request{
+		Session: session, SQL: text, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
+		Base: command.Transaction{Origin: command.OriginClient},
+		Validate: func(result *ddl.Result) error {
+			if classification.Object == catalog.ObjectView && classification.Select != "" {
+				return s.validateViews(ctx, result.Change)
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range result.Warnings {
+		mysqlcompat.Note(ctx, warning)
+	}
+	return result, nil
+}
+
+func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, targets []ddl.Name) error {
+	for _, target := range targets {
+		if systemTables[strings.ToLower(target.Database)] != nil {
+			return sqlerror.New(1044, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, target.Database)
+		}
+		mode, err := txn.WaitWhileFrozen(ctx, epoch, target.Database, s.settings.rowLockTimeout)
+		if err != nil {
+			return err
+		}
+		if mode != command.GateOpen {
+			return sqlerror.New(sqlerror.OptionPrevents, "The MySQL server is running with the --super-read-only option so it cannot execute this statement")
+		}
+	}
+	return nil
+}
+
+// schemaLocks implements schemachange.Locks.
+type schemaLocks struct{ session *Session }
+
+func (l schemaLocks) LockTables(ctx context.Context, tables []ddl.Name) (release func(), err error) {
+	locks := make([]txn.TableLock, len(tables))
+	for i, table := range tables {
+		locks[i] = txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true}
+	}
+	return l.session.locks.LockForSchemaChange(ctx, locks, l.session.settings.metadataLockTimeout)
+}
+
+// planQuery returns the columns of a query that a DDL statement contains.
+func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColumns, err error) {
+	query, err := syntax.ParseQuery(text, s.settings.syntaxMode)
+	if err != nil {
+		return nil, err
+	}
+	if query.ParameterCount > 0 {
+		return nil, sqlerror.NewUnsupported("placeholders in DDL")
+	}
+	err = s.runWithoutTransaction(ctx, func() error {
+		planned, err := s.getPlan(ctx, &frame{plans: new(planCache)}, query)
+		if err == nil {
+			columns = &planned.columns
+		}
+		return err
+	})
+	return columns, err
+}
+
+// validateViews binds each new view, and fixes the columns of one that uses *, so that later columns of its tables stay out.
+func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error {
+	for _, view := range change.PutObjects {
+		columns, err := s.planQuery(ctx, view.Body)
+		if err != nil {
+			return err
+		}
+		names, isUsed := make([]string, len(columns.fields)), map[string]bool{}
+		for i, field := range columns.fields {
+			names[i] = field.Name
+			if isUsed[strings.ToLower(field.Name)] && view.ColumnNames == nil {
+				return sqlerror.New(1060, "Duplicate column name '%s'", field.Name)
+			}
+			isUsed[strings.ToLower(field.Name)] = true
+		}
+		if view.ColumnNames != nil && len(view.ColumnNames) != len(names) {
+			return sqlerror.New(1353, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
+		}
+		if len(isUsed) == len(names) && syntax.HasWildcard(view.Body, s.settings.syntaxMode) {
+			view.Body = fmt.Sprintf("SELECT %s FROM (%s\n) AS %s", joinIdentifiers(names), view.Body, catalog.QuoteIdentifier(view.Name))
+		}
+	}
+	return nil
+}
+
+// createTableFromQuery runs CREATE TABLE ... SELECT as two transactions, and drops the table if the second one fails.
+func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (Result, error) {
+	columns, err := s.planQuery(ctx, classification.Select)
+	if err != nil {
+		return Result{}, err
+	}
+	if session.SelectColumns, err = s.defineColumns(columns.schema, columns.origins); err != nil {
+		return Result{}, err
+	}
+	names := make([]string, len(columns.fields))
+	for i, field := range columns.fields {
+		names[i], session.SelectColumns[i].Name = field.Name, field.Name
+	}
+	created, err := s.changeSchema(ctx, session, text, classification)
+	if err != nil || len(created.Change.PutTables) == 0 {
+		return Result{}, err
+	}
+	target := catalog.QuoteIdentifier(classification.Targets[0].Database) + "." + catalog.QuoteIdentifier(classification.Targets[0].Name)
+	result, err := s.executeText(ctx, f, fmt.Sprintf("INSERT INTO %s (%s) %s", target, joinIdentifiers(names), classification.Select))
+	if err == nil {
+		err = s.ImplicitCommit(ctx)
+	}
+	if err != nil && !sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit) {
+		s.rollback()
+		drop := ddl.Classification{Targets: classification.Targets}
+		if _, dropErr := s.changeSchema(s.NewContext(context.WithoutCancel(ctx)), session, "DROP TABLE "+target, &drop); dropErr != nil {
+			return Result{}, sqlerror.New(sqlerror.ErrorDuringCommit, "Table %s was created but stays empty: %w", target, err)
+		}
+	}
+	return result, err
+}
+
+// executeText runs a statement that the engine has composed.
+func (s *Session) executeText(ctx *sql.Context, f *frame, text string) (Result, error) {
+	statement, remainder, err := s.parse(text)
+	if err == nil && (remainder != "" || statement.ParameterCount > 0) {
+		err = sqlerror.NewUnsupported("placeholders in this statement")
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return s.executeCommand(ctx, &frame{plans: &statement.plans, writer: f.writer}, statement.command)
+}
+
+// parseType lets the ddl package parse a data type, such as that of a stored program's variable.
+func (s *Session) parseType(text string, collation catalog.Collation) (catalog.Type, error) {
+	empty, err := catalog.New().Apply(&catalog.Change{PutDatabases: []*catalog.Database{{Name: "d", Collation: collation}}})
+	if err != nil {
+		return catalog.Type{}, err
+	}
+	result, err := ddl.Plan(empty, ddl.Session{}, "CREATE TABLE d.t (c "+text+")")
+	if err != nil {
+		return catalog.Type{}, err
+	}
+	return result.Change.PutTables[0].Columns[0].Type, nil
+}

@@ -1,0 +1,75 @@
+package sqlengine
+
+import (
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
+)
+
+// checkDDLPrivileges requires the privileges that MySQL requires for a schema change.
+func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
+	if statement.HasDefiner && access.Name() != (accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}) {
+		if err := access.CheckGlobal(accounts.Super, "SET_ANY_DEFINER", "SET_USER_ID"); err != nil {
+			return err
+		}
+	}
+	for i, target := range statement.Targets {
+		if err := checkDDLTarget(access, statement, target, i%2 == 1); err != nil {
+			return err
+		}
+	}
+	for _, reference := range statement.References {
+		var err error
+		switch {
+		case statement.Object == catalog.ObjectTrigger:
+			err = access.CheckTable(accounts.Trigger, reference.Database, reference.Name)
+		case access.CheckTable(accounts.Select, reference.Database, reference.Name) != nil:
+			err = access.CheckTable(accounts.References, reference.Database, reference.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDDLTarget checks one object. isSecond marks the new name of a rename.
+func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, target ddl.Name, isSecond bool) error {
+	required := map[ddl.Action]accounts.Privilege{
+		ddl.ActionCreate: accounts.Create, ddl.ActionAlter: accounts.Alter, ddl.ActionDrop: accounts.Drop,
+		ddl.ActionTruncate: accounts.Drop, ddl.ActionRename: accounts.Alter | accounts.Drop,
+	}[statement.Action]
+	isRename := statement.Action == ddl.ActionRename || statement.Action == ddl.ActionAlter && len(statement.Targets) > 1
+	switch object := statement.Object; {
+	case object == ddl.ObjectDatabase:
+		return access.CheckDatabase(required, target.Database)
+	case object == catalog.ObjectEvent:
+		return access.CheckDatabase(accounts.Event, target.Database)
+	case object == catalog.ObjectTrigger && statement.Action == ddl.ActionCreate:
+		return nil
+	case object == catalog.ObjectTrigger:
+		return access.CheckDatabase(accounts.Trigger, target.Database)
+	case (object == catalog.ObjectProcedure || object == catalog.ObjectFunction) && statement.Action == ddl.ActionCreate:
+		return access.CheckDatabase(accounts.CreateRoutine, target.Database)
+	case object == catalog.ObjectProcedure || object == catalog.ObjectFunction:
+		return access.CheckRoutine(accounts.AlterRoutine, getRoutineLevel(object), target.Database, target.Name)
+	case object == ddl.ObjectIndex:
+		required = accounts.Index
+	case object == catalog.ObjectView && statement.Action != ddl.ActionDrop:
+		if required = accounts.CreateView; statement.OrReplace || statement.Action == ddl.ActionAlter {
+			required |= accounts.Drop
+		}
+	case isRename && isSecond:
+		required = accounts.Create | accounts.Insert
+	case isRename || statement.RemovesRows:
+		required |= accounts.Drop
+	}
+	return access.CheckTable(required, target.Database, target.Name)
+}
+
+func getRoutineLevel(kind catalog.ObjectKind) accounts.Level {
+	if kind == catalog.ObjectFunction {
+		return accounts.FunctionLevel
+	}
+	return accounts.ProcedureLevel
+}

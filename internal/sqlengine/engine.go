@@ -1,0 +1,80 @@
+// Package sqlengine executes MySQL statements on the transaction layer. go-mysql-server parses, binds, plans and evaluates
+// queries. This package holds sessions, transaction control, variables, stored programs, system tables and the routing of DDL.
+package sqlengine
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/access"
+	"github.com/transload/transload/internal/txn"
+)
+
+// ServerVersion is the version in the handshake and in @@version.
+const ServerVersion = "8.4.2-transload"
+
+const defaultMemoryLimit = 1 << 30
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Pipeline     *commit.Pipeline
+	Transactions *txn.Manager
+	// Accounts is nil to allow every statement.
+	Accounts *accounts.Registry
+	// PurgedGTIDSet and BinlogRetention describe the node's binary log. PurgedGTIDSet may be nil.
+	PurgedGTIDSet   func() gtid.Set
+	BinlogRetention time.Duration
+	// MemoryLimit bounds the bytes that all running statements buffer. Zero selects 1 GiB.
+	MemoryLimit int64
+	Logger      *slog.Logger
+}
+
+// Engine is shared by all sessions of a node. It has no goroutines and needs no closing.
+type Engine struct {
+	config    Config
+	analyzer  *mysqlcompat.Analyzer
+	planner   *access.Planner
+	memory    mysqlcompat.MemoryPool
+	functions map[string]sql.Function
+	// stockSystemTables is go-mysql-server's information_schema.
+	stockSystemTables sql.Database
+	startTime         time.Time
+}
+
+// New returns the engine of a node.
+func New(config Config) *Engine {
+	registerVariables()
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	e := &Engine{config: config, planner: access.NewPlanner(config.Pipeline.Machine()), functions: newFunctions(), startTime: time.Now()}
+	e.memory.Limit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
+	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser()}}
+	e.analyzer = mysqlcompat.NewAnalyzer(provider{e}, overrides, e.planner)
+	catalog := e.analyzer.Catalog
+	e.stockSystemTables, catalog.InfoSchema = catalog.InfoSchema, systemDatabase(sql.InformationSchemaDatabaseName)
+	catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	e.analyzer.ExecBuilder = rowexec.NewBuilder(priorityBuilder{e}, overrides)
+	return e
+}
+
+// priorityBuilder builds the executors that replace go-mysql-server's. It returns nil for the other nodes.
+type priorityBuilder struct{ engine *Engine }
+
+func (b priorityBuilder) Build(ctx *sql.Context, node sql.Node, outer sql.Row) (sql.RowIter, error) {
+	// Every loop of a join or subquery builds an iterator, so this check makes all of them interruptible.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	builder := b.engine.analyzer.ExecBuilder
+	if iterator, err := access.BuildIterator(ctx, builder, node, outer); iterator != nil || err != nil {
+		return iterator, err
+	}
+	return mysqlcompat.BuildIterator(ctx, builder, node, outer)
+}

@@ -1,0 +1,229 @@
+package sqlengine
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+)
+
+// go-mysql-server's own information_schema would describe its types, which lack TIME precision, ZEROFILL, descending
+// indexes and exact defaults. These tables are computed from the catalog instead.
+
+// definitionTime is shown as the creation time of every object, which the catalog does not record.
+const definitionTime = "1970-01-01 00:00:01"
+
+func newInformationSchema() map[string]systemTableDefinition {
+	return map[string]systemTableDefinition{
+		"schemata": {"CATALOG_NAME,SCHEMA_NAME=,DEFAULT_CHARACTER_SET_NAME,DEFAULT_COLLATION_NAME,SQL_PATH,DEFAULT_ENCRYPTION", listSchemata},
+		"tables": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,TABLE_TYPE,ENGINE,VERSION#,ROW_FORMAT,TABLE_ROWS#,AVG_ROW_LENGTH#,DATA_LENGTH#,
+			MAX_DATA_LENGTH#,INDEX_LENGTH#,DATA_FREE#,AUTO_INCREMENT#,CREATE_TIME,UPDATE_TIME,CHECK_TIME,TABLE_COLLATION,CHECKSUM#,
+			CREATE_OPTIONS,TABLE_COMMENT`, listRelations(describeTable, describeViewAsTable)},
+		"columns": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,ORDINAL_POSITION#,COLUMN_DEFAULT=,IS_NULLABLE,DATA_TYPE,
+			CHARACTER_MAXIMUM_LENGTH#,CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,
+			COLLATION_NAME,COLUMN_TYPE,COLUMN_KEY,EXTRA,PRIVILEGES,COLUMN_COMMENT,GENERATION_EXPRESSION,SRS_ID#`,
+			listRelations(describeColumns, describeViewColumns)},
+		"statistics": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,NON_UNIQUE#,INDEX_SCHEMA=,INDEX_NAME,SEQ_IN_INDEX#,COLUMN_NAME,COLLATION,
+			CARDINALITY#,SUB_PART#,PACKED,NULLABLE,INDEX_TYPE,COMMENT,INDEX_COMMENT,IS_VISIBLE,EXPRESSION`, listRelations(describeIndexes, nil)},
+		"table_constraints": {"CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,TABLE_SCHEMA=,TABLE_NAME=,CONSTRAINT_TYPE,ENFORCED",
+			listRelations(describeConstraints, nil)},
+		"key_column_usage": {`CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,
+			ORDINAL_POSITION#,POSITION_IN_UNIQUE_CONSTRAINT#,REFERENCED_TABLE_SCHEMA=,REFERENCED_TABLE_NAME=,REFERENCED_COLUMN_NAME`,
+			listRelations(describeKeyColumns, nil)},
+		"referential_constraints": {`CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,UNIQUE_CONSTRAINT_CATALOG,UNIQUE_CONSTRAINT_SCHEMA=,
+			UNIQUE_CONSTRAINT_NAME,MATCH_OPTION,UPDATE_RULE,DELETE_RULE,TABLE_NAME=,REFERENCED_TABLE_NAME=`, listRelations(describeForeignKeys, nil)},
+		"check_constraints": {"CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,CHECK_CLAUSE", listRelations(describeChecks, nil)},
+		"partitions": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,PARTITION_NAME,SUBPARTITION_NAME,PARTITION_ORDINAL_POSITION#,PARTITION_METHOD,
+			PARTITION_EXPRESSION,TABLESPACE_NAME`, listRelations(describePartitions, nil)},
+		"views": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,VIEW_DEFINITION,CHECK_OPTION,IS_UPDATABLE,DEFINER,SECURITY_TYPE,
+			CHARACTER_SET_CLIENT,COLLATION_CONNECTION`, listRelations(nil, describeView)},
+		"triggers": {`TRIGGER_CATALOG,TRIGGER_SCHEMA=,TRIGGER_NAME,EVENT_MANIPULATION,EVENT_OBJECT_CATALOG,EVENT_OBJECT_SCHEMA=,
+			EVENT_OBJECT_TABLE=,ACTION_ORDER#,ACTION_CONDITION,ACTION_STATEMENT,ACTION_ORIENTATION,ACTION_TIMING,ACTION_REFERENCE_OLD_TABLE,
+			ACTION_REFERENCE_NEW_TABLE,ACTION_REFERENCE_OLD_ROW,ACTION_REFERENCE_NEW_ROW,CREATED,SQL_MODE,DEFINER,CHARACTER_SET_CLIENT,
+			COLLATION_CONNECTION,DATABASE_COLLATION`, listRelations(describeTriggers, nil)},
+		"routines": {`SPECIFIC_NAME,ROUTINE_CATALOG,ROUTINE_SCHEMA=,ROUTINE_NAME,ROUTINE_TYPE,DATA_TYPE,CHARACTER_MAXIMUM_LENGTH#,
+			CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,COLLATION_NAME,DTD_IDENTIFIER,
+			ROUTINE_BODY,ROUTINE_DEFINITION,EXTERNAL_NAME,EXTERNAL_LANGUAGE,PARAMETER_STYLE,IS_DETERMINISTIC,SQL_DATA_ACCESS,SQL_PATH,
+			SECURITY_TYPE,CREATED,LAST_ALTERED,SQL_MODE,ROUTINE_COMMENT,DEFINER,CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION`,
+			listRoutines(describeRoutine)},
+		"parameters": {`SPECIFIC_CATALOG,SPECIFIC_SCHEMA=,SPECIFIC_NAME,ORDINAL_POSITION#,PARAMETER_MODE,PARAMETER_NAME,DATA_TYPE,
+			CHARACTER_MAXIMUM_LENGTH#,CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,
+			COLLATION_NAME,DTD_IDENTIFIER,ROUTINE_TYPE`, listRoutines(describeParameters)},
+	}
+}
+
+// listing collects the rows of one system table.
+type listing struct {
+	*Session
+	ctx    *sql.Context
+	schema *catalog.Catalog
+	// access is nil if everything is visible.
+	access *accounts.Access
+	rows   []sql.Row
+}
+
+func (s *Session) newListing(ctx *sql.Context) (l *listing, err error) {
+	l = &listing{Session: s, ctx: ctx}
+	if l.schema, err = s.getCatalog(ctx); err == nil {
+		l.access, err = s.getAccess()
+	}
+	return l, err
+}
+
+func (l *listing) add(values ...any) { l.rows = append(l.rows, values) }
+
+func (l *listing) isListed(databaseName, name string) bool {
+	isSelected := (l.listed.Database == "" || l.listed.Database == databaseName) && (l.listed.Name == "" || l.listed.Name == name)
+	return isSelected && (l.access == nil || l.access.CanSeeTable(databaseName, name))
+}
+
+func listSchemata(ctx *sql.Context, s *Session) ([]sql.Row, error) {
+	l, err := s.newListing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	databases := slices.Clone(l.schema.Databases())
+	for name := range maps.Keys(systemTables) {
+		databases = append(databases, &catalog.Database{Name: name, Collation: catalog.CollationUTF8MB3General})
+	}
+	slices.SortFunc(databases, func(a, b *catalog.Database) int { return strings.Compare(a.Name, b.Name) })
+	for _, listed := range databases {
+		if l.access == nil || listed.Name == sql.InformationSchemaDatabaseName || l.access.CanSeeDatabase(listed.Name) {
+			l.add("def", listed.Name, listed.Collation.CharsetName(), listed.Collation.Name(), nil, "NO")
+		}
+	}
+	return l.rows, nil
+}
+
+// listRelations describes each visible table and view. Either function may be nil.
+func listRelations(describeTable func(*listing, *catalog.Table), describeView func(*listing, *catalog.Object)) func(*sql.Context, *Session) ([]sql.Row, error) {
+	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
+		l, err := s.newListing(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range l.schema.AllTables() {
+			if describeTable != nil && l.isListed(table.Database, table.Name) {
+				describeTable(l, table)
+			}
+		}
+		for _, view := range l.schema.AllObjects() {
+			if describeView != nil && view.Kind == catalog.ObjectView && l.isListed(view.Database, view.Name) {
+				describeView(l, view)
+			}
+		}
+		return l.rows, nil
+	}
+}
+
+func listRoutines(describe func(*listing, *program) error) func(*sql.Context, *Session) ([]sql.Row, error) {
+	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
+		l, err := s.newListing(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range l.schema.AllObjects() {
+			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || l.access != nil && !l.access.CanSeeDatabase(object.Database) {
+				continue
+			}
+			// A routine whose body cannot run here is still listed, so that a dump includes it.
+			routine, err := s.getProgram(l.schema, object)
+			if err != nil {
+				routine = &program{Program: &syntax.Program{}, object: object}
+			}
+			if err := describe(l, routine); err != nil {
+				return nil, err
+			}
+		}
+		return l.rows, nil
+	}
+}
+
+func choose[T any](condition bool, whenTrue, whenFalse T) T {
+	if condition {
+		return whenTrue
+	}
+	return whenFalse
+}
+
+func formatDefiner(object *catalog.Object) string {
+	return object.DefinerUser + "@" + object.DefinerHost
+}
+
+func formatSecurity(object *catalog.Object) string {
+	return choose(object.SecurityInvoker, "INVOKER", "DEFINER")
+}
+
+// canReadDefinition reports whether the account may see the text of a view, trigger or routine.
+func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
+	switch {
+	case access == nil || access.Name() == accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}:
+		return true
+	case object.Kind == catalog.ObjectView:
+		return access.CheckTable(accounts.ShowView, object.Database, object.Name) == nil
+	case object.Kind == catalog.ObjectTrigger:
+		return access.CheckTable(accounts.Trigger, object.Database, object.Table) == nil
+	}
+	return access.HasGlobal(accounts.Select, "SHOW_ROUTINE")
+}
+
+func describeView(l *listing, view *catalog.Object) {
+	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), "NONE", "NO",
+		formatDefiner(view), formatSecurity(view), "utf8mb4", view.Collation.Name())
+}
+
+func describeTriggers(l *listing, table *catalog.Table) {
+	counts := map[string]int{}
+	for _, trigger := range l.schema.Triggers(table) {
+		if counts[trigger.Timing+trigger.Event]++; canReadDefinition(l.access, trigger) {
+			l.add("def", table.Database, trigger.Name, trigger.Event, "def", table.Database, table.Name, counts[trigger.Timing+trigger.Event], nil,
+				trigger.Body, "ROW", trigger.Timing, nil, nil, "OLD", "NEW", definitionTime, trigger.SQLMode, formatDefiner(trigger), "utf8mb4",
+				trigger.Collation.Name(), l.schema.Database(table.Database).Collation.Name())
+		}
+	}
+}
+
+// describeDeclaredType returns the columns from DATA_TYPE to the full type, for the text of a type or "".
+func (l *listing) describeDeclaredType(routine *program, text string) ([]any, error) {
+	if text == "" {
+		return []any{"", nil, nil, nil, nil, nil, nil, nil, nil}, nil
+	}
+	declared, err := l.newVariable(routine, "", text)
+	if err != nil {
+		return nil, err
+	}
+	return describeType(&declared.column.Type), nil
+}
+
+func describeRoutine(l *listing, routine *program) error {
+	object := routine.object
+	returnType, err := l.describeDeclaredType(routine, routine.ReturnType)
+	l.add(slices.Concat([]any{object.Name, "def", object.Database, object.Name, string(object.Kind)}, returnType, []any{
+		"SQL", choose[any](canReadDefinition(l.access, object), routine.BodyText, nil), nil, "SQL", "SQL", choose(routine.IsDeterministic, "YES", "NO"),
+		routine.DataAccess, nil, formatSecurity(object), definitionTime, definitionTime, object.SQLMode, routine.Comment, formatDefiner(object),
+		"utf8mb4", object.Collation.Name(), l.schema.Database(object.Database).Collation.Name(),
+	})...)
+	return err
+}
+
+func describeParameters(l *listing, routine *program) error {
+	// Position 0 is the result of a function.
+	for position, parameter := range append([]syntax.Parameter{{Type: routine.ReturnType}}, routine.Parameters...) {
+		if parameter.Type == "" {
+			continue
+		}
+		columns, err := l.describeDeclaredType(routine, parameter.Type)
+		if err != nil {
+			return err
+		}
+		mode := choose(parameter.In, "IN", "") + choose(parameter.Out, "OUT", "")
+		l.add(slices.Concat([]any{"def", routine.object.Database, routine.object.Name, position, choose[any](position > 0, mode, nil),
+			choose[any](position > 0, parameter.Name, nil)}, columns, []any{string(routine.object.Kind)})...)
+	}
+	return nil
+}

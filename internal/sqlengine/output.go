@@ -1,0 +1,140 @@
+package sqlengine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/rowcodec/scalar"
+	"github.com/transload/transload/internal/sqlengine/access"
+)
+
+// maxRetainedRowBuffer is the largest buffer that an idle session keeps.
+const maxRetainedRowBuffer = 64 << 10
+
+var nullValue = sql.TypedValue{Typ: types.Null}
+
+// resultColumns tells how the rows of a query become a result set.
+type resultColumns struct {
+	schema sql.Schema
+	fields []*querypb.Field
+	// storedTypes has the type of each column that shows a table's column unchanged, and nil for the others.
+	storedTypes []*catalog.Type
+	origins     []access.Origin
+	// directPositions is the result of access.PlanDirectOutput.
+	directPositions           []int
+	hasLimit, countsFoundRows bool
+}
+
+// newResultColumns takes the names of the columns from named and their types from schema. origins may be nil.
+func (s *Session) newResultColumns(ctx *sql.Context, named, schema sql.Schema, origins []access.Origin) resultColumns {
+	columns := resultColumns{schema: schema, origins: origins, fields: make([]*querypb.Field, len(schema)), storedTypes: make([]*catalog.Type, len(schema))}
+	for i, column := range schema {
+		columns.fields[i] = mysqlcompat.NewField(ctx, named[i], column.Type)
+		if origins != nil && origins[i].Table != nil {
+			mysqlcompat.DescribeStoredColumn(columns.fields[i], origins[i].Table, origins[i].Position)
+			columns.storedTypes[i] = &origins[i].Table.Columns[origins[i].Position].Type
+		}
+	}
+	return columns
+}
+
+// rowBuffer is reused for each row that a session sends.
+type rowBuffer struct {
+	text   []byte
+	values []sqltypes.Value
+}
+
+func wrapWriterError(err error) error {
+	if err != nil {
+		return writerError{err}
+	}
+	return nil
+}
+
+func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resultColumns, row sql.Row, isFirst bool) (err error) {
+	text, values := s.output.text[:0], s.output.values[:0]
+	if text == nil {
+		text = []byte{}
+	}
+	for i, field := range columns.fields {
+		start, value := len(text), row[i]
+		var cell rowcodec.Value
+		// A stored cell is formatted directly, without becoming a Go value.
+		if columns.directPositions != nil && columns.directPositions[i] >= 0 && columns.storedTypes[i] != nil {
+			value, cell = nil, s.scans.DirectRow[columns.directPositions[i]]
+			if cell != nil && field.Type == sqltypes.Float32 && writer.IsBinary() {
+				value, cell = float32(rowcodec.DecodeFloat(cell)), nil
+			}
+		}
+		switch number, isFloat := value.(float32); {
+		case cell != nil && s.values.IsSentUnchanged(columns.storedTypes[i]):
+			values = append(values, sqltypes.MakeTrusted(field.Type, cell))
+			continue
+		case cell != nil:
+			text, err = s.values.AppendResultCell(text, columns.storedTypes[i], cell)
+		case value == nil:
+			values = append(values, sqltypes.NULL)
+			continue
+		case isFloat && writer.IsBinary():
+			text = scalar.AppendDouble(text, float64(number))
+		default:
+			text, err = mysqlcompat.AppendResultValue(ctx, text, value, columns.schema[i].Type, columns.storedTypes[i])
+		}
+		if err != nil {
+			return err
+		}
+		values = append(values, sqltypes.MakeTrusted(field.Type, text[start:]))
+	}
+	if isFirst {
+		err = writer.WriteFields(columns.fields)
+	}
+	if err == nil {
+		err = writer.WriteRow(values)
+	}
+	clear(values)
+	if s.output.values = values; cap(text) <= maxRetainedRowBuffer {
+		s.output.text = text
+	}
+	return wrapWriterError(err)
+}
+
+// parseColumnList returns the schema of a system table or listing. names is separated by commas. A name that ends with # is
+// an integer, one that ends with = is case-sensitive text, and any other one is text that ignores case.
+func parseColumnList(databaseName, tableName, names string) sql.Schema {
+	var schema sql.Schema
+	for name := range strings.SplitSeq(names, ",") {
+		column := &sql.Column{Name: strings.Trim(name, "#= \n\t"), Nullable: true, Source: tableName, DatabaseSource: databaseName}
+		switch name[len(name)-1] {
+		case '#':
+			column.Type = types.Uint64
+		case '=':
+			column.Type = types.MustCreateString(sqltypes.VarChar, catalog.BlobLength/4, sql.Collation_utf8mb3_bin)
+		default:
+			column.Type = types.MustCreateString(sqltypes.VarChar, catalog.BlobLength/4, sql.Collation_utf8mb3_general_ci)
+		}
+		schema = append(schema, column)
+	}
+	return schema
+}
+
+// sendListing sends rows as a result set with the columns that parseColumnList makes of names.
+func (s *Session) sendListing(ctx *sql.Context, f *frame, names string, rows ...sql.Row) error {
+	if f.writer == nil {
+		return errResultSetNotAllowed
+	}
+	schema := parseColumnList("", "", names)
+	columns := s.newResultColumns(ctx, schema, schema, nil)
+	err := wrapWriterError(f.writer.WriteFields(columns.fields))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = s.writeRow(ctx, f.writer, &columns, rows[i], false)
+	}
+	s.lastQuery.RowCount.Store(-1)
+	return err
+}

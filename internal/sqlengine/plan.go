@@ -1,0 +1,238 @@
+package sqlengine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/access"
+	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// statisticsPlanLifetime is how long a plan that depends on table statistics is reused.
+const statisticsPlanLifetime = 2 * time.Second
+
+// binding is the state of the binder's callbacks.
+type binding struct {
+	usesCatalog bool
+	viewCount   int
+	// table, if set, is what every table name resolves to.
+	table *catalog.Table
+}
+
+// planKey holds everything other than parameter types that a plan depends on.
+type planKey struct {
+	// catalog is nil for a plan without tables or stored functions.
+	catalog   *catalog.Catalog
+	access    *accounts.Access
+	database  string
+	sqlMode   string
+	collation catalog.Collation
+	results   catalog.Collation
+}
+
+// queryPlan is the executable form of a syntax.Query.
+type queryPlan struct {
+	query *syntax.Query
+	key   planKey
+	// The plan's parameters are the query's placeholders, whose types are parameterTypes, followed by variables.
+	parameterTypes []sql.Type
+	variables      []syntax.Variable
+	isReusable     bool
+	expiresAt      time.Time
+
+	// A write has write and targets. A read has root and columns.
+	write   dml.Statement
+	targets []*catalog.Table
+	root    sql.Node
+	columns resultColumns
+	// trees is what EXPLAIN shows.
+	trees []sql.Node
+}
+
+// planCache holds the plans of the queries of one statement or stored program.
+type planCache []*queryPlan
+
+// getPlan returns the plan of query and sets the parameters for its execution.
+func (s *Session) getPlan(ctx *sql.Context, f *frame, query *syntax.Query) (*queryPlan, error) {
+	parameters := f.parameters[query.FirstParameter:][:query.ParameterCount]
+	index := slices.IndexFunc(*f.plans, func(cached *queryPlan) bool { return cached.query == query })
+	var previous *queryPlan
+	if index >= 0 {
+		previous = (*f.plans)[index]
+		if isValid, err := s.isPlanValid(ctx, previous, parameters); err != nil {
+			return nil, err
+		} else if isValid {
+			return previous, s.setParameters(f, previous, parameters)
+		}
+	}
+	built := &queryPlan{query: query, parameterTypes: make([]sql.Type, len(parameters))}
+	for i, parameter := range parameters {
+		// NULL fits any type, so keeping the earlier one lets a plan settle when parameters are NULL in turns.
+		if built.parameterTypes[i] = parameter.Typ; parameter.Value == nil && previous != nil {
+			built.parameterTypes[i] = previous.parameterTypes[i]
+		}
+	}
+	if err := s.buildPlan(ctx, f, built, parameters); err != nil {
+		return nil, err
+	}
+	if index >= 0 {
+		(*f.plans)[index] = built
+	} else if built.isReusable {
+		*f.plans = append(*f.plans, built)
+	}
+	return built, nil
+}
+
+func (s *Session) getPlanKey(ctx *sql.Context, usesCatalog bool) (key planKey, err error) {
+	key = planKey{database: s.database, sqlMode: s.settings.sqlMode, collation: s.values.Collation, results: s.values.ResultCollation}
+	if usesCatalog {
+		if key.catalog, err = s.getCatalog(ctx); err == nil {
+			key.access, err = s.getAccess()
+		}
+	}
+	return key, err
+}
+
+func (s *Session) isPlanValid(ctx *sql.Context, cached *queryPlan, parameters []sql.TypedValue) (bool, error) {
+	if !cached.isReusable || !cached.expiresAt.IsZero() && time.Now().After(cached.expiresAt) {
+		return false, nil
+	}
+	for i, parameter := range parameters {
+		if parameter.Value != nil && parameter.Typ != cached.parameterTypes[i] {
+			return false, nil
+		}
+	}
+	key, err := s.getPlanKey(ctx, cached.key.catalog != nil)
+	return key == cached.key, err
+}
+
+func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sql.TypedValue) (err error) {
+	values := make([]any, len(parameters)+len(target.variables))
+	for i, parameter := range parameters {
+		values[i] = parameter.Value
+	}
+	for i := 0; i < len(target.variables) && err == nil; i++ {
+		variable := f.program.findVariable(target.variables[i])
+		values[len(parameters)+i], err = s.values.Decode(&variable.column.Type, *variable.cell)
+	}
+	s.values.Parameters = values
+	return err
+}
+
+// bindQuery resolves the names of a query, and adds the variables of a stored program that it uses to target.
+func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *queryPlan, tree sqlparser.Statement) (sql.Node, *sql.QueryFlags, error) {
+	parameterTypes := slices.Clone(target.parameterTypes)
+	var preparer mysqlcompat.TreePreparer
+	if program != nil {
+		preparer.ResolveVariable = func(qualifier, name string) (int, bool) {
+			reference := syntax.Variable{Qualifier: qualifier, Name: name}
+			variable := program.findVariable(reference)
+			if variable == nil {
+				return 0, false
+			}
+			if !slices.Contains(target.variables, reference) {
+				target.variables, parameterTypes = append(target.variables, reference), append(parameterTypes, variable.valueType)
+			}
+			return len(target.parameterTypes) + slices.Index(target.variables, reference), true
+		}
+	}
+	if err := preparer.Prepare(tree); err != nil {
+		return nil, nil, err
+	}
+	bindings := make(map[string]sql.Expression, len(parameterTypes))
+	for i, t := range parameterTypes {
+		name := mysqlcompat.GetParameterName(i)
+		bindings[name] = &expression.BindVar{Name: name, Typ: t}
+	}
+	binder := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil)
+	binder.SetBindingsWithExpr(bindings)
+	defer func() { s.binding.viewCount = 0 }()
+	return binder.BindOnly(tree, target.query.Text, nil)
+}
+
+func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {
+	tree, err := built.query.TakeTree()
+	if err != nil {
+		return err
+	}
+	s.binding, s.scans.UsedStatistics, s.scans.UsedValues = binding{}, false, false
+	switch tree := tree.(type) {
+	case *sqlparser.Load:
+		return s.planLoad(ctx, built, tree)
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+	default:
+		return sqlerror.NewUnsupported("%.40s", built.query.Text)
+	}
+	bound, flags, err := s.bindQuery(ctx, f.program, built, tree)
+	if err != nil {
+		return err
+	}
+	if built.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err != nil {
+		return err
+	}
+	// The access planner reads the parameters to estimate ranges.
+	if err := s.setParameters(f, built, parameters); err != nil {
+		return err
+	}
+	if built.query.Writes {
+		err = s.planWrite(ctx, built, bound, flags)
+	} else {
+		err = s.planRead(ctx, built, bound, flags)
+	}
+	if built.isReusable = built.isReusable && !s.scans.UsedValues; s.scans.UsedStatistics {
+		built.expiresAt = time.Now().Add(statisticsPlanLifetime)
+	}
+	return err
+}
+
+func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
+	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: flags}
+	built.write, err = planner.Plan(ctx, bound)
+	built.trees, built.targets, built.isReusable = planner.Plans, planner.Targets, !planner.IsStateful
+	return err
+}
+
+func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
+	// The analyzer renames computed columns and removes projections, so names and origins come from the bound plan.
+	names, origins := bound.Schema(ctx), access.FindOrigins(ctx, bound)
+	limit, isLimited := bound.(*plan.Limit)
+	setOperation, isSetOperation := bound.(*plan.SetOp)
+	if built.root, err = s.engine.analyzer.Analyze(ctx, bound, flags); err != nil {
+		return err
+	}
+	built.columns = s.newResultColumns(ctx, names, built.root.Schema(ctx), origins)
+	built.columns.hasLimit = isLimited || isSetOperation && setOperation.Limit != nil
+	built.columns.countsFoundRows = isLimited && limit.CalcFoundRows
+	if built.query.Into == nil && !built.query.IsExpression {
+		built.columns.directPositions = access.PlanDirectOutput(ctx, built.root)
+	}
+	built.trees, built.isReusable = []sql.Node{built.root}, mysqlcompat.IsReusable(ctx, built.root)
+	return nil
+}
+
+// describeQuery binds a query whose parameters have no values yet.
+func (s *Session) describeQuery(ctx *sql.Context, query *syntax.Query) (*resultColumns, error) {
+	tree, err := query.TakeTree()
+	if _, isLoad := tree.(*sqlparser.Load); err != nil || isLoad {
+		return &resultColumns{}, err
+	}
+	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]sql.Type{types.Null}, query.ParameterCount)}
+	bound, _, err := s.bindQuery(ctx, nil, described, tree)
+	if err != nil || query.Writes || query.Into != nil || query.DiscardsRows {
+		return &resultColumns{}, err
+	}
+	schema := bound.Schema(ctx)
+	return new(s.newResultColumns(ctx, schema, schema, access.FindOrigins(ctx, bound))), nil
+}

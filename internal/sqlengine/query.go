@@ -1,0 +1,274 @@
+package sqlengine
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+// errStopVisiting ends a visit of rows early without failing the statement.
+var errStopVisiting = errors.New("stop visiting rows")
+
+var errResultSetNotAllowed = sqlerror.New(1415, "Not allowed to return a result set from a function or trigger")
+
+// runPlan plans query and passes the plan to run, as one atomic statement.
+func (s *Session) runPlan(ctx *sql.Context, f *frame, query *syntax.Query, run func(*queryPlan) error) error {
+	// The statements of a trigger or stored function run in the middle of another one, whose state must survive them.
+	parameters, lock, writes, escalates := s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates
+	directRow := s.scans.DirectRow
+	defer func() {
+		s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates = parameters, lock, writes, escalates
+		s.scans.DirectRow = directRow
+	}()
+	return s.runAtomically(ctx, query.Writes || query.Locks, func() error {
+		s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates = txn.LockNone, writes || query.Writes, false
+		planned, err := s.getPlan(ctx, f, query)
+		if err != nil {
+			return err
+		}
+		// As in InnoDB, the reads of a write are current reads, except in READ COMMITTED.
+		if s.scans.Writes && s.current.Isolation != txn.ReadCommitted {
+			s.scans.DefaultLock = txn.LockShared
+		}
+		return run(planned)
+	})
+}
+
+func (s *Session) executeQuery(ctx *sql.Context, f *frame, query *syntax.Query) (result Result, err error) {
+	switch {
+	case query.Writes:
+		err = s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
+			result, err = s.runWrite(ctx, planned)
+			return err
+		})
+	case query.Into != nil:
+		result, err = s.selectInto(ctx, f, query)
+	case query.DiscardsRows:
+		err = s.visitQuery(ctx, f, query, func(sql.Row, sql.Schema) error { return nil })
+	default:
+		return Result{}, s.sendRows(ctx, f, query)
+	}
+	s.lastQuery.RowCount.Store(int64(result.AffectedRows))
+	return result, err
+}
+
+func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error) {
+	for _, table := range planned.targets {
+		if slices.Contains(s.writtenTables, table) {
+			return Result{}, sqlerror.New(1442, "Can't update table '%s' in stored function/trigger because it is already used by "+
+				"statement which invoked this stored function/trigger.", table.Name)
+		}
+	}
+	outerTables := s.writtenTables
+	s.writtenTables = append(s.writtenTables, planned.targets...)
+	defer func() { s.writtenTables = outerTables }()
+
+	writer := dml.Writer{Settings: s.settings.writes, Host: writeHost{s}, Builder: s.engine.analyzer.ExecBuilder,
+		Transaction: s.transaction, Catalog: s.statement.catalog}
+	writer.CountsFoundRows = s.options.Client.Capabilities&mysql.CapabilityClientFoundRows != 0
+	s.diagnostics.escalates, s.diagnostics.escalated = s.values.Mode.Strict && !planned.write.IgnoresErrors(), nil
+	previousID := s.lastQuery.LastInsertId.Load()
+	outcome, err := planned.write.Execute(ctx, &writer)
+	if escalated := s.diagnostics.escalated; escalated != nil && s.transaction.IsActive() {
+		s.diagnostics.escalated = nil
+		return Result{}, escalated
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{AffectedRows: outcome.AffectedRows, LastInsertID: outcome.LastID}
+	if outcome.GeneratedID != 0 {
+		s.lastQuery.LastInsertId.Store(int64(outcome.GeneratedID))
+	}
+	// LAST_INSERT_ID(expression) also sets the value in the OK packet.
+	if id := s.lastQuery.LastInsertId.Load(); outcome.GeneratedID != 0 || id != previousID || planned.query.SetsInsertID && outcome.LastID == 0 {
+		result.LastInsertID = uint64(id)
+	}
+	if outcome.Info != "" {
+		result.Info = fmt.Sprintf("%s  Warnings: %d", outcome.Info, s.diagnostics.Count)
+	}
+	return result, nil
+}
+
+func (s *Session) visitPlan(ctx *sql.Context, planned *queryPlan, visit func(row sql.Row) error) error {
+	if err := mysqlcompat.VisitNode(ctx, s.engine.analyzer.ExecBuilder, planned.root, nil, visit); !errors.Is(err, errStopVisiting) {
+		return err
+	}
+	return nil
+}
+
+// visitQuery requires a query that has INTO or IsExpression, so that its rows hold all of their values.
+func (s *Session) visitQuery(ctx *sql.Context, f *frame, query *syntax.Query, visit func(row sql.Row, schema sql.Schema) error) error {
+	return s.runPlan(ctx, f, query, func(planned *queryPlan) error {
+		return s.visitPlan(ctx, planned, func(row sql.Row) error { return visit(row, planned.columns.schema) })
+	})
+}
+
+// evaluate returns the value of a query of the form SELECT expression.
+func (s *Session) evaluate(ctx *sql.Context, f *frame, query *syntax.Query) (result sql.TypedValue, err error) {
+	err = s.visitQuery(ctx, f, query, func(row sql.Row, schema sql.Schema) error {
+		result = sql.TypedValue{Value: row[0], Typ: schema[0].Type}
+		return nil
+	})
+	return result, err
+}
+
+func toTypedValues(row sql.Row, schema sql.Schema) []sql.TypedValue {
+	values := make([]sql.TypedValue, len(schema))
+	for i, column := range schema {
+		values[i] = sql.TypedValue{Value: row[i], Typ: column.Type}
+	}
+	return values
+}
+
+func (s *Session) selectInto(ctx *sql.Context, f *frame, query *syntax.Query) (Result, error) {
+	var values []sql.TypedValue
+	err := s.visitQuery(ctx, f, query, func(row sql.Row, schema sql.Schema) error {
+		switch {
+		case len(schema) != len(query.Into):
+			return sqlerror.New(1222, "The used SELECT statements have a different number of columns")
+		case values != nil:
+			return sqlerror.New(1172, "Result consisted of more than one row")
+		}
+		values = toTypedValues(row, schema)
+		return nil
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	if values == nil {
+		mysqlcompat.Warn(ctx, errNoData)
+		return Result{}, nil
+	}
+	return Result{AffectedRows: 1}, s.assignAll(ctx, f, query.Into, values)
+}
+
+// sendRows streams the result of a query. The columns are sent with the first row, so that an early error replaces them.
+func (s *Session) sendRows(ctx *sql.Context, f *frame, query *syntax.Query) error {
+	if f.writer == nil {
+		return errResultSetNotAllowed
+	}
+	var columns *resultColumns
+	var rowCount uint64
+	err := s.runPlan(ctx, f, query, func(planned *queryPlan) error {
+		columns = &planned.columns
+		limit := s.settings.selectLimit
+		if columns.hasLimit || f.program != nil {
+			limit = math.MaxUint64
+		}
+		return s.visitPlan(ctx, planned, func(row sql.Row) error {
+			if rowCount == limit {
+				return errStopVisiting
+			}
+			rowCount++
+			s.statement.hasOutput = true
+			return s.writeRow(ctx, f.writer, columns, row, rowCount == 1)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if s.lastQuery.RowCount.Store(-1); !columns.countsFoundRows {
+		s.lastQuery.FoundRows.Store(int64(rowCount))
+	}
+	if rowCount == 0 {
+		return wrapWriterError(f.writer.WriteFields(columns.fields))
+	}
+	return nil
+}
+
+func (s *Session) executeExplain(ctx *sql.Context, f *frame, query *syntax.Query) error {
+	var text strings.Builder
+	err := s.runWithoutTransaction(ctx, func() error {
+		planned, err := s.getPlan(ctx, f, query)
+		if err != nil {
+			return err
+		}
+		for _, tree := range planned.trees {
+			text.WriteString(sql.Describe(ctx, tree, sql.DescribeOptions{}))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.sendListing(ctx, f, "EXPLAIN", sql.Row{text.String()})
+}
+
+func (s *Session) executePrepare(ctx *sql.Context, f *frame, command *syntax.Prepare) error {
+	value, err := s.evaluate(ctx, f, command.Text)
+	text := "NULL"
+	if err == nil && value.Value != nil {
+		text, err = mysqlcompat.ToText(ctx, value.Value, value.Typ)
+	}
+	if err != nil {
+		return err
+	}
+	delete(s.prepared, command.Name)
+	s.stateVersion++
+	statement, remainder, err := s.parse(text)
+	if err != nil {
+		return err
+	}
+	switch statement.command.(type) {
+	case *syntax.Prepare, *syntax.Execute, *syntax.Deallocate:
+		return sqlerror.New(1295, "This command is not supported in the prepared statement protocol yet")
+	}
+	switch {
+	case remainder != "":
+		return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near '%.80s'", remainder)
+	case len(s.prepared) == maxPreparedStatements:
+		return sqlerror.New(1461, "Can't create more than %d prepared statements in one session", maxPreparedStatements)
+	}
+	if query, ok := statement.command.(*syntax.Query); ok {
+		err = s.runWithoutTransaction(ctx, func() error {
+			_, err := s.describeQuery(ctx, query)
+			return err
+		})
+	}
+	if err == nil {
+		s.prepared[command.Name] = statement
+	}
+	return err
+}
+
+func (s *Session) executePrepared(ctx *sql.Context, f *frame, command *syntax.Execute) (Result, error) {
+	statement := s.prepared[command.Name]
+	switch {
+	case s.statement.isRunning:
+		return Result{}, sqlerror.New(1336, "Dynamic SQL is not allowed in stored function or trigger")
+	case statement == nil:
+		return Result{}, sqlerror.New(1243, "Unknown prepared statement handler (%s) given to EXECUTE", command.Name)
+	case statement.ParameterCount != len(command.Arguments):
+		return Result{}, sqlerror.New(1210, "Incorrect arguments to EXECUTE")
+	}
+	inner := frame{plans: &statement.plans, writer: f.writer}
+	for _, argument := range command.Arguments {
+		value, exists := s.userVariables[argument.Name]
+		if !exists {
+			value = nullValue
+		}
+		inner.parameters = append(inner.parameters, value)
+	}
+	return s.executeCommand(ctx, &inner, statement.command)
+}
+
+func (s *Session) executeDeallocate(command *syntax.Deallocate) error {
+	if s.prepared[command.Name] == nil {
+		return sqlerror.New(1243, "Unknown prepared statement handler (%s) given to DEALLOCATE PREPARE", command.Name)
+	}
+	delete(s.prepared, command.Name)
+	s.stateVersion++
+	return nil
+}

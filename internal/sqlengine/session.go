@@ -1,0 +1,182 @@
+package sqlengine
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/access"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+// maxWarnings is max_error_count.
+const maxWarnings = 1024
+
+// SessionOptions describe the connection of a session.
+type SessionOptions struct {
+	ConnectionID uint32
+	Account      accounts.Name
+	// Client holds the login name, the client's address and its capability flags.
+	Client sql.Client
+	// Processes serves information_schema.processlist. The engine only calls Processes on it. May be nil.
+	Processes sql.ProcessList
+	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.
+	OpenLocalFile func(name string) (io.ReadCloser, error)
+}
+
+// Session is the state of one connection. It is not safe for concurrent use.
+type Session struct {
+	// BaseSession supplies the parts of sql.Session that no statement uses.
+	sql.BaseSession
+	engine  *Engine
+	options SessionOptions
+	// template is copied for each statement, because sql.NewContext takes a process-wide lock.
+	template sql.Context
+
+	database string
+	// account is the connection's, or the definer's while a stored program runs.
+	account accounts.Name
+	// variables holds the session variables that differ from the built-in defaults, and settings what is derived from them.
+	variables     map[string]any
+	settings      settings
+	userVariables map[string]sql.TypedValue
+	prepared      map[string]*Statement
+	lastQuery     sql.LastQueryInfo
+	diagnostics   diagnostics
+	stateVersion  uint64
+
+	locks           *txn.Session
+	hasLockedTables bool
+	transactionState
+
+	values  mysqlcompat.State
+	scans   access.State
+	binding binding
+	// compiled caches what is compiled from one catalog.
+	compiled compiledObjects
+	// running lists the stored programs that are executing, and writtenTables the tables of the enclosing writes.
+	running       []*catalog.Object
+	writtenTables []*catalog.Table
+	privileges    privileges
+	output        rowBuffer
+	// listed restricts the system tables to the database or table of the running SHOW statement.
+	listed syntax.Name
+}
+
+// diagnostics are the warnings of the last statement.
+type diagnostics struct {
+	Warnings []*sql.Warning
+	Count    int
+	// escalates makes the warnings of expressions fail the statement, as strict mode does in a write.
+	escalates bool
+	escalated error
+}
+
+// NewSession returns a session that must be closed.
+func (e *Engine) NewSession(options SessionOptions) *Session {
+	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sql.TypedValue{}, prepared: map[string]*Statement{}}
+	s.SetClient(options.Client)
+	s.SetConnectionId(options.ConnectionID)
+	s.SetIndexRegistry(sql.NewIndexRegistry())
+	s.SetViewRegistry(sql.NewViewRegistry())
+	s.lastQuery.LastInsertUUID.Store("")
+	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
+	s.values.Memory.Pool = &e.memory
+	s.template = *sql.NewContext(context.Background(), sql.WithSession(s), sql.WithProcessList(options.Processes))
+	s.variables = readSettings(s.NewContext(context.Background()), e.config.Pipeline.Machine().State())
+	s.refreshSettings()
+	return s
+}
+
+// Close rolls back the open transaction and releases all locks.
+func (s *Session) Close() {
+	s.rollback()
+	s.locks.Close()
+}
+
+// NewContext returns a go-mysql-server context for one statement.
+func (s *Session) NewContext(ctx context.Context) *sql.Context {
+	created := s.template.WithContext(ctx)
+	if s.settings.fixedTime.IsZero() {
+		created.SetQueryTime(time.Now().Truncate(time.Microsecond))
+	} else {
+		created.SetQueryTime(s.settings.fixedTime)
+	}
+	return created
+}
+
+func getSession(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
+
+// State implements mysqlcompat.Session.
+func (s *Session) State() *mysqlcompat.State { return &s.values }
+
+// AccessState implements access.Session.
+func (s *Session) AccessState() *access.State { return &s.scans }
+
+// GetCurrentDatabase returns the default database, or "".
+func (s *Session) GetCurrentDatabase() string {
+	// The binder refuses to expand a view in a session without a default database, although it does not use it.
+	if s.database == "" && s.binding.viewCount > 0 {
+		return sql.InformationSchemaDatabaseName
+	}
+	return s.database
+}
+
+// SetCurrentDatabase sets the default database without checking it.
+func (s *Session) SetCurrentDatabase(name string) {
+	s.database = name
+	s.stateVersion++
+}
+
+// GetLastQueryInfo implements sql.Session.
+func (s *Session) GetLastQueryInfo() *sql.LastQueryInfo { return &s.lastQuery }
+
+// GetCollation implements sql.Session.
+func (s *Session) GetCollation() sql.CollationID { return sql.CollationID(s.values.Collation) }
+
+// GetCharacterSet implements sql.Session.
+func (s *Session) GetCharacterSet() sql.CharacterSetID { return s.GetCollation().CharacterSet() }
+
+// GetCharacterSetResults implements sql.Session. Text is converted only when a result is written.
+func (*Session) GetCharacterSetResults() sql.CharacterSetID { return sql.CharacterSet_utf8mb4 }
+
+// SQLMode returns sql_mode.
+func (s *Session) SQLMode() string { return s.settings.sqlMode }
+
+// ClientCharacterSet returns character_set_client.
+func (s *Session) ClientCharacterSet() string { return s.settings.clientCharacterSet }
+
+// Warn implements sql.Session.
+func (s *Session) Warn(warning *sql.Warning) {
+	const divisionByZero = 1365
+	d := &s.diagnostics
+	if warning.Code == divisionByZero && !s.values.Mode.ErrorForDivisionByZero || warning.Level == "Note" && !s.settings.recordsNotes {
+		return
+	}
+	if d.escalates && d.escalated == nil && warning.Level == "Warning" && slices.Contains([]int{divisionByZero, sqlerror.IncorrectValue, 1411}, warning.Code) {
+		d.escalated = sqlerror.New(uint16(warning.Code), "%s", warning.Message)
+	}
+	if d.Count++; len(d.Warnings) < maxWarnings {
+		d.Warnings = append(d.Warnings, warning)
+	}
+	s.stateVersion++
+}
+
+// WarningCount returns the number of warnings of the last statement.
+func (s *Session) WarningCount() uint16 { return uint16(min(s.diagnostics.Count, math.MaxUint16)) }
+
+func (s *Session) clearWarnings() {
+	if s.diagnostics.Count > 0 {
+		s.diagnostics = diagnostics{}
+		s.stateVersion++
+	}
+}

@@ -1,0 +1,149 @@
+package sqlengine
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+const (
+	sessionStateVersion = 1
+	// maxUserVariableBytes bounds the user variables of a session, and maxPreparedStatements its PREPARE statements.
+	maxUserVariableBytes  = 64 << 20
+	maxPreparedStatements = 1024
+)
+
+// exportedState moves a session between nodes. It is never stored.
+type exportedState struct {
+	Version  int
+	Database string
+	// Variables holds nil for NULL.
+	Variables                         map[string]*string
+	UserVariables                     map[string]exportedValue `json:",omitempty"`
+	Prepared                          map[string][]byte        `json:",omitempty"`
+	LastInsertID, RowCount, FoundRows int64
+	Diagnostics                       diagnostics
+	Next                              characteristics
+}
+
+type exportedValue struct {
+	Type querypb.Type
+	Text []byte
+}
+
+// StateVersion changes whenever the result of ExportState may have changed.
+func (s *Session) StateVersion() uint64 { return s.stateVersion }
+
+// IsPinned reports whether the session holds state that ExportState cannot carry: a transaction or any lock.
+func (s *Session) IsPinned() bool { return s.InTransaction() || s.HoldsLocks() }
+
+// HoldsLocks reports whether the session holds a lock that outlives its transactions.
+func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
+
+// ExportState encodes the default database, variables, PREPARE statements and the results of the last statement.
+func (s *Session) ExportState() ([]byte, error) {
+	ctx := s.NewContext(context.Background())
+	state := exportedState{
+		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next,
+		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{},
+		LastInsertID: s.lastQuery.LastInsertId.Load(), RowCount: s.lastQuery.RowCount.Load(), FoundRows: s.lastQuery.FoundRows.Load(),
+	}
+	for name, value := range s.variables {
+		if state.Variables[name] = nil; value != nil {
+			state.Variables[name] = new(fmt.Sprint(value))
+		}
+	}
+	for name, variable := range s.userVariables {
+		value, err := mysqlcompat.ToParameter(ctx, variable.Value, variable.Typ)
+		if err != nil {
+			return nil, err
+		}
+		state.UserVariables[name] = exportedValue{Type: value.Type(), Text: value.Raw()}
+	}
+	for name, statement := range s.prepared {
+		state.Prepared[name] = []byte(statement.Text)
+	}
+	return json.Marshal(state)
+}
+
+// ImportState replaces the session's state with the result of ExportState on another node.
+func (s *Session) ImportState(encoded []byte) (err error) {
+	var state exportedState
+	if err := json.Unmarshal(encoded, &state); err != nil {
+		return fmt.Errorf("import session state: %w", err)
+	}
+	if state.Version != sessionStateVersion {
+		return fmt.Errorf("import session state: version %d, expected %d", state.Version, sessionStateVersion)
+	}
+	ctx := s.NewContext(context.Background())
+	clear(s.variables)
+	for name, text := range state.Variables {
+		if s.variables[name] = nil; text != nil {
+			if s.variables[name], err = parseVariable(ctx, name, *text); err != nil {
+				return err
+			}
+		}
+	}
+	s.refreshSettings()
+	clear(s.userVariables)
+	for name, exported := range state.UserVariables {
+		value, t, err := mysqlcompat.ConvertParameter(ctx, sqltypes.MakeTrusted(exported.Type, exported.Text))
+		if err != nil {
+			return err
+		}
+		s.userVariables[name] = sql.TypedValue{Value: value, Typ: t}
+	}
+	previous := s.prepared
+	s.prepared = make(map[string]*Statement, len(state.Prepared))
+	for name, text := range state.Prepared {
+		if s.prepared[name] = previous[name]; previous[name] == nil || previous[name].Text != string(text) {
+			if s.prepared[name], _, err = s.parse(string(text)); err != nil {
+				return err
+			}
+		}
+	}
+	s.database, s.diagnostics, s.next = state.Database, state.Diagnostics, state.Next
+	s.lastQuery.LastInsertId.Store(state.LastInsertID)
+	s.lastQuery.RowCount.Store(state.RowCount)
+	s.lastQuery.FoundRows.Store(state.FoundRows)
+	s.stateVersion++
+	return nil
+}
+
+// GetUserVariable implements sql.Session. name is not case-sensitive.
+func (s *Session) GetUserVariable(_ *sql.Context, name string) (sql.Type, any, error) {
+	variable := s.userVariables[strings.ToLower(name)]
+	return variable.Typ, variable.Value, nil
+}
+
+// SetUserVariable implements sql.Session. As in MySQL, the variable holds an integer, DECIMAL, DOUBLE or string.
+func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
+	parameter, err := mysqlcompat.ToParameter(ctx, value, t)
+	if err == nil {
+		value, t, err = mysqlcompat.ConvertParameter(ctx, parameter)
+	}
+	if err != nil {
+		return err
+	}
+	name = strings.ToLower(name)
+	size := parameter.Len()
+	for otherName, other := range s.userVariables {
+		if otherName != name {
+			size += len(otherName) + mysqlcompat.EstimateRowSize(sql.Row{other.Value})
+		}
+	}
+	if size > maxUserVariableBytes {
+		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
+	}
+	s.userVariables[name] = sql.TypedValue{Value: value, Typ: t}
+	s.stateVersion++
+	return nil
+}

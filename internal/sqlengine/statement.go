@@ -1,0 +1,270 @@
+package sqlengine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+var errExecutionTimeout = sqlerror.New(3024, "Query execution was interrupted, maximum statement execution time exceeded")
+
+// Statement is one parsed statement. It belongs to the session that parsed it, and keeps its plans between executions.
+type Statement struct {
+	Text           string
+	ParameterCount int
+	command        syntax.Command
+	plans          planCache
+}
+
+// Parse parses the first statement of text and returns the remaining text, which is empty after the last statement.
+func (s *Session) Parse(text string) (statement *Statement, remainder string, err error) {
+	if statement, remainder, err = s.parse(text); err != nil {
+		s.clearWarnings()
+		return nil, "", s.reportError(context.Background(), err)
+	}
+	return statement, remainder, nil
+}
+
+func (s *Session) parse(text string) (statement *Statement, remainder string, err error) {
+	err = s.runRecovering(func() error {
+		parsed, rest, err := syntax.Parse(text, s.settings.syntaxMode)
+		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command}, rest
+		return err
+	})
+	return statement, remainder, err
+}
+
+// MayCommit reports whether the statement can commit an open transaction.
+func (s *Statement) MayCommit() bool {
+	switch command := s.command.(type) {
+	case *syntax.Query, *syntax.Savepoint, *syntax.Show, *syntax.ShowCreate, *syntax.Explain, *syntax.Use, *syntax.Empty:
+		return false
+	case *syntax.EndTransaction:
+		return command.Commit
+	case *syntax.Set:
+		return slices.ContainsFunc(command.Assignments, func(a syntax.Assignment) bool { return a.Name == "autocommit" || a.Scope == syntax.ScopeGlobal })
+	}
+	return true
+}
+
+// NeedsLeader reports whether the statement must run on the leader: it writes, locks, or starts a transaction that is not
+// READ ONLY. In an open transaction, every statement runs where the transaction is.
+func (s *Session) NeedsLeader(statement *Statement) bool {
+	startsWritableTransaction := s.transaction == nil && !s.settings.autocommit && !s.isNextTransactionReadOnly()
+	switch command := statement.command.(type) {
+	case *syntax.Query:
+		return command.Writes || command.Locks || startsWritableTransaction && command.HasFromClause
+	case *syntax.Begin:
+		return command.ReadWrite || !command.ReadOnly && !s.isNextTransactionReadOnly()
+	case *syntax.EndTransaction:
+		return command.Chain && s.transaction == nil
+	case *syntax.Savepoint:
+		return startsWritableTransaction
+	case *syntax.Set:
+		return slices.ContainsFunc(command.Assignments, func(a syntax.Assignment) bool {
+			return a.Scope == syntax.ScopeGlobal || a.Value != nil && (a.Value.Locks || startsWritableTransaction && a.Value.HasFromClause)
+		})
+	case *syntax.Execute:
+		prepared := s.prepared[command.Name]
+		return prepared != nil && s.NeedsLeader(prepared)
+	case *syntax.Flush:
+		return command.ReadLock
+	case *syntax.DDL, *syntax.Call, *syntax.LockTables:
+		return true
+	}
+	return false
+}
+
+// frame is the context in which a command runs: a client's statement or a stored program.
+type frame struct {
+	parameters []sql.TypedValue
+	plans      *planCache
+	writer     ResultWriter
+	// program is nil outside stored programs.
+	program *invocation
+}
+
+// Execute runs a statement to its end, including the commit under autocommit. An error is the writer's own or has a
+// *sqlerror.Error in its chain. It matches commit.ErrNotLeader only if the statement had no effect.
+func (s *Session) Execute(ctx context.Context, statement *Statement, parameters []sqltypes.Value, writer ResultWriter) (result Result, err error) {
+	if query, ok := statement.command.(*syntax.Query); ok && !query.Writes {
+		if timeout := cmp.Or(query.Timeout, s.settings.executionTimeout); timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, timeout, errExecutionTimeout)
+			defer cancel()
+		}
+	}
+	if !readsDiagnostics(statement.command) {
+		s.clearWarnings()
+	}
+	sqlContext := s.NewContext(ctx)
+	rowCount, foundRows, lastInsertID := s.lastQuery.RowCount.Load(), s.lastQuery.FoundRows.Load(), s.lastQuery.LastInsertId.Load()
+	err = s.runRecovering(func() (err error) {
+		if err := s.locks.Err(); err != nil {
+			return err
+		}
+		if len(parameters) != statement.ParameterCount {
+			return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax: the statement has %d placeholders and %d values",
+				statement.ParameterCount, len(parameters))
+		}
+		top := frame{parameters: make([]sql.TypedValue, len(parameters)), plans: &statement.plans, writer: writer}
+		for i, parameter := range parameters {
+			if top.parameters[i].Value, top.parameters[i].Typ, err = mysqlcompat.ConvertParameter(sqlContext, parameter); err != nil {
+				return err
+			}
+		}
+		result, err = s.executeCommand(sqlContext, &top, statement.command)
+		return err
+	})
+	if rowCount != s.lastQuery.RowCount.Load() || foundRows != s.lastQuery.FoundRows.Load() || lastInsertID != s.lastQuery.LastInsertId.Load() {
+		s.stateVersion++
+	}
+	if err != nil {
+		return Result{}, s.reportError(ctx, err)
+	}
+	return result, nil
+}
+
+func readsDiagnostics(command syntax.Command) bool {
+	switch command := command.(type) {
+	case *syntax.Show:
+		return command.Kind == "warnings" || command.Kind == "errors"
+	case *syntax.Query:
+		return command.ReadsDiagnostics
+	}
+	return false
+}
+
+// Describe returns the result columns of a statement for COM_STMT_PREPARE, or nil if they are known only at execution.
+func (s *Session) Describe(ctx context.Context, statement *Statement) (fields []*querypb.Field, err error) {
+	query, ok := statement.command.(*syntax.Query)
+	if !ok {
+		return nil, nil
+	}
+	sqlContext := s.NewContext(ctx)
+	err = s.runWithoutTransaction(sqlContext, func() error {
+		columns, err := s.describeQuery(sqlContext, query)
+		fields = columns.fields
+		return err
+	})
+	if err != nil {
+		return nil, s.reportError(ctx, err)
+	}
+	return fields, nil
+}
+
+// SelectDatabase is COM_INIT_DB.
+func (s *Session) SelectDatabase(ctx context.Context, name string) error {
+	if err := s.executeUse(s.NewContext(ctx), name); err != nil {
+		return s.reportError(ctx, err)
+	}
+	return nil
+}
+
+func (s *Session) executeCommand(ctx *sql.Context, f *frame, command syntax.Command) (result Result, err error) {
+	switch command := command.(type) {
+	case *syntax.Query:
+		return s.executeQuery(ctx, f, command)
+	case *syntax.Execute:
+		return s.executePrepared(ctx, f, command)
+	case *syntax.Call:
+		return s.executeCall(ctx, f, command)
+	case *syntax.DDL:
+		result, err = s.executeDDL(ctx, f, command)
+	case *syntax.Begin:
+		err = s.executeBegin(ctx, command)
+	case *syntax.EndTransaction:
+		err = s.executeEndTransaction(ctx, command)
+	case *syntax.Savepoint:
+		err = s.executeSavepoint(command)
+	case *syntax.Set:
+		err = s.executeSet(ctx, f, command)
+	case *syntax.Use:
+		err = s.executeUse(ctx, command.Database)
+	case *syntax.Show:
+		return Result{}, s.executeShow(ctx, f, command)
+	case *syntax.ShowCreate:
+		return Result{}, s.executeShowCreate(ctx, f, command)
+	case *syntax.Explain:
+		return Result{}, s.executeExplain(ctx, f, command.Query)
+	case *syntax.Maintenance:
+		return Result{}, s.executeMaintenance(ctx, f, command)
+	case *syntax.LockTables:
+		err = s.executeLockTables(ctx, command)
+	case *syntax.UnlockTables:
+		err = s.executeUnlockTables(ctx)
+	case *syntax.Flush:
+		err = s.executeFlush(ctx, command)
+	case *syntax.Prepare:
+		err = s.executePrepare(ctx, f, command)
+	case *syntax.Deallocate:
+		err = s.executeDeallocate(command)
+	case *syntax.Signal:
+		err = s.executeSignal(ctx, f, command)
+	case *syntax.Empty:
+	default:
+		err = fmt.Errorf("unexpected command %T", command)
+	}
+	if f.program == nil {
+		s.lastQuery.RowCount.Store(int64(result.AffectedRows))
+	}
+	return result, err
+}
+
+// runRecovering turns a panic into an error. go-mysql-server panics on some valid and invalid statements. Such a panic
+// happens before the commit, and the caller undoes the statement like any failed one.
+func (s *Session) runRecovering(body func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.engine.config.Logger.Error("statement panicked", "type", fmt.Sprintf("%T", cause), "stack", string(debug.Stack()))
+			err = sqlerror.NewUnsupported("this statement (internal error: %.200v)", cause)
+		}
+	}()
+	return body()
+}
+
+// writerError marks an error of the ResultWriter, which reaches the caller unchanged.
+type writerError struct{ error }
+
+func (e writerError) Unwrap() error { return e.error }
+
+// reportError gives err its MySQL number and records it for SHOW WARNINGS.
+func (s *Session) reportError(ctx context.Context, err error) error {
+	if failed, ok := errors.AsType[writerError](err); ok {
+		return failed.error
+	}
+	converted := convertError(ctx, err)
+	s.Warn(&sql.Warning{Level: "Error", Code: int(converted.Number), Message: converted.Message})
+	s.lastQuery.RowCount.Store(-1)
+	if errors.Is(err, commit.ErrNotLeader) {
+		return txn.ConvertError(err)
+	}
+	return converted
+}
+
+func convertError(ctx context.Context, err error) *sqlerror.Error {
+	converted, hasNumber := sqlerror.As(err)
+	if !hasNumber {
+		converted = mysqlcompat.ConvertError(txn.ConvertError(err))
+	}
+	if ctx.Err() != nil && (converted.Number == sqlerror.QueryInterrupted || converted.Number == sqlerror.UnknownError) {
+		if errors.Is(context.Cause(ctx), errExecutionTimeout) {
+			return errExecutionTimeout
+		}
+		return sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
+	}
+	return converted
+}

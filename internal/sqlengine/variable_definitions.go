@@ -1,0 +1,95 @@
+package sqlengine
+
+import (
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/go-mysql-server/sql/variables"
+)
+
+const defaultSQLMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+
+// sqlModes lists the members of sql_mode in MySQL's order.
+var sqlModes = strings.Fields(`REAL_AS_FLOAT PIPES_AS_CONCAT ANSI_QUOTES IGNORE_SPACE ONLY_FULL_GROUP_BY NO_UNSIGNED_SUBTRACTION
+	NO_DIR_IN_CREATE ANSI NO_AUTO_VALUE_ON_ZERO NO_BACKSLASH_ESCAPES STRICT_TRANS_TABLES STRICT_ALL_TABLES NO_ZERO_IN_DATE NO_ZERO_DATE
+	ALLOW_INVALID_DATES ERROR_FOR_DIVISION_BY_ZERO TRADITIONAL HIGH_NOT_PRECEDENCE NO_ENGINE_SUBSTITUTION PAD_CHAR_TO_FULL_LENGTH
+	TIME_TRUNCATE_FRACTIONAL`)
+
+var combinedSQLModes = map[string]string{
+	"ANSI":        "REAL_AS_FLOAT,PIPES_AS_CONCAT,ANSI_QUOTES,IGNORE_SPACE,ONLY_FULL_GROUP_BY",
+	"TRADITIONAL": "STRICT_TRANS_TABLES,STRICT_ALL_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
+}
+
+// fixedVariables would change results, but only their defaults are implemented.
+var fixedVariables = strings.Fields(`sql_safe_updates sql_auto_is_null sql_log_bin completion_type insert_id gtid_next lc_time_names
+	div_precision_increment default_week_format binlog_format binlog_row_image block_encryption_mode sql_require_primary_key
+	sql_generate_invisible_primary_key default_collation_for_utf8mb4 max_join_size cte_max_recursion_depth max_sp_recursion_depth
+	sql_quote_show_create`)
+
+// registerVariables corrects go-mysql-server's process-wide definitions. Only types and defaults are taken from there: values
+// live in sessions and in replicated records.
+var registerVariables = sync.OnceFunc(func() {
+	variables.InitStatusVariables()
+	hostname, _ := os.Hostname()
+	const both, global, session = sql.SystemVariableScope_Both, sql.SystemVariableScope_Global, sql.SystemVariableScope_Session
+	var definitions []sql.SystemVariable
+	define := func(scope sql.MysqlSVScopeType, isDynamic bool, defaults map[string]any) {
+		for name, value := range defaults {
+			definition := &sql.MysqlSystemVariable{Name: name, Scope: sql.GetMysqlScope(scope), Dynamic: isDynamic, Default: value}
+			switch value := value.(type) {
+			case int8:
+				definition.Type = types.NewSystemBoolType(name)
+			case int:
+				definition.Type, definition.Default = types.NewSystemUintType(name, 0, math.MaxUint64), uint64(value)
+			case uint64:
+				definition.Type = types.NewSystemUintType(name, 0, math.MaxUint64)
+			case float64:
+				definition.Type = types.NewSystemDoubleType(name, 0, math.MaxInt32)
+			case []string:
+				definition.Type, definition.Default = types.NewSystemEnumType(name, slices.Clone(value)...), value[0]
+			default:
+				definition.Type = types.NewSystemStringType(name)
+			}
+			definitions = append(definitions, definition)
+		}
+	}
+	on, off := int8(1), int8(0)
+	define(global, false, map[string]any{
+		"version": ServerVersion, "version_comment": "Transload", "hostname": hostname, "system_time_zone": "UTC", "secure_file_priv": nil,
+		"lower_case_table_names": 0, "performance_schema": off, "local_infile": on, "server_uuid": "", "server_id": 0,
+		"log_bin": on, "log_replica_updates": on, "gtid_mode": "ON", "enforce_gtid_consistency": "ON", "gtid_executed": "", "gtid_purged": "",
+		"binlog_checksum": "CRC32", "binlog_row_metadata": "FULL", "binlog_row_value_options": "", "binlog_transaction_compression": off,
+		"binlog_expire_logs_seconds": 0, "sync_binlog": 1, "innodb_flush_log_at_trx_commit": 1, "innodb_autoinc_lock_mode": 2,
+	})
+	define(global, true, map[string]any{"read_only": off, "super_read_only": off})
+	define(session, false, map[string]any{"warning_count": 0, "error_count": 0})
+	define(session, true, map[string]any{"timestamp": 0.0, "last_insert_id": 0, "identity": 0})
+	define(both, true, map[string]any{
+		"sql_mode": defaultSQLMode, "time_zone": "SYSTEM", "binlog_format": "ROW", "binlog_row_image": "FULL", "sql_log_bin": on,
+		"sql_select_limit": uint64(math.MaxUint64), "group_concat_max_len": 1024, "max_execution_time": 0, "max_allowed_packet": 64 << 20,
+		"innodb_lock_wait_timeout": 50, "lock_wait_timeout": 31536000, "innodb_strict_mode": on, "sql_generate_invisible_primary_key": off,
+		"explicit_defaults_for_timestamp": on, "character_set_server": "utf8mb4", "character_set_client": "utf8mb4",
+		"character_set_connection": "utf8mb4", "character_set_results": "utf8mb4", "character_set_database": "utf8mb4",
+		"collation_server": "utf8mb4_0900_ai_ci", "collation_connection": "utf8mb4_0900_ai_ci", "collation_database": "utf8mb4_0900_ai_ci",
+		"default_collation_for_utf8mb4": "utf8mb4_0900_ai_ci", "disable_merge_join": on,
+		"transload_read_consistency": []string{"linearizable", "local"},
+	})
+	sql.SystemVariables.AddSystemVariables(definitions)
+})
+
+// variableDefinitions is a copy of the registry, which takes a process-wide lock for each read.
+var variableDefinitions = sync.OnceValue(func() map[string]*sql.MysqlSystemVariable {
+	registerVariables()
+	definitions := map[string]*sql.MysqlSystemVariable{}
+	for name, value := range sql.SystemVariables.NewSessionMap() {
+		if definition, ok := value.Var.(*sql.MysqlSystemVariable); ok {
+			definitions[name] = definition
+		}
+	}
+	return definitions
+})

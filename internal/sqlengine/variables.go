@@ -1,0 +1,309 @@
+package sqlengine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // Named time zones must not depend on the host.
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/google/uuid"
+
+	"github.com/transload/transload/internal/binlogserver"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/txn"
+)
+
+// SettingRecordPrefix, followed by a lowercase variable name, names the record that holds a global value as text.
+const SettingRecordPrefix = "setting/"
+
+// maxTimeoutSeconds keeps a timeout within time.Duration.
+const maxTimeoutSeconds = 1 << 30
+
+var isolationLevels = map[string]txn.Isolation{
+	"READ-UNCOMMITTED": txn.ReadCommitted, "READ-COMMITTED": txn.ReadCommitted, "REPEATABLE-READ": txn.RepeatableRead, "SERIALIZABLE": txn.Serializable,
+}
+
+// settings are the session variables that every statement reads, in parsed form.
+type settings struct {
+	sqlMode, clientCharacterSet                           string
+	syntaxMode                                            syntax.Mode
+	autocommit, readOnly, readsLocally, recordsNotes      bool
+	isolation                                             txn.Isolation
+	rowLockTimeout, metadataLockTimeout, executionTimeout time.Duration
+	selectLimit                                           uint64
+	// fixedTime is zero unless the variable timestamp is set.
+	fixedTime time.Time
+	writes    dml.Settings
+}
+
+func (s *Session) getVariable(name string) any {
+	if value, ok := s.variables[name]; ok {
+		return value
+	}
+	return variableDefinitions()[name].Default
+}
+
+func (s *Session) getText(name string) string {
+	text, _ := s.getVariable(name).(string)
+	return text
+}
+
+func (s *Session) getNumber(name string) uint64 {
+	number, _ := mysqlcompat.ToUnsigned(s.getVariable(name))
+	return number
+}
+
+// refreshSettings relies on normalizeVariable having checked each value.
+func (s *Session) refreshSettings() {
+	getSeconds := func(name string) time.Duration {
+		return time.Duration(min(max(s.getNumber(name), 1), maxTimeoutSeconds)) * time.Second
+	}
+	sqlMode := s.getText("sql_mode")
+	s.settings = settings{
+		sqlMode: sqlMode, syntaxMode: syntax.ParseMode(sqlMode), clientCharacterSet: s.getText("character_set_client"),
+		autocommit: s.getNumber("autocommit") != 0, readOnly: s.getNumber("transaction_read_only") != 0,
+		readsLocally: s.getText("transload_read_consistency") == "local", recordsNotes: s.getNumber("sql_notes") != 0,
+		isolation:      isolationLevels[s.getText("transaction_isolation")],
+		rowLockTimeout: getSeconds("innodb_lock_wait_timeout"), metadataLockTimeout: getSeconds("lock_wait_timeout"),
+		executionTimeout: time.Duration(min(s.getNumber("max_execution_time"), math.MaxUint32)) * time.Millisecond,
+		selectLimit:      s.getNumber("sql_select_limit"),
+		writes: dml.Settings{
+			ForeignKeyChecks:       s.getNumber("foreign_key_checks") != 0,
+			AutoIncrementIncrement: s.getNumber("auto_increment_increment"), AutoIncrementOffset: s.getNumber("auto_increment_offset"),
+		},
+	}
+	if seconds, _ := s.getVariable("timestamp").(float64); seconds != 0 {
+		s.settings.fixedTime = time.UnixMicro(int64(math.Round(seconds * 1e6)))
+	}
+	s.values.Mode = mysqlcompat.ParseSQLMode(sqlMode)
+	s.values.Location, _ = loadTimeZone(s.getText("time_zone"))
+	s.values.Collation, _ = catalog.LookupCollation(s.getText("collation_connection"))
+	if s.values.ResultCollation = catalog.CollationBinary; s.getText("character_set_results") != "" {
+		s.values.ResultCollation, _ = catalog.LookupDefaultCollation(s.getText("character_set_results"))
+	}
+	s.stateVersion++
+}
+
+// timeZones caches named zones, which time.LoadLocation parses at each call.
+var timeZones sync.Map
+
+// loadTimeZone maps SYSTEM to UTC, so that all nodes agree whatever their hosts use.
+func loadTimeZone(name string) (*time.Location, bool) {
+	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {
+		return time.UTC, true
+	}
+	if offset, err := sql.MySQLOffsetToDuration(name); err == nil {
+		return time.FixedZone(name, int(offset.Seconds())), offset > -14*time.Hour && offset <= 14*time.Hour
+	}
+	if cached, ok := timeZones.Load(name); ok {
+		return cached.(*time.Location), true
+	}
+	location, err := time.LoadLocation(name)
+	if err != nil || name == "" || name == "Local" {
+		return time.UTC, false
+	}
+	timeZones.Store(name, location)
+	return location, true
+}
+
+// GetSessionVariable implements sql.Session. It serves go-mysql-server's functions, whereas @@name is ReadVariable.
+func (s *Session) GetSessionVariable(_ *sql.Context, name string) (any, error) {
+	switch name = strings.ToLower(name); {
+	case variableDefinitions()[name] == nil:
+		return nil, sql.ErrUnknownSystemVariable.New(name)
+	case name == "time_zone" && s.values.Location == time.UTC:
+		return "+00:00", nil
+	}
+	return s.getVariable(name), nil
+}
+
+// getState returns the open transaction's snapshot, or else a state as recent as a read would see.
+func (s *Session) getState(ctx *sql.Context) (*statemachine.State, error) {
+	if s.transaction != nil && s.transaction.HasSnapshot() {
+		view, err := s.transaction.Snapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return view.State, nil
+	}
+	open := s.engine.config.Pipeline.ReadView
+	if s.settings.readsLocally {
+		open = s.engine.config.Pipeline.LocalView
+	}
+	view, err := open(ctx)
+	if err != nil {
+		return nil, txn.ConvertError(err)
+	}
+	defer view.Close()
+	return view.State, nil
+}
+
+// ReadVariable implements mysqlcompat.Session.
+func (s *Session) ReadVariable(ctx *sql.Context, name string, isGlobal bool) (any, error) {
+	config, definition := &s.engine.config, variableDefinitions()[name]
+	switch name {
+	case "gtid_executed", "read_only", "super_read_only":
+		state, err := s.getState(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case name == "gtid_executed":
+			return state.ExecutedGTIDSet().String(), nil
+		}
+		return state.Gate.Mode != command.GateOpen, nil
+	case "gtid_purged":
+		if config.PurgedGTIDSet != nil {
+			return config.PurgedGTIDSet().String(), nil
+		}
+	case "server_uuid":
+		return uuid.UUID(config.Pipeline.Machine().State().ServerUUID).String(), nil
+	case "server_id":
+		return uint64(binlogserver.GetServerID(config.Pipeline.Machine().State().ServerUUID)), nil
+	case "binlog_expire_logs_seconds":
+		return uint64(config.BinlogRetention.Seconds()), nil
+	case "warning_count":
+		return uint64(s.diagnostics.Count), nil
+	case "error_count":
+		return uint64(len(s.listConditions(true))), nil
+	case "last_insert_id", "identity":
+		return uint64(s.lastQuery.LastInsertId.Load()), nil
+	case "timestamp":
+		return float64(ctx.QueryTime().UnixMicro()) / 1e6, nil
+	case "tx_isolation", "tx_read_only":
+		return s.ReadVariable(ctx, "transaction"+strings.TrimPrefix(name, "tx"), isGlobal)
+	case "character_set_database", "collation_database":
+		if !isGlobal && s.database != "" {
+			return s.readDatabaseVariable(name), nil
+		}
+		return s.ReadVariable(ctx, strings.TrimSuffix(name, "database")+"server", isGlobal)
+	}
+	if !isGlobal || definition.IsGlobalOnly() {
+		return s.getVariable(name), nil
+	}
+	state, err := s.getState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if value, ok := readSettings(ctx, state)[name]; ok {
+		return value, nil
+	}
+	return definition.Default, nil
+}
+
+func (s *Session) readDatabaseVariable(name string) string {
+	collation := catalog.CollationDefault
+	if found := s.engine.config.Pipeline.Machine().State().Catalog.Database(s.database); found != nil {
+		collation = found.Collation
+	}
+	if name == "collation_database" {
+		return collation.Name()
+	}
+	return collation.CharsetName()
+}
+
+// readSettings returns the global values that differ from the built-in defaults. It omits any that this version rejects.
+func readSettings(ctx *sql.Context, state *statemachine.State) map[string]any {
+	values := map[string]any{}
+	for record, text := range state.ScanRecords(SettingRecordPrefix) {
+		name := strings.TrimPrefix(record, SettingRecordPrefix)
+		if value, err := parseVariable(ctx, name, string(text)); err == nil {
+			values[name] = value
+		}
+	}
+	if name, ok := values["collation_server"].(string); ok {
+		collation, _ := catalog.LookupCollation(name)
+		values["character_set_server"] = collation.CharsetName()
+	}
+	return values
+}
+
+// parseVariable is the inverse of fmt.Sprint for the value of a variable.
+func parseVariable(ctx *sql.Context, name, text string) (any, error) {
+	definition := variableDefinitions()[name]
+	if definition == nil {
+		return nil, sql.ErrUnknownSystemVariable.New(name)
+	}
+	if _, isText := definition.Default.(string); !isText {
+		if number, err := strconv.ParseUint(text, 10, 64); err == nil {
+			return normalizeVariable(ctx, definition, number)
+		}
+		if number, err := strconv.ParseFloat(text, 64); err == nil {
+			return normalizeVariable(ctx, definition, number)
+		}
+	}
+	return normalizeVariable(ctx, definition, text)
+}
+
+// normalizeVariable checks a value and returns its canonical form.
+func normalizeVariable(ctx *sql.Context, definition *sql.MysqlSystemVariable, value any) (any, error) {
+	name, text := definition.Name, fmt.Sprint(value)
+	switch {
+	case value == nil && name == "character_set_results":
+		return nil, nil
+	case value == nil:
+		return nil, newWrongValueError(name, "NULL")
+	case name == "sql_mode":
+		return normalizeSQLMode(text)
+	case name == "time_zone":
+		if _, ok := loadTimeZone(text); !ok {
+			return nil, sqlerror.New(1298, "Unknown or incorrect time zone: '%s'", text)
+		}
+		return text, nil
+	case strings.HasPrefix(name, "character_set_"):
+		collation, ok := catalog.LookupDefaultCollation(strings.ToLower(text))
+		if !ok {
+			return nil, sqlerror.New(1115, "Unknown character set: '%s'", text)
+		}
+		return collation.CharsetName(), nil
+	case strings.HasPrefix(name, "collation_"):
+		collation, ok := catalog.LookupCollation(strings.ToLower(text))
+		if !ok {
+			return nil, sqlerror.New(1273, "Unknown collation: '%s'", text)
+		}
+		return collation.Name(), nil
+	}
+	converted, _, err := definition.Type.Convert(ctx, value)
+	if err != nil {
+		return nil, newWrongValueError(name, text)
+	}
+	if setType, ok := definition.Type.(sql.SetType); ok {
+		bits, _ := converted.(uint64)
+		return setType.BitsToString(bits)
+	}
+	if slices.Contains(fixedVariables, name) && !strings.EqualFold(fmt.Sprint(converted), fmt.Sprint(definition.Default)) {
+		return nil, sqlerror.NewUnsupported("%s=%s", name, text)
+	}
+	return converted, nil
+}
+
+func newWrongValueError(name, text string) error {
+	return sqlerror.New(1231, "Variable '%s' can't be set to the value of '%.200s'", name, text)
+}
+
+func normalizeSQLMode(text string) (string, error) {
+	if text == "0" {
+		return "", nil
+	}
+	requested := strings.FieldsFunc(strings.ToUpper(text), func(character rune) bool { return character == ',' || character == ' ' })
+	for _, mode := range requested {
+		switch {
+		case !slices.Contains(sqlModes, mode):
+			return "", newWrongValueError("sql_mode", mode)
+		case mode == "HIGH_NOT_PRECEDENCE", mode == "PAD_CHAR_TO_FULL_LENGTH":
+			return "", sqlerror.NewUnsupported("sql_mode=%s", mode)
+		}
+		requested = append(requested, strings.Split(combinedSQLModes[mode], ",")...)
+	}
+	return strings.Join(slices.DeleteFunc(slices.Clone(sqlModes), func(mode string) bool { return !slices.Contains(requested, mode) }), ","), nil
+}
