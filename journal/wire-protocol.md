@@ -9,7 +9,7 @@ interface and go-mysql-server's implementation of it before choosing.
 |---|---|
 | go-mysql-server's `server.Handler` | Discards the commit error of a single-row read (`defer iter.Close`), starts four goroutines and a timer for each multi-row result, sends SQLSTATE HY000 for everything. |
 | Own handler on dolthub/vitess's `mysql.Listener` | `caching_sha2_password` only over TLS, so no RSA exchange. It decodes the GTID set and prepared statements with its own parsers before the handler sees them, and the handler has no `COM_BINLOG_DUMP` or `COM_CHANGE_USER`. None of this can be replaced from outside, and forks are ruled out. |
-| Own codec, `internal/mysqlwire` (chosen) | About 650 lines. It reuses vitess's constants, `Field` and `Value`. The leader can encode result packets that a follower relays without decoding them. |
+| Own codec, `internal/mysqlwire` (chosen) | About 780 lines. It reuses vitess's constants, `Field` and `Value`. The leader can encode result packets that a follower relays without decoding them. |
 
 ## Details that were not obvious
 

@@ -28,6 +28,18 @@ func (s *Set) GetAccess(name Name) *Access {
 	return access
 }
 
+// ResolveDefiner returns the account under which a view or stored program runs (error 1449 if there is none).
+// A source's root accounts are not copied, so Root takes their objects.
+func (s *Set) ResolveDefiner(definer Name) (Name, error) {
+	switch definer.Host = strings.ToLower(definer.Host); {
+	case s.byName[definer] != nil:
+		return definer, nil
+	case definer.User == Root.User:
+		return Root, nil
+	}
+	return definer, sqlerror.New(1449, "The user specified as a definer (%s) does not exist", definer)
+}
+
 // listActiveRoles returns the default roles that are granted.
 func (a *Account) listActiveRoles() []Name {
 	return slices.DeleteFunc(slices.Clone(a.DefaultRoles), func(role Name) bool { return a.findRole(role) < 0 })

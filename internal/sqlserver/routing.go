@@ -43,12 +43,14 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result sqlen
 		}
 	}
 	if c.session.engine.IsPinned() || !c.session.needsLeader(parsed) {
-		result, err = c.session.execute(ctx, parsed, &c.encoder)
-		return result, false, err
+		// A query can turn out to need the leader while it runs, through a stored function that writes.
+		if result, err = c.session.execute(ctx, parsed, &c.encoder); parsed.local != nil || !c.canRepeat(err) {
+			return result, false, err
+		}
 	}
 	for deadline := time.Now().Add(leaderTimeout); ; {
 		result, forwarded, err = c.executeOnLeader(ctx, parsed, deadline)
-		if !isNotExecuted(err) || c.encoder.Started || c.localFile != nil || c.session.engine.IsPinned() || time.Now().After(deadline) {
+		if !c.canRepeat(err) || time.Now().After(deadline) {
 			return result, forwarded, err
 		}
 		select {
@@ -57,6 +59,10 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result sqlen
 		case <-time.After(leaderRetryDelay):
 		}
 	}
+}
+
+func (c *connection) canRepeat(err error) bool {
+	return err != nil && isNotExecuted(err) && !c.encoder.Started && c.localFile == nil && !c.session.engine.IsPinned()
 }
 
 func (s *Server) isLeader() bool {
