@@ -1,0 +1,43 @@
+# The resumable load
+
+## Dividing a table
+
+The problem is equal work for 16 connections on keys that may be sparse, composite or strings, without a planning pass over 1.5 TB.
+
+| Option | Why not, or why |
+|---|---|
+| Divide MIN to MAX once | One outlier key puts the whole table in one range |
+| Find every boundary with `LIMIT 1 OFFSET n` | Works for any key, but one connection at a time scans the whole table, which is the limit on cold data |
+| Stream a range and cut chunks at our end | Balanced chunks, but taking work from a running query means closing its connection, and with it a snapshot |
+| `LIMIT n + 1`, where the extra row starts the remainder, and split only when a connection is idle | Chosen. Integers split by interpolation between the keys that exist, other keys by one OFFSET |
+
+`n` follows the measured row size, the throttle and a 2 s bound. A mistake found by a test with 40 ms rounds: the measured size was forgotten with each snapshot, and with stale statistics every round read four rows per connection. The size now comes from the committed progress.
+
+Every row is checked to ascend within its range under our key encoding, so a collation that we order differently is an error and not a gap.
+
+## DDL during a snapshot
+
+An InnoDB snapshot does not cover names. After `RENAME TABLE a TO x, b TO a`, it returns the rows of `b` as `a` without an error.
+
+| Option | Result |
+|---|---|
+| Keep metadata locks for the round | A waiting ALTER blocks every statement on its table for up to five minutes |
+| `LOCK INSTANCE FOR BACKUP` | Blocks all DDL and the purge for the round, and needs a privilege that managed services withhold |
+| Compare SHOW CREATE TABLE after each chunk | Misses the swap of two tables with one definition |
+| Compare the `Com_alter_table` family of counters | They advance when a statement starts, so DDL that waited behind our lock is missed |
+| Let the stream find it at the next renewal | The wrong rows are committed by then, and a before image fails first |
+| Read the binlog beside the copy, and commit a chunk only after passing the `gtid_executed` read after its query | Chosen. It costs one more dump thread on the source and takes no lock |
+
+`TableSwapIsNotCopiedUnderTheOldName` is the test. The first version treated only DDL as a reason to renew; `OPTIMIZE TABLE` is not DDL and still gives error 1412, which is now retried.
+
+## Invalidation
+
+The design invalidates a range when a cascade or a partial row image moves an unknown row into it. Deleting a range needs its index entries, and the same workload would invalidate it again. The load discards the table and copies it under one snapshot the next time, which always ends. The cost is a second copy of that table, and that its copy must fit the retention.
+
+## The lock
+
+A `FLUSH TABLES WITH READ LOCK` that times out behind a long query still makes later statements on that table wait for the query. So a lock timeout is not enough, and the load first looks for long statements. `information_schema.PROCESSLIST` was the first choice for that; it fails with error 3854 while any statement has a 4-byte character, so it is `SHOW PROCESSLIST`. The locking session has `wait_timeout = 5`, or a paused leader would stall the source until it resumed.
+
+## Verification
+
+Checksums computed by the source would save bandwidth, but need the same SQL function on both sides to be exact for every type, and only locate a range. Comparing rows reuses the load's exact reader, names the key and the column, and ran at 840 to 1,060 MB/s in one process.
