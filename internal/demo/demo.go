@@ -31,6 +31,7 @@ const (
 	trafficDuration = 4 * time.Second
 	// freezeMargin is the time around the cutover in which the longest commit gap is the write freeze.
 	freezeMargin = time.Second
+	startTimeout = time.Minute
 	memoryFlag   = "--memory=1GiB"
 )
 
@@ -89,6 +90,8 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 }
 
 func (d *demo) startServers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	if err := d.upstream.Start(ctx); err != nil {
 		return err
 	}

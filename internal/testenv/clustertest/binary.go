@@ -18,9 +18,6 @@ const BinaryVariable = "TRANSLOAD_TEST_BINARY"
 
 // buildOnce keeps one binary per source tree, which `go build` relinks only when it is out of date.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv(BinaryVariable); path != "" {
-		return path, nil
-	}
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -58,6 +55,9 @@ func BuildBinary(path string, buildFlags ...string) error {
 // GetBinaryPath returns the transload binary under test.
 func GetBinaryPath(t testing.TB) string {
 	t.Helper()
+	if path := os.Getenv(BinaryVariable); path != "" {
+		return path
+	}
 	path, err := buildOnce()
 	require.NoError(t, err)
 	return path
