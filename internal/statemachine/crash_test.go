@@ -95,6 +95,10 @@ func TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog(t *testing.T) {
 		require.NoError(t, machine.Apply(entries))
 		recorder.durableIndex.Store(machine.DurableIndex())
 		recorder.takeImages("the next apply")
+		if machine.State().AppliedIndex == 9 {
+			require.NoError(t, machine.Close())
+			machine = openMachine(t, fs, statemachine.Options{Observer: &recorder.observer})
+		}
 	}
 	require.NoError(t, machine.Flush())
 	require.EqualValues(t, len(s.entries), machine.DurableIndex())
@@ -193,9 +197,8 @@ func TestFailedWriteStopsTheMachineAndLosesNothing(t *testing.T) {
 				select {
 				case err = <-failure:
 				case err = <-finished:
-					if err == nil && operationCount.Load() < faultNumber {
+					if err == nil && operationCount.Swap(-1<<32) < faultNumber {
 						require.Greater(t, faultNumber, int64(10))
-						operationCount.Store(-1 << 32)
 						require.NoError(t, machine.Close())
 						return
 					}

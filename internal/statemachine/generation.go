@@ -102,7 +102,7 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 	}
 	state, err := loadState(db)
 	if err == nil {
-		err = m.moveMarker(number)
+		err = storage.WriteMarker(m.options.FS, m.directory, generationMarker, strconv.Itoa(number))
 	}
 	if err == nil && m.options.Observer != nil {
 		err = m.options.Observer.Restore(state)
@@ -132,21 +132,6 @@ func (m *Machine) getStorageOptions() storage.Options {
 		options.BeforeFlush = m.options.Observer.Sync
 	}
 	return options
-}
-
-func (m *Machine) moveMarker(number int) error {
-	// The directory entry of the generation must be durable before the marker that names it.
-	if err := syncPath(m.options.FS.OpenDir(m.directory)); err != nil {
-		return err
-	}
-	marker, value, err := atomicfs.LocateMarker(m.options.FS, m.directory, generationMarker)
-	if err != nil {
-		return err
-	}
-	if value != strconv.Itoa(number) {
-		err = marker.Move(strconv.Itoa(number))
-	}
-	return errors.Join(err, marker.Close())
 }
 
 // Checkpoint creates directory with a synced copy of the state, made of hard links, and returns the
@@ -214,11 +199,11 @@ func linkDirectory(fs vfs.FS, source, destination string) error {
 		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), path); err != nil {
 			return err
 		}
-		if err := syncPath(fs.Open(path)); err != nil {
+		if err := syncFile(fs, path); err != nil {
 			return err
 		}
 	}
-	return syncPath(fs.OpenDir(destination))
+	return storage.SyncDirectory(fs, destination)
 }
 
 // createDirectory creates directory and its missing parents durably.
@@ -233,11 +218,11 @@ func createDirectory(fs vfs.FS, directory string) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return syncPath(fs.OpenDir(parent))
+	return storage.SyncDirectory(fs, parent)
 }
 
-// syncPath syncs and closes the result of an open call.
-func syncPath(file vfs.File, err error) error {
+func syncFile(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}

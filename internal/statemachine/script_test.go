@@ -83,10 +83,7 @@ func (s *script) writeFile(t testing.TB, indexID uint32, random *rand.Rand) comm
 		require.NoError(t, writer.Set(getKey(indexID, number), []byte(path)))
 	}
 	require.NoError(t, writer.Close())
-	root, err := s.fs.OpenDir("/")
-	require.NoError(t, err)
-	require.NoError(t, root.Sync())
-	require.NoError(t, root.Close())
+	require.NoError(t, storage.SyncDirectory(s.fs, "/"))
 	return command.FileReference{ID: path}
 }
 
@@ -123,7 +120,7 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 		}
 		switch number % 14 {
 		case 3:
-			// These files overlap nothing in the memtable, so Pebble itself would not flush.
+			// This file overlaps nothing in the memtable.
 			upstream.Files = []command.FileReference{s.writeFile(t, uint32(1000+number), random)}
 			add(upstream)
 		case 4:

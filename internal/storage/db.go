@@ -148,6 +148,7 @@ type Statistics struct {
 	CompactionDebtBytes uint64
 	// ReadAmplification is the number of sorted runs that a read may consult.
 	ReadAmplification      int
+	RunningCompactionCount int64
 	CacheHits, CacheMisses int64
 }
 
@@ -156,11 +157,12 @@ func (d *DB) GetStatistics() Statistics {
 	metrics := d.db.Metrics()
 	total := metrics.Total()
 	statistics := Statistics{
-		TableBytes:          total.TablesSize + int64(metrics.BlobFiles.LiveSize),
-		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-		ReadAmplification:   metrics.ReadAmp(),
-		CacheHits:           metrics.BlockCache.Hits,
-		CacheMisses:         metrics.BlockCache.Misses,
+		TableBytes:             total.TablesSize + int64(metrics.BlobFiles.LiveSize),
+		CompactionDebtBytes:    metrics.Compact.EstimatedDebt,
+		ReadAmplification:      metrics.ReadAmp(),
+		RunningCompactionCount: metrics.Compact.NumInProgress,
+		CacheHits:              metrics.BlockCache.Hits,
+		CacheMisses:            metrics.BlockCache.Misses,
 	}
 	for _, level := range metrics.Levels {
 		statistics.WrittenBytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted

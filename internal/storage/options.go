@@ -15,8 +15,6 @@ import (
 const (
 	// formatVersion is pinned so that a Pebble upgrade does not change the stored format.
 	formatVersion = pebble.FormatValueSeparation
-	// flushCategory is the category with which Pebble creates the output files of a flush.
-	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 	// memtableCount is the number of memtables at which writes stall.
 	memtableCount = 4
 )
@@ -51,7 +49,7 @@ func newFormatOptions() *pebble.Options {
 
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
-	options.FS = &flushHookFS{FS: o.FS, beforeFlush: o.BeforeFlush}
+	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush}
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
 	// The replicated log is the only write-ahead log.
@@ -95,24 +93,6 @@ func newPebbleOptions(o Options) *pebble.Options {
 	}
 	return options
 }
-
-// flushHookFS calls beforeFlush when a flush creates a file. By then the flushed memtables are
-// immutable, and unlike in Pebble's FlushBegin event the database mutex is not held.
-type flushHookFS struct {
-	vfs.FS
-	beforeFlush func() error
-}
-
-func (fs *flushHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == flushCategory && fs.beforeFlush != nil {
-		if err := fs.beforeFlush(); err != nil {
-			return nil, err
-		}
-	}
-	return fs.FS.Create(name, category)
-}
-
-func (fs *flushHookFS) Unwrap() vfs.FS { return fs.FS }
 
 type pebbleLogger struct {
 	logger    *slog.Logger

@@ -253,6 +253,28 @@ func TestConcurrentSerializableTransactionsEqualTheirSerialExecution(t *testing.
 	t.Logf("%d of %d transactions committed", len(observer.markers), len(records))
 }
 
+func TestOneOfSimultaneousInsertsOfAUniqueValueSucceeds(t *testing.T) {
+	const clientCount, codeCount = 8, 1000
+	f := newFixture(t)
+	for code := 1; code <= codeCount; code++ {
+		var clients sync.WaitGroup
+		start := make(chan struct{})
+		for clientNumber := range clientCount {
+			clients.Go(func() {
+				c := &client{f.manager.Begin(readCommitted), f}
+				defer c.Rollback()
+				<-start
+				if c.insert(row{id: code*clientCount + clientNumber, code: code}) == nil {
+					assert.NoError(t, c.commit())
+				}
+			})
+		}
+		close(start)
+		clients.Wait()
+	}
+	require.Equal(t, codeCount, len(f.listRows()), "rowCount")
+}
+
 func TestTableWithoutKeyChangesOneOfItsEqualRows(t *testing.T) {
 	table := newTable()
 	table.Columns[byID].AutoIncrement = false

@@ -1,0 +1,197 @@
+package commit_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/commit/committest"
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
+)
+
+// readInterval is the number of updates for each sampled read.
+const readInterval = 50
+
+// rowStore is a loaded table (id PRIMARY KEY, k with an index, payload) whose rows are a function of
+// their id and version.
+type rowStore struct {
+	*committest.Node
+	epoch    *commit.Epoch
+	table    *catalog.Table
+	random   *rand.Rand
+	rowSize  int
+	versions []uint32
+	// readTime is spent on the reads that updateRows samples.
+	readTime time.Duration
+	// text is about 3x compressible.
+	text []byte
+}
+
+func (s *rowStore) getRow(id int) rowcodec.Row {
+	hash := (uint64(id)<<20 + uint64(s.versions[id])) * 0x9e3779b97f4a7c15 >> 24
+	start := int(hash % uint64(len(s.text)-s.rowSize))
+	return rowcodec.Row{encodeInteger(id), encodeInteger(int(hash % uint64(len(s.versions)))), s.text[start : start+s.rowSize]}
+}
+
+// chooseRow sends half of the traffic to 1% of the rows, which are spread over the table.
+func (s *rowStore) chooseRow() int {
+	id := s.random.IntN(len(s.versions))
+	if s.random.IntN(2) == 0 {
+		id -= id % 100
+	}
+	return id
+}
+
+func loadRowStore(b *testing.B, rowSize, rowCount int) *rowStore {
+	// These are the settings of a node with its default memory budget.
+	debug.SetMemoryLimit(4 << 30)
+	debug.SetGCPercent(400)
+	s := &rowStore{
+		Node:    committest.StartWithOptions(b, statemachine.Options{MemoryBudget: 2 << 30}),
+		rowSize: rowSize, versions: make([]uint32, rowCount), random: rand.New(rand.NewPCG(rand.Uint64(), 1)),
+		table: &catalog.Table{
+			ID: 1, Database: "d", Name: "t",
+			Columns: []catalog.Column{{Name: "id", Type: integerType}, {Name: "k", Type: integerType},
+				{Name: "payload", Type: catalog.Type{Kind: catalog.KindBlob, Length: catalog.BlobLength, Collation: catalog.CollationBinary}}},
+			Primary: &catalog.Index{ID: 2, Unique: true, Parts: []catalog.IndexPart{{Column: 0}}},
+			Indexes: []*catalog.Index{{ID: 3, Parts: []catalog.IndexPart{{Column: 1}}}},
+		},
+	}
+	words := strings.Fields("container pallet freight customs consignee warehouse delivered refrigerated manifest terminal hazardous insured")
+	for len(s.text) < 64<<20 {
+		s.text = append(append(s.text, words[s.random.IntN(len(words))]...), ' ')
+	}
+	s.epoch = s.WaitForEpoch(b)
+	require.NoError(b, s.epoch.Commit(b.Context(), &command.Transaction{
+		Gate:    &command.Gate{Mode: command.GateFollowing},
+		Catalog: &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{s.table}},
+	}))
+	// As in a load, each chunk has a file of rows and a file of index entries.
+	for first, chunkRowCount := 0, 32<<20/rowSize; first < rowCount; first += chunkRowCount {
+		output := storage.NewSplitWriter(func() (string, error) { return s.epoch.NewFilePath(), nil })
+		sorter := storage.NewSorter(b.TempDir(), 64<<20)
+		for id := first; id < min(first+chunkRowCount, rowCount); id++ {
+			row := s.getRow(id)
+			key := rowcodec.AppendPrimaryKey(nil, s.table, row)
+			if output.Set(key, rowcodec.AppendRow(nil, s.table, row)) != nil || sorter.Set(rowcodec.AppendIndexEntry(nil, s.table, s.table.Indexes[0], row, key)) != nil {
+				b.FailNow()
+			}
+		}
+		require.NoError(b, storage.MergeSorters(b.Context(), output, sorter))
+		require.NoError(b, sorter.Close())
+		paths, err := output.Finish()
+		require.NoError(b, err)
+		files, err := s.epoch.ReplicateFiles(b.Context(), paths)
+		require.NoError(b, err)
+		require.NoError(b, s.epoch.Commit(b.Context(), &command.Transaction{Files: files}))
+	}
+	return s
+}
+
+func (s *rowStore) updateRows(b *testing.B, updateCount int) {
+	var transaction command.Transaction
+	var buffer, stored []byte
+	encode := func(row rowcodec.Row) []byte {
+		start := len(buffer)
+		buffer = rowcodec.AppendRow(buffer, s.table, row)
+		return buffer[start:]
+	}
+	for number := uint64(1); updateCount > 0; number++ {
+		transaction = command.Transaction{Origin: command.OriginUpstream, GTIDs: gtid.NewSet(gtid.GTID{Number: number}), Rows: transaction.Rows[:0]}
+		for buffer = buffer[:0]; len(buffer) < 4<<20 && updateCount > 0; updateCount-- {
+			id := s.chooseRow()
+			before := s.getRow(id)
+			if updateCount%readInterval == 0 {
+				start, view := time.Now(), s.Machine.View()
+				stored, _, _ = view.Get(stored[:0], rowcodec.AppendPrimaryKey(nil, s.table, before))
+				view.Close()
+				s.readTime += time.Since(start)
+			}
+			s.versions[id]++
+			transaction.Rows = append(transaction.Rows, command.RowChange{
+				TableID: s.table.ID, Key: rowcodec.AppendPrimaryKey(nil, s.table, before), Before: encode(before), After: encode(s.getRow(id)),
+			})
+		}
+		_, err := s.epoch.Submit(b.Context(), &transaction)
+		require.NoError(b, err)
+	}
+	require.NoError(b, s.epoch.Barrier(b.Context()))
+	require.NoError(b, s.Machine.Flush())
+}
+
+func (s *rowStore) waitForCompactions(b *testing.B) {
+	require.NoError(b, poll.WaitUntil(b.Context(), func() error {
+		if s.Machine.GetStatistics().RunningCompactionCount > 0 {
+			return errors.New("a compaction is running")
+		}
+		return nil
+	}))
+}
+
+// readRows reads rows by key and checks them.
+func (s *rowStore) readRows(b *testing.B, readCount int) {
+	var key, actual, expected []byte
+	for range readCount {
+		row := s.getRow(s.chooseRow())
+		key, expected = rowcodec.AppendPrimaryKey(key[:0], s.table, row), rowcodec.AppendRow(expected[:0], s.table, row)
+		view := s.Machine.View()
+		actual, _, _ = view.Get(actual[:0], key)
+		view.Close()
+		if !bytes.Equal(expected, actual) {
+			b.Fatalf("row %x differs", key)
+		}
+	}
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkUpstreamUpdates loads a table, updates b.N rows and their index entries through Submit and
+// Apply, and then reads rows back. Give it a count, such as -benchtime 2000000x.
+func BenchmarkUpstreamUpdates(b *testing.B) {
+	for _, c := range []struct {
+		name              string
+		rowSize, rowCount int
+	}{{"200B", 200, 4_000_000}, {"3750B", 3750, 400_000}} {
+		b.Run(c.name, func(b *testing.B) {
+			// The first call, with b.N of 1, only calibrates.
+			reportCPUTime := func(unit string, count int, work func()) {
+				start := getCPUTime(b)
+				work()
+				b.ReportMetric(float64((getCPUTime(b)-start).Microseconds())/float64(count), unit)
+			}
+			rowCount, start := min(c.rowCount, 1000*b.N), getCPUTime(b)
+			s := loadRowStore(b, c.rowSize, rowCount)
+			s.waitForCompactions(b)
+			loadTime, writtenBytes := getCPUTime(b)-start, s.Machine.GetStatistics().WrittenBytes
+			b.ResetTimer()
+			reportCPUTime("cpu-µs/update", b.N, func() { s.updateRows(b, b.N) })
+			b.StopTimer()
+			reportCPUTime("later-cpu-µs/update", b.N, func() { s.waitForCompactions(b) })
+			statistics := s.Machine.GetStatistics()
+			b.ReportMetric(float64(loadTime.Microseconds())/float64(rowCount), "cpu-µs/loaded-row")
+			b.ReportMetric(float64(statistics.WrittenBytes-writtenBytes)/float64(b.N), "written-B/update")
+			b.ReportMetric(float64(statistics.TableBytes>>20), "size-MiB")
+			b.ReportMetric(float64(s.readTime.Microseconds())/float64(b.N/readInterval+1), "µs/busy-read")
+			readCount := min(b.N, 200_000)
+			reportCPUTime("cpu-µs/idle-read", readCount, func() { s.readRows(b, readCount) })
+		})
+	}
+}
