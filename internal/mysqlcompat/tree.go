@@ -46,7 +46,9 @@ func DecodeTableOptions(asOf any) (options TableOptions, err error) {
 type TreePreparer struct {
 	// ResolveVariable returns the parameter index of a stored program's variable. It may be nil.
 	ResolveVariable func(qualifier, name string) (index int, ok bool)
-	err             error
+	// visit, if not nil, receives each node that is a pointer, after its children.
+	visit func(node any)
+	err   error
 	// These collect, for views, the references that need a default database and the names that do not.
 	unqualifiedTables []*sqlparser.AliasedTableExpr
 	commonTableNames  []string
@@ -114,6 +116,9 @@ func (p *TreePreparer) refuseIf(condition bool, feature string) {
 }
 
 func (p *TreePreparer) prepareNode(node any) {
+	if p.visit != nil {
+		p.visit(node)
+	}
 	switch node := node.(type) {
 	case *sqlparser.Select:
 		p.refuseIf(node.Into != nil, "INTO in this position")

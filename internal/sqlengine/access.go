@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
 )
 
 // privileges caches the privileges of the accounts under which the session has run, while the set of accounts is unchanged.
@@ -44,4 +45,13 @@ func (s *Session) checkTableAccess(required accounts.Privilege, databaseName, ta
 		return nil
 	}
 	return s.checkAccess(func(access *accounts.Access) error { return access.CheckTable(required, databaseName, table) })
+}
+
+// switchToDefiner makes the definer of a stored program the current account.
+func (s *Session) switchToDefiner(object *catalog.Object) error {
+	s.account = accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}
+	return s.checkAccess(func(*accounts.Access) (err error) {
+		s.account, err = s.privileges.set.ResolveDefiner(s.account)
+		return err
+	})
 }

@@ -29,6 +29,9 @@ type binding struct {
 	viewCount   int
 	// table, if set, is what every table name resolves to.
 	table *catalog.Table
+	// references lists the names resolved so far, and openViews the views that are being expanded.
+	references []tableReference
+	openViews  []*catalog.Object
 }
 
 // planKey holds everything other than parameter types that a plan depends on.
@@ -182,6 +185,9 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 	if built.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err != nil {
 		return err
 	}
+	if err := s.checkQueryPrivileges(built.query, tree, built.key.access); err != nil {
+		return err
+	}
 	// The access planner reads the parameters to estimate ranges.
 	if err := s.setParameters(f, built, parameters); err != nil {
 		return err
@@ -229,7 +235,13 @@ func (s *Session) describeQuery(ctx *sql.Context, query *syntax.Query) (*resultC
 		return &resultColumns{}, err
 	}
 	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]sql.Type{types.Null}, query.ParameterCount)}
+	s.binding = binding{}
 	bound, _, err := s.bindQuery(ctx, nil, described, tree)
+	if err == nil {
+		if described.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err == nil {
+			err = s.checkQueryPrivileges(query, tree, described.key.access)
+		}
+	}
 	if err != nil || query.Writes || query.Into != nil || query.DiscardsRows {
 		return &resultColumns{}, err
 	}

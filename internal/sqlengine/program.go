@@ -182,7 +182,9 @@ func (s *Session) runProgram(ctx *sql.Context, call *invocation, writer ResultWr
 	}()
 	s.database, s.running = object.Database, append(running, object)
 	if s.setSQLMode(object.SQLMode); !object.SecurityInvoker {
-		s.account = accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}
+		if err := s.switchToDefiner(object); err != nil {
+			return err
+		}
 	}
 	runner := interpreter{session: s, frame: &frame{plans: &call.program.plans, writer: writer, program: call}, invocation: call}
 	return runner.runBody(ctx)

@@ -115,6 +115,9 @@ func (d database) getTable(ctx *sql.Context, name string, options mysqlcompat.Ta
 			}
 			return nil, false, newNoSuchTableError(d.Name(), name)
 		}
+		if err := session.recordTable(definition, options); err != nil {
+			return nil, false, err
+		}
 	}
 	table, err := session.engine.planner.NewTable(definition, options)
 	return table, err == nil, err
@@ -133,8 +136,8 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefi
 		return sql.ViewDefinition{}, false, err
 	}
 	view := schema.Object(catalog.ObjectView, d.Name(), name)
-	if view == nil {
-		return sql.ViewDefinition{}, false, nil
+	if err := session.recordReference(d.Name(), name, view); err != nil || view == nil {
+		return sql.ViewDefinition{}, false, err
 	}
 	if session.binding.viewCount++; session.binding.viewCount > maxViewExpansions {
 		return sql.ViewDefinition{}, false, sqlerror.New(1462, "`%s`.`%s` contains view recursion, or the statement uses more than %d views",

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
@@ -121,6 +122,12 @@ func (s *Session) runAtomically(ctx *sql.Context, needsLocks bool, body func() e
 	if s.statement.isRunning {
 		return s.runNested(ctx, body)
 	}
+	wasInTransaction := s.InTransaction()
+	defer func() {
+		if errors.Is(err, commit.ErrNotLeader) && s.InTransaction() {
+			err = s.leaveFormerLeader(err, wasInTransaction)
+		}
+	}()
 	for attempt := 1; ; attempt++ {
 		s.statement = statementState{isRunning: true, needsLocks: needsLocks}
 		err = s.runRecovering(body)
@@ -129,6 +136,17 @@ func (s *Session) runAtomically(ctx *sql.Context, needsLocks bool, body func() e
 			return err
 		}
 	}
+}
+
+// leaveFormerLeader ends a transaction that needs the leader on a node that does not lead, so that the session can move.
+func (s *Session) leaveFormerLeader(err error, wasInTransaction bool) error {
+	if s.current.ReadOnly {
+		return sqlerror.New(1792, "Cannot execute statement in a READ ONLY transaction.")
+	}
+	if s.rollback(); wasInTransaction {
+		return txn.ErrLeaderChanged
+	}
+	return err
 }
 
 func (s *Session) runNested(ctx *sql.Context, body func() error) error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/dolthub/vitess/go/sqltypes"
-
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/sqlengine"
@@ -89,6 +87,6 @@ func (s *session) newAccountQuery(parsed *accounts.Statement) localStatement {
 		for index, row := range listing.Rows {
 			rows[index] = []string{row}
 		}
-		return writeTable(writer, []column{{listing.Title, sqltypes.VarChar}}, rows...)
+		return writeTable(writer, []column{newTextColumn(listing.Title)}, rows...)
 	}
 }

@@ -28,6 +28,10 @@ func (s *session) parseLocalStatement(cursor sqllexer.Cursor) (parsed localState
 		parsed = s.showBinlogStatus
 	case cursor.Accept("SHOW", "BINARY", "LOGS"), cursor.Accept("SHOW", "MASTER", "LOGS"):
 		parsed = s.showBinlogFiles
+	case cursor.Accept("SHOW", "PROCESSLIST"):
+		parsed = s.newProcessListQuery(shortProcessTextSize)
+	case cursor.Accept("SHOW", "FULL", "PROCESSLIST"):
+		parsed = s.newProcessListQuery(maxPacketSize)
 	default:
 		return nil, "", nil
 	}
@@ -62,7 +66,7 @@ func (s *session) parseAdmin(cursor *sqllexer.Cursor) (localStatement, error) {
 		if err != nil {
 			return err
 		}
-		return writeTable(writer, []column{{"response", sqltypes.Blob}}, []string{string(response)})
+		return writeTable(writer, []column{{name: "response", valueType: sqltypes.Blob}}, []string{string(response)})
 	}, nil
 }
 
@@ -80,7 +84,11 @@ func readAdjacentTokens(cursor *sqllexer.Cursor) string {
 type column struct {
 	name      string
 	valueType querypb.Type
+	// isEmptyNull sends an empty value as NULL.
+	isEmptyNull bool
 }
+
+func newTextColumn(name string) column { return column{name: name, valueType: sqltypes.VarChar} }
 
 func writeTable(writer sqlengine.ResultWriter, columns []column, rows ...[]string) error {
 	fields := make([]*querypb.Field, len(columns))
@@ -94,7 +102,9 @@ func writeTable(writer sqlengine.ResultWriter, columns []column, rows ...[]strin
 	values := make([]sqltypes.Value, len(columns))
 	for index := 0; index < len(rows) && err == nil; index++ {
 		for position, text := range rows[index] {
-			values[position] = sqltypes.MakeTrusted(columns[position].valueType, []byte(text))
+			if values[position] = sqltypes.MakeTrusted(columns[position].valueType, []byte(text)); text == "" && columns[position].isEmptyNull {
+				values[position] = sqltypes.NULL
+			}
 		}
 		err = writer.WriteRow(values)
 	}

@@ -1,15 +1,20 @@
 package sqlserver
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqllexer"
 )
 
@@ -177,6 +182,26 @@ func (v visibleProcesses) Processes() []sql.Process {
 	}
 	slices.SortFunc(descriptions, func(left, right sql.Process) int { return int(left.Connection) - int(right.Connection) })
 	return descriptions
+}
+
+// shortProcessTextSize is the length at which SHOW PROCESSLIST without FULL cuts a statement.
+const shortProcessTextSize = 100
+
+func (s *session) newProcessListQuery(maxTextSize int) localStatement {
+	columns := []column{
+		{name: "Id", valueType: sqltypes.Uint64}, newTextColumn("User"), newTextColumn("Host"), {name: "db", valueType: sqltypes.VarChar, isEmptyNull: true},
+		newTextColumn("Command"), {name: "Time", valueType: sqltypes.Int32}, newTextColumn("State"), {name: "Info", valueType: sqltypes.VarChar, isEmptyNull: true},
+	}
+	return func(_ context.Context, writer sqlengine.ResultWriter) error {
+		var rows [][]string
+		for _, p := range (visibleProcesses{viewer: s}).Processes() {
+			rows = append(rows, []string{
+				fmt.Sprint(p.Connection), p.User, p.Host, p.Database, string(p.Command), fmt.Sprint(p.Seconds()), "",
+				strings.ToValidUTF8(p.Query[:min(len(p.Query), maxTextSize)], "?"),
+			})
+		}
+		return writeTable(writer, columns, rows...)
+	}
 }
 
 // maxLoggedTextSize bounds the statement text in a log record.

@@ -70,7 +70,7 @@ func (s *session) showBinlogFiles(ctx context.Context, writer sqlengine.ResultWr
 	for index, file := range files {
 		rows[index] = []string{file.Name, strconv.FormatInt(file.Size, 10), "No"}
 	}
-	return writeTable(writer, []column{{"Log_name", sqltypes.VarChar}, {"File_size", sqltypes.Uint64}, {"Encrypted", sqltypes.VarChar}}, rows...)
+	return writeTable(writer, []column{newTextColumn("Log_name"), {name: "File_size", valueType: sqltypes.Uint64}, newTextColumn("Encrypted")}, rows...)
 }
 
 func (s *session) showBinlogStatus(ctx context.Context, writer sqlengine.ResultWriter) error {
@@ -80,8 +80,8 @@ func (s *session) showBinlogStatus(ctx context.Context, writer sqlengine.ResultW
 	}
 	last, executed := files[len(files)-1], s.server.config.Pipeline.Machine().State().ExecutedGTIDSet()
 	columns := []column{
-		{"File", sqltypes.VarChar}, {"Position", sqltypes.Uint64}, {"Binlog_Do_DB", sqltypes.VarChar},
-		{"Binlog_Ignore_DB", sqltypes.VarChar}, {"Executed_Gtid_Set", sqltypes.VarChar},
+		newTextColumn("File"), {name: "Position", valueType: sqltypes.Uint64}, newTextColumn("Binlog_Do_DB"),
+		newTextColumn("Binlog_Ignore_DB"), newTextColumn("Executed_Gtid_Set"),
 	}
 	return writeTable(writer, columns, []string{last.Name, strconv.FormatInt(last.Size, 10), "", "", executed.String()})
 }

@@ -137,6 +137,12 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer sqlengi
 	case parsed.account != nil:
 		return result, s.executeAccountStatement(ctx, parsed.account)
 	}
+	if parsed.keyword.Is("BEGIN") || parsed.keyword.Is("START") {
+		// A transaction that began before this node's leadership does would fail at its first statement.
+		if _, err := s.server.config.Pipeline.Epoch(); err != nil && !s.engine.IsPinned() && s.needsLeader(parsed) {
+			return result, err
+		}
+	}
 	result, err = s.engine.Execute(ctx, parsed.engine, parsed.parameters, writer)
 	if !s.engine.HoldsLocks() {
 		s.lockLeadership = nil

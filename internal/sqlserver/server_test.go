@@ -1,0 +1,244 @@
+package sqlserver
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/mysqlwire"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/ports"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/sqlengine"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/txn"
+)
+
+const testTimeout = time.Minute
+
+// testServer is a Server on a one-member cluster in this process. Forwarding is tested in test/clients.
+type testServer struct {
+	*Server
+	root    sqlclient.Endpoint
+	logPath string
+}
+
+func startServer(t testing.TB, config Config, initialPeers ...string) testServer {
+	directory, discard := t.TempDir(), slog.New(slog.DiscardHandler)
+	machine, err := statemachine.Open(filepath.Join(directory, "state"), statemachine.Options{Logger: discard})
+	require.NoError(t, err)
+	consensusConfig := consensus.Config{Directory: filepath.Join(directory, "log"), WitnessDirectory: t.TempDir(), Secret: "secret", Logger: discard}
+	if consensusConfig.InitialPeers = initialPeers; len(initialPeers) > 0 {
+		consensusConfig.PeerAddress = initialPeers[0]
+	}
+	node, err := consensus.Start(consensusConfig, machine)
+	require.NoError(t, err)
+	logFile, err := os.Create(filepath.Join(directory, "server.log"))
+	require.NoError(t, err)
+	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config.Cluster, config.Pipeline, config.Accounts = node, commit.NewPipeline(node, machine), accounts.NewRegistry(machine)
+	config.BootstrapPassword, config.Logger = "password", slog.New(slog.NewTextHandler(logFile, nil))
+	config.Engine = sqlengine.New(sqlengine.Config{Pipeline: config.Pipeline, Transactions: txn.NewManager(config.Pipeline), Accounts: config.Accounts, Logger: config.Logger})
+	server, err := New(config)
+	require.NoError(t, err)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve() }()
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(server.Close(), <-served, node.Close()))
+		config.Pipeline.Close()
+		require.NoError(t, errors.Join(machine.Close(), logFile.Close()))
+	})
+	return testServer{server, sqlclient.Endpoint{Address: config.Listener.Addr().String(), User: "root", Password: "password"}, logFile.Name()}
+}
+
+func newContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func tryConnect(t testing.TB, endpoint sqlclient.Endpoint) (*sql.Conn, error) {
+	pool := endpoint.Open("")
+	t.Cleanup(func() { pool.Close() })
+	return pool.Conn(newContext(t))
+}
+
+func connect(t testing.TB, endpoint sqlclient.Endpoint, statements ...string) *sql.Conn {
+	connection, err := tryConnect(t, endpoint)
+	require.NoError(t, err)
+	for _, statement := range statements {
+		requireOutcome(t, 0, connection, statement)
+	}
+	return connection
+}
+
+func requireOutcome(t testing.TB, expectedNumber uint16, connection *sql.Conn, statement string) {
+	t.Helper()
+	_, err := connection.ExecContext(newContext(t), statement)
+	if expectedNumber == 0 {
+		require.NoError(t, err, statement)
+	}
+	require.Equal(t, expectedNumber, sqlclient.GetErrorNumber(err), "%s: %v", statement, err)
+}
+
+func echoRequest(_ context.Context, operation string, request []byte) ([]byte, error) {
+	if operation == "panic" {
+		panic("requested by the test")
+	}
+	return fmt.Appendf(nil, "%s:%s", operation, request), nil
+}
+
+func TestAdminStatementNeedsSuperAndSurvivesAPanic(t *testing.T) {
+	server := startServer(t, Config{Admin: echoRequest})
+	root := connect(t, server.root, "CREATE USER u")
+	requireOutcome(t, 1815, root, "TRANSLOAD ADMIN panic 00")
+	requireOutcome(t, 1064, root, "TRANSLOAD ADMIN status xyz")
+	var response string
+	require.NoError(t, root.QueryRowContext(t.Context(), "TRANSLOAD ADMIN migrate-start 7e31").Scan(&response))
+	require.Equal(t, "migrate-start:~1", response)
+	requireOutcome(t, 1227, connect(t, sqlclient.Endpoint{Address: server.root.Address, User: "u"}), "TRANSLOAD ADMIN status 00")
+}
+
+func TestNodeWithoutAClusterAnswersOnlyAdminStatements(t *testing.T) {
+	var peers []string
+	for range 2 {
+		reservation, err := ports.ReserveOne()
+		require.NoError(t, err)
+		t.Cleanup(reservation.Release)
+		peers = append(peers, ports.FormatAddress(reservation.First))
+	}
+	server := startServer(t, Config{Admin: echoRequest}, peers...)
+	requireOutcome(t, 1290, connect(t, server.root, "TRANSLOAD ADMIN status 00"), "SELECT 1")
+	server.root.Password = "incorrect"
+	_, err := tryConnect(t, server.root)
+	require.EqualValues(t, 1045, sqlclient.GetErrorNumber(err))
+}
+
+func TestDisconnectCancelsTheRunningStatement(t *testing.T) {
+	clientCtx, disconnect := context.WithCancel(t.Context())
+	cancelled := make(chan struct{})
+	server := startServer(t, Config{Admin: func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+		disconnect()
+		<-ctx.Done()
+		close(cancelled)
+		return nil, ctx.Err()
+	}})
+	_, err := connect(t, server.root).ExecContext(clientCtx, "TRANSLOAD ADMIN wait 00")
+	require.Error(t, err)
+	select {
+	case <-cancelled:
+	case <-newContext(t).Done():
+		t.Fatal("the statement still runs")
+	}
+}
+
+func TestConnectionLimitReservesRoomForAdministrators(t *testing.T) {
+	server := startServer(t, Config{MaxConnections: 2})
+	connect(t, server.root, "CREATE USER u")
+	user := sqlclient.Endpoint{Address: server.root.Address, User: "u"}
+	connect(t, user)
+	_, err := tryConnect(t, user)
+	require.EqualValues(t, 1040, sqlclient.GetErrorNumber(err))
+	connect(t, server.root, "SELECT 1")
+}
+
+func TestPreparedStatementLimitIsReleasedByClose(t *testing.T) {
+	server := startServer(t, Config{})
+	root := connect(t, server.root)
+	server.preparedCount.Add(maxPreparedPerNode - 1)
+	first, err := root.PrepareContext(t.Context(), "SELECT ?")
+	require.NoError(t, err)
+	_, err = root.PrepareContext(t.Context(), "SELECT ?")
+	require.EqualValues(t, 1461, sqlclient.GetErrorNumber(err))
+	require.NoError(t, first.Close())
+	_, err = root.PrepareContext(t.Context(), "SELECT ?")
+	require.NoError(t, err)
+}
+
+func TestIdleConnectionClosesAfterWaitTimeout(t *testing.T) {
+	server := startServer(t, Config{})
+	connect(t, server.root, "SET wait_timeout = 1")
+	require.NoError(t, poll.WaitUntil(newContext(t), func() error {
+		if count := server.connectionCount.Load(); count != 0 {
+			return fmt.Errorf("%d connections are open", count)
+		}
+		return nil
+	}))
+}
+
+func TestMalformedLoginGetsAnErrorAndIsClosed(t *testing.T) {
+	server := startServer(t, Config{})
+	for frame, expectedMessage := range map[string]string{
+		"\x04\x00\x00\x01\x00\x82\x00\x00": "Bad handshake", "\x00\x00\x10\x01": "max_allowed_packet", "\x00\x00\x00\x01": "does not support",
+	} {
+		socket, err := net.Dial("tcp", server.root.Address)
+		require.NoError(t, err)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		reader := mysqlwire.NewReader(socket)
+		_, err = reader.ReadPacket(maxPacketSize)
+		require.NoError(t, err)
+		_, err = io.WriteString(socket, frame)
+		require.NoError(t, err)
+		response, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Contains(t, string(response), expectedMessage)
+		require.NoError(t, socket.Close())
+	}
+}
+
+func TestLogAndProcessListHoldNoSecrets(t *testing.T) {
+	started, release := make(chan struct{}), make(chan struct{})
+	server := startServer(t, Config{SlowQueryThreshold: time.Nanosecond, Admin: func(context.Context, string, []byte) ([]byte, error) {
+		close(started)
+		<-release
+		return nil, nil
+	}})
+	root := connect(t, server.root, "CREATE USER u IDENTIFIED BY 'secret'", "SELECT 'secret' /* secret */")
+	finished := make(chan error)
+	go func() {
+		_, err := root.ExecContext(t.Context(), "TRANSLOAD ADMIN start abcdef")
+		finished <- err
+	}()
+	<-started
+	shown, err := sqlclient.QueryColumn(t.Context(), connect(t, server.root), "SELECT info FROM information_schema.processlist WHERE info LIKE 'TRANSLOAD%'")
+	close(release)
+	require.NoError(t, errors.Join(err, <-finished))
+	require.Equal(t, []string{"TRANSLOAD ADMIN"}, shown)
+	log, err := os.ReadFile(server.logPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "CREATE USER u IDENTIFIED BY ?")
+	require.NotContains(t, string(log), "secret")
+	require.NotContains(t, string(log), "abcdef")
+}
+
+func TestMetricsCountStatementsAndErrors(t *testing.T) {
+	server := startServer(t, Config{})
+	requireOutcome(t, 1094, connect(t, server.root, "SELECT 1", "SELECT 2"), "KILL 0")
+	registry := prometheus.NewPedanticRegistry()
+	require.NoError(t, registry.Register(server))
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	totals := map[string]float64{}
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			totals[strings.TrimPrefix(family.GetName(), "transload_sql_")] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
+		}
+	}
+	require.Subset(t, totals, map[string]float64{"connections": 1, "statement_duration_seconds": 3, "statement_errors_total": 1})
+}
