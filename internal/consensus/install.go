@@ -150,7 +150,7 @@ func (n *Node) installSnapshot(senderTerm uint64) error {
 	}
 	n.appliedIndex.Store(index)
 	n.reads.releaseApplied()
-	n.logger.Info("installed a snapshot", "index", index, "bytes", staged.TotalBytes)
+	n.logger.Info("installed a snapshot", "index", index, "bytes", staged.TotalBytes, "is_delta", staged.IsDelta, "network_bytes", staged.NetworkBytes)
 	return nil
 }
 

@@ -123,6 +123,7 @@ func (n *Node) openResources() (err error) {
 	}
 	n.snapshotReceiver, err = snapshot.OpenReceiver(snapshot.ReceiverOptions{
 		FS: config.FS, Directory: n.formatPath(incomingDirectoryName), Dial: n.dialService, BytesPerSecond: config.SnapshotBytesPerSecond,
+		Checkpoint: n.createCheckpoint, LocalSize: n.machine.Size, Logger: n.logger,
 	})
 	return err
 }

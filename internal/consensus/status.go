@@ -55,10 +55,14 @@ type MemberStatus struct {
 
 // SnapshotStatus is the progress of a snapshot transfer.
 type SnapshotStatus struct {
-	Source        string `json:"source"`
-	Index         uint64 `json:"index"`
-	ReceivedBytes int64  `json:"received_bytes"`
-	TotalBytes    int64  `json:"total_bytes"`
+	Source string `json:"source"`
+	Index  uint64 `json:"index"`
+	// IsDelta is true if only the keys that differ are transferred. ReceivedBytes
+	// then counts the part of the snapshot that has been compared.
+	IsDelta       bool  `json:"is_delta"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	TotalBytes    int64 `json:"total_bytes"`
+	NetworkBytes  int64 `json:"network_bytes"`
 }
 
 // Status returns this node's view of the cluster. It does not use the network.

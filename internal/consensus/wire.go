@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"encoding/binary"
-	"errors"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/transload/transload/internal/consensus/logstore"
+	"github.com/transload/transload/internal/consensus/transport"
 )
 
 // Each pair of members has two links in each direction. Appends have their own,
@@ -45,20 +43,11 @@ type frame struct {
 	signal  signal
 }
 
-var errMalformedFrame = errors.New("malformed peer message")
-
-func appendVarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func encodeFrame(buffer []byte, outgoing frame) []byte {
 	if outgoing.message != nil {
 		return encodeMessage(buffer, outgoing.message, outgoing.message.Entries)
 	}
-	return appendVarints(append(buffer, byte(outgoing.signal.kind)), outgoing.signal.values[:]...)
+	return transport.AppendVarints(append(buffer, byte(outgoing.signal.kind)), outgoing.signal.values[:]...)
 }
 
 // encodeMessage encodes message with entries in place of its own.
@@ -67,55 +56,28 @@ func encodeMessage(buffer []byte, message *raftpb.Message, entries []*raftpb.Ent
 	if message.GetReject() {
 		reject = 1
 	}
-	buffer = appendVarints(append(buffer, byte(frameRaftMessage)), uint64(message.GetType()), message.GetTerm(), message.GetLogTerm(),
+	buffer = transport.AppendVarints(append(buffer, byte(frameRaftMessage)), uint64(message.GetType()), message.GetTerm(), message.GetLogTerm(),
 		message.GetIndex(), message.GetCommit(), reject, message.GetRejectHint(), uint64(len(message.Context)))
 	buffer = append(buffer, message.Context...)
 	for _, entry := range entries {
-		buffer = appendVarints(buffer, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
+		buffer = transport.AppendVarints(buffer, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
 		buffer = append(buffer, entry.Data...)
 	}
 	return buffer
 }
 
-// frameDecoder consumes a payload. After an error every read returns zero.
-type frameDecoder struct {
-	remaining []byte
-	err       error
-}
-
-func (d *frameDecoder) readVarint() uint64 {
-	value, size := binary.Uvarint(d.remaining)
-	if size <= 0 {
-		d.remaining, d.err = nil, errMalformedFrame
-		return 0
-	}
-	d.remaining = d.remaining[size:]
-	return value
-}
-
-func (d *frameDecoder) readBytes() []byte {
-	size := d.readVarint()
-	if size > uint64(len(d.remaining)) {
-		d.remaining, d.err = nil, errMalformedFrame
-		return nil
-	}
-	content := d.remaining[:size:size]
-	d.remaining = d.remaining[size:]
-	return content
-}
-
 // decodeFrame returns a frame whose entries alias encoded.
 func decodeFrame(encoded []byte, from, to uint64) (frame, error) {
 	if len(encoded) == 0 {
-		return frame{}, errMalformedFrame
+		return frame{}, transport.ErrMalformedFrame
 	}
-	decoder := frameDecoder{remaining: encoded[1:]}
+	decoder := transport.Decoder{Remaining: encoded[1:]}
 	if kind := frameKind(encoded[0]); kind != frameRaftMessage {
 		decoded := signal{kind: kind}
 		for index := range decoded.values {
-			decoded.values[index] = decoder.readVarint()
+			decoded.values[index] = decoder.ReadVarint()
 		}
-		return frame{signal: decoded}, decoder.err
+		return frame{signal: decoded}, decoder.Err
 	}
 
 	// One allocation holds the message and the fields that it points to.
@@ -125,15 +87,15 @@ func decodeFrame(encoded []byte, from, to uint64) (frame, error) {
 		from, to, term, logTerm, index, commit, rejectHint uint64
 		reject                                             bool
 	}{
-		from: from, to: to, messageType: raftpb.MessageType(decoder.readVarint()), term: decoder.readVarint(), logTerm: decoder.readVarint(),
-		index: decoder.readVarint(), commit: decoder.readVarint(), reject: decoder.readVarint() != 0, rejectHint: decoder.readVarint(),
+		from: from, to: to, messageType: raftpb.MessageType(decoder.ReadVarint()), term: decoder.ReadVarint(), logTerm: decoder.ReadVarint(),
+		index: decoder.ReadVarint(), commit: decoder.ReadVarint(), reject: decoder.ReadVarint() != 0, rejectHint: decoder.ReadVarint(),
 	}
 	message := &fields.message
 	message.Type, message.From, message.To, message.Term = &fields.messageType, &fields.from, &fields.to, &fields.term
 	message.LogTerm, message.Index, message.Commit = &fields.logTerm, &fields.index, &fields.commit
-	message.Reject, message.RejectHint, message.Context = &fields.reject, &fields.rejectHint, decoder.readBytes()
-	for index := fields.index + 1; len(decoder.remaining) > 0; index++ {
-		message.Entries = append(message.Entries, logstore.NewEntry(index, decoder.readVarint(), raftpb.EntryType(decoder.readVarint()), decoder.readBytes()))
+	message.Reject, message.RejectHint, message.Context = &fields.reject, &fields.rejectHint, decoder.ReadBytes()
+	for index := fields.index + 1; len(decoder.Remaining) > 0; index++ {
+		message.Entries = append(message.Entries, logstore.NewEntry(index, decoder.ReadVarint(), raftpb.EntryType(decoder.ReadVarint()), decoder.ReadBytes()))
 	}
-	return frame{message: message}, decoder.err
+	return frame{message: message}, decoder.Err
 }

@@ -5,6 +5,8 @@
 //
 //	receiver: request          sender: Manifest
 //	receiver: missing files    sender: their content, in checksummed frames
+//
+// A receiver that has most of the data fetches patches instead of the files.
 package snapshot
 
 import (
@@ -51,6 +53,13 @@ type request struct {
 	// ResumeID names the checkpoint to send if the sender still has it.
 	ResumeID     string `json:"resume_id,omitempty"`
 	MinimumIndex uint64 `json:"minimum_index"`
+}
+
+func (m *Manifest) computeSize() (size int64) {
+	for _, file := range m.Files {
+		size += file.Size
+	}
+	return size
 }
 
 func (m *Manifest) validate() error {

@@ -5,18 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/transload/transload/internal/consensus/delta"
 	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
 )
 
 const (
-	partialName = "partial"
+	partialName      = "partial"
+	maximumBurstSize = 32 << 20
 	// checkpointTimeout bounds the sender's flush and checkpoint.
 	checkpointTimeout = 10 * time.Minute
 	releaseTimeout    = 2 * time.Second
@@ -30,18 +34,27 @@ type ReceiverOptions struct {
 	Directory      string
 	Dial           transport.DialFunc
 	BytesPerSecond int64
+	// Checkpoint and LocalSize describe the receiver's own state, the base of a delta transfer.
+	Checkpoint CheckpointFunc
+	LocalSize  func() int64
+	Logger     *slog.Logger
 }
 
 // Progress describes the staged transfer. Source is empty if there is none.
 type Progress struct {
-	Source                    string
-	Index                     uint64
-	ReceivedBytes, TotalBytes int64
+	Source  string
+	Index   uint64
+	IsDelta bool
+	// ReceivedBytes is the part of TotalBytes that is staged. NetworkBytes is the
+	// traffic of this process for it, which in a delta transfer is much less.
+	ReceivedBytes, TotalBytes, NetworkBytes int64
 }
 
 type transfer struct {
 	Source   string   `json:"source"`
 	Manifest Manifest `json:"manifest"`
+	// Ranges is set in a delta transfer. The files are then the receiver's own.
+	Ranges []delta.Range `json:"ranges,omitempty"`
 }
 
 // Receiver stages one snapshot at a time. A file gets its final name only when
@@ -57,13 +70,18 @@ type Receiver struct {
 
 // OpenReceiver resumes the transfer that is staged in the directory, if any.
 func OpenReceiver(options ReceiverOptions) (*Receiver, error) {
-	opened := &Receiver{options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), chunkSize)}
+	// The burst lets a transfer make up for the time that it spends in a file's sync.
+	burst := max(chunkSize, int(min(options.BytesPerSecond/10, maximumBurstSize)))
+	opened := &Receiver{options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), burst)}
 	staged, err := diskfile.ReadJSON[transfer](options.FS, opened.formatPath(manifestName), formatVersion)
 	if err != nil {
 		return opened, opened.Discard()
 	}
-	opened.staged = staged
-	opened.listMissingFiles()
+	if opened.staged = staged; staged.Ranges != nil {
+		opened.listMissingPatches()
+	} else {
+		opened.listMissingFiles()
+	}
 	return opened, nil
 }
 
@@ -78,25 +96,58 @@ func (r *Receiver) Progress() Progress {
 	return r.progress
 }
 
-func (r *Receiver) setProgress(progress Progress) {
+func (r *Receiver) resetProgress(receivedBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.progress = progress
+	r.progress = Progress{
+		Source: r.staged.Source, Index: r.staged.Manifest.Index, IsDelta: r.staged.Ranges != nil,
+		ReceivedBytes: receivedBytes, TotalBytes: r.staged.Manifest.computeSize(), NetworkBytes: r.progress.NetworkBytes,
+	}
+}
+
+func (r *Receiver) addProgress(receivedBytes, networkBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progress.ReceivedBytes += receivedBytes
+	r.progress.NetworkBytes += networkBytes
 }
 
 // Discard deletes the staged transfer.
 func (r *Receiver) Discard() error {
-	r.staged = transfer{}
-	r.setProgress(Progress{})
+	r.mutex.Lock()
+	r.staged, r.progress = transfer{}, Progress{}
+	r.mutex.Unlock()
+	// The manifest goes first, so that a crash never pairs it with fewer files.
+	if err := r.removeManifest(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := r.options.FS.RemoveAll(r.options.Directory); err != nil {
 		return err
 	}
-	return diskfile.CreateDirectory(r.options.FS, r.formatPath(filesDirectoryName))
+	return diskfile.CreateDirectory(r.options.FS, r.options.Directory)
+}
+
+func (r *Receiver) removeManifest() error {
+	if err := r.options.FS.Remove(r.formatPath(manifestName)); err != nil {
+		return err
+	}
+	return diskfile.Sync(r.options.FS, r.options.Directory)
 }
 
 // Download stages a snapshot of at least minimumIndex from source. It continues
 // the staged transfer if source still has that checkpoint.
 func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
+	manifest, err := r.downloadOnce(ctx, source, minimumIndex)
+	if errors.Is(err, errDeltaUnsuitable) || errors.Is(err, delta.ErrUnreadable) {
+		r.options.Logger.Info("receiving the whole snapshot", "reason", err)
+		if err = r.beginTransfer(ctx, source, manifest, false); err == nil {
+			manifest, err = r.downloadOnce(ctx, source, minimumIndex)
+		}
+	}
+	return manifest, err
+}
+
+func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
 	stream, err := r.options.Dial(ctx, source, readService)
 	if err != nil {
 		return Manifest{}, err
@@ -108,62 +159,73 @@ func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uin
 		err = manifest.validate()
 	}
 	if err == nil && manifest.ID != r.staged.Manifest.ID {
-		err = r.beginTransfer(transfer{Source: source, Manifest: manifest})
+		err = r.beginTransfer(ctx, source, manifest, float64(r.options.LocalSize()) > (1-maximumDeltaFraction)*float64(manifest.computeSize()))
 	}
-	if err != nil {
-		return Manifest{}, err
+	switch {
+	case err != nil:
+		return manifest, err
+	case r.staged.Ranges != nil:
+		return manifest, r.receivePatches(ctx)
+	default:
+		return manifest, r.receiveFiles(ctx, transport.IdleLimitedStream{Stream: stream, Timeout: idleTimeout})
 	}
-	missing := r.listMissingFiles()
-	if err := r.checkFreeSpace(); err != nil {
-		return Manifest{}, err
-	}
-	limited := transport.IdleLimitedStream{Stream: stream, Timeout: idleTimeout}
-	if err := transport.WriteJSON(limited, missing); err != nil {
-		return Manifest{}, err
-	}
-	buffer := make([]byte, chunkSize)
-	for _, index := range missing {
-		if err := r.receiveFile(ctx, limited, manifest.Files[index], buffer); err != nil {
-			return Manifest{}, fmt.Errorf("receive %s: %w", manifest.Files[index].Path, err)
-		}
-	}
-	return manifest, nil
 }
 
-func (r *Receiver) beginTransfer(next transfer) error {
-	if err := r.Discard(); err != nil {
-		return err
+func (r *Receiver) beginTransfer(ctx context.Context, source string, manifest Manifest, isDelta bool) error {
+	err := r.Discard()
+	r.staged = transfer{Source: source, Manifest: manifest}
+	if err == nil && isDelta {
+		err = r.prepareDelta(ctx)
 	}
-	if err := diskfile.WriteJSON(r.options.FS, r.formatPath(manifestName), formatVersion, next); err != nil {
-		return err
+	if err == nil {
+		err = diskfile.WriteJSON(r.options.FS, r.formatPath(manifestName), formatVersion, r.staged)
 	}
-	r.staged = next
-	return nil
+	if err != nil {
+		r.staged = transfer{}
+	}
+	return err
 }
 
 // listMissingFiles returns indexes into Manifest.Files, and resets the progress.
 func (r *Receiver) listMissingFiles() []int {
 	var missing []int
-	progress := Progress{Source: r.staged.Source, Index: r.staged.Manifest.Index}
+	var receivedBytes int64
 	for index, file := range r.staged.Manifest.Files {
-		progress.TotalBytes += file.Size
 		if info, err := r.options.FS.Stat(r.formatPath(filesDirectoryName, file.Path)); err == nil && info.Size() == file.Size {
-			progress.ReceivedBytes += file.Size
+			receivedBytes += file.Size
 		} else {
 			missing = append(missing, index)
 		}
 	}
-	r.setProgress(progress)
+	r.resetProgress(receivedBytes)
 	return missing
 }
 
-func (r *Receiver) checkFreeSpace() error {
-	progress := r.Progress()
-	required := progress.TotalBytes - progress.ReceivedBytes + progress.TotalBytes/spaceMarginDivisor
+// checkFreeSpace refuses to write size bytes unless a margin remains.
+func (r *Receiver) checkFreeSpace(size int64) error {
+	required := size + r.Progress().TotalBytes/spaceMarginDivisor
 	// A filesystem that reports no usage fails at the write instead.
 	if usage, err := r.options.FS.GetDiskUsage(r.options.Directory); err == nil && usage.AvailBytes < uint64(required) {
 		return fmt.Errorf("the snapshot needs %d bytes of free disk space and %d are available: free some, or empty this node's data directory",
 			required, usage.AvailBytes)
+	}
+	return nil
+}
+
+func (r *Receiver) receiveFiles(ctx context.Context, stream io.ReadWriter) error {
+	missing := r.listMissingFiles()
+	if err := r.checkFreeSpace(r.Progress().TotalBytes - r.Progress().ReceivedBytes); err != nil {
+		return err
+	}
+	if err := transport.WriteJSON(stream, missing); err != nil {
+		return err
+	}
+	buffer := make([]byte, chunkSize)
+	for _, index := range missing {
+		file := r.staged.Manifest.Files[index]
+		if err := r.receiveFile(ctx, stream, file, buffer); err != nil {
+			return fmt.Errorf("receive %s: %w", file.Path, err)
+		}
 	}
 	return nil
 }
@@ -200,9 +262,7 @@ func (r *Receiver) receiveContent(ctx context.Context, stream io.Reader, file io
 			return err
 		}
 		size -= int64(len(chunk))
-		r.mutex.Lock()
-		r.progress.ReceivedBytes += int64(len(chunk))
-		r.mutex.Unlock()
+		r.addProgress(int64(len(chunk)), int64(len(chunk)))
 		if err := r.limiter.WaitN(ctx, len(chunk)); err != nil {
 			return err
 		}
@@ -213,11 +273,13 @@ func (r *Receiver) receiveContent(ctx context.Context, stream io.Reader, file io
 // Install passes the completely staged checkpoint to install, then discards it.
 func (r *Receiver) Install(install func(directory string) error) error {
 	// install may modify the files, so a crash from here on must not resume.
-	if err := r.options.FS.Remove(r.formatPath(manifestName)); err != nil {
+	if err := r.removeManifest(); err != nil {
 		return err
 	}
-	if err := diskfile.Sync(r.options.FS, r.options.Directory); err != nil {
-		return err
+	if r.staged.Ranges != nil {
+		if err := r.applyPatches(); err != nil {
+			return fmt.Errorf("apply the patches: %w", err)
+		}
 	}
 	if err := install(r.formatPath(filesDirectoryName)); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/transload/transload/internal/consensus/delta"
 	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
 )
@@ -41,6 +42,8 @@ type offer struct {
 
 	streamCount int
 	lastUse     time.Time
+	// checkpoint is open while a delta transfer reads it.
+	checkpoint *delta.Checkpoint
 }
 
 // OpenSender keeps the complete checkpoints in directory and removes the rest.
@@ -68,6 +71,7 @@ func OpenSender(filesystem vfs.FS, directory string, checkpoint CheckpointFunc) 
 // Register serves snapshots on peers.
 func (s *Sender) Register(peers *transport.Transport) {
 	peers.Handle(readService, s.serveRead)
+	peers.Handle(deltaService, s.serveDelta)
 	peers.Handle(releaseService, transport.NewCallHandler(func(_ context.Context, id string) (struct{}, error) {
 		return struct{}{}, s.removeOffers(func(candidate *offer) bool { return candidate.Manifest.ID == id })
 	}))
@@ -122,14 +126,22 @@ func (s *Sender) serveRead(ctx context.Context, hello transport.Hello, stream ne
 	}
 }
 
-func (s *Sender) acquireOffer(received request, receiver string) (*offer, error) {
+// resumeOffer returns nil if there is no such offer. Otherwise the caller must release it.
+func (s *Sender) resumeOffer(id string, minimumIndex uint64) *offer {
 	s.mutex.Lock()
-	if kept := s.offers[received.ResumeID]; kept != nil && kept.Manifest.Index >= received.MinimumIndex {
-		kept.streamCount++
-		s.mutex.Unlock()
+	defer s.mutex.Unlock()
+	kept := s.offers[id]
+	if kept == nil || kept.Manifest.Index < minimumIndex {
+		return nil
+	}
+	kept.streamCount++
+	return kept
+}
+
+func (s *Sender) acquireOffer(received request, receiver string) (*offer, error) {
+	if kept := s.resumeOffer(received.ResumeID, received.MinimumIndex); kept != nil {
 		return kept, nil
 	}
-	s.mutex.Unlock()
 	if err := s.removeOffers(func(candidate *offer) bool { return candidate.Receiver == receiver }); err != nil {
 		return nil, err
 	}
@@ -169,8 +181,11 @@ func (s *Sender) createOffer(id, receiver string) (*offer, error) {
 func (s *Sender) releaseOffer(current *offer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current.streamCount--
 	current.lastUse = time.Now()
+	if current.streamCount--; current.streamCount == 0 && current.checkpoint != nil {
+		_ = current.checkpoint.Close() // It is read-only.
+		current.checkpoint = nil
+	}
 }
 
 func (s *Sender) sendFile(stream io.Writer, current *offer, described File, buffer []byte) error {
