@@ -75,7 +75,8 @@ func openNode(t testing.TB, options binlogserver.Options, appliedCount uint64) *
 
 func buildInsert(id int64, code string, commitTime time.Time) *command.Transaction {
 	row := rowcodec.Row{rowcodec.AppendInt(nil, &table.Columns[0].Type, id), rowcodec.Value(code)}
-	return &command.Transaction{Origin: command.OriginClient, CommitTime: commitTime, Rows: []command.RowChange{
+	indexKey, indexValue := rowcodec.AppendIndexEntry(nil, table, table.Indexes[0], row, rowcodec.AppendPrimaryKey(nil, table, row))
+	return &command.Transaction{Origin: command.OriginClient, CommitTime: commitTime, Writes: []command.Write{{Key: indexKey, Value: indexValue}}, Rows: []command.RowChange{
 		{TableID: table.ID, Key: rowcodec.AppendPrimaryKey(nil, table, row), After: rowcodec.AppendRow(nil, table, row)},
 	}}
 }

@@ -89,7 +89,8 @@ func (l *Log) Observe(t *command.Transaction, before, after *statemachine.State)
 // canEncode reports whether a replica can repeat t from either its statement or its rows.
 func canEncode(t *command.Transaction, before *catalog.Catalog) bool {
 	if t.Statement == nil {
-		return t.Catalog == nil && len(t.Files)+len(t.Writes)+len(t.DeleteSpans) == 0
+		// The Writes of a transaction with Rows are their index entries.
+		return t.Catalog == nil && len(t.Files)+len(t.DeleteSpans) == 0 && (len(t.Writes) == 0 || len(t.Rows) > 0)
 	}
 	return !slices.ContainsFunc(t.Rows, func(row command.RowChange) bool { return before.TableByID(row.TableID) == nil })
 }
