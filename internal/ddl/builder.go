@@ -65,7 +65,7 @@ var optionOrder = []string{
 func (b *tableBuilder) buildOptions() {
 	table := b.table
 	if b.change.Charset != (syntax.CharsetClause{}) {
-		table.Collation = b.resolveCollation(b.change.Charset, b.catalog.Database(table.Database).Collation)
+		table.Collation = b.resolveTableCollation(b.change.Charset)
 	}
 	table.Options = slices.Clone(table.Options)
 	for _, option := range b.change.Options {
@@ -87,6 +87,10 @@ func (b *tableBuilder) buildOptions() {
 	slices.SortFunc(table.Options, func(a, b catalog.TableOption) int {
 		return slices.Index(optionOrder, a.Name) - slices.Index(optionOrder, b.Name)
 	})
+}
+
+func (b *tableBuilder) resolveTableCollation(clause syntax.CharsetClause) catalog.Collation {
+	return b.resolveCollation(clause, b.catalog.Database(b.table.Database).Collation)
 }
 
 func (b *tableBuilder) setEngine(name string) {

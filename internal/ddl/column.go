@@ -21,6 +21,9 @@ type draftColumn struct {
 // and moved columns take their positions in statement order, with AFTER referring to new names.
 func (b *tableBuilder) buildColumns() {
 	drafts := b.retainColumns()
+	edits := b.editColumns(drafts, b.change.ColumnEdits, func(d draftColumn, edit syntax.ColumnEdit) bool {
+		return d.definition == nil && strings.EqualFold(b.old.Columns[d.source].Name, edit.Name)
+	})
 	for _, definition := range b.change.Columns {
 		draft := draftColumn{source: NewColumn, definition: definition}
 		index := slices.IndexFunc(drafts, func(d draftColumn) bool { return d.definition == definition })
@@ -48,12 +51,19 @@ func (b *tableBuilder) buildColumns() {
 			}
 		}
 		draft.Column = b.resolveColumn(definition)
+		if b.change.ConvertTo != nil && draft.source != NewColumn && b.err == nil {
+			b.resizeConvertedText(&draft.Type, &b.old.Columns[draft.source].Type)
+		}
 		drafts = slices.Insert(drafts, index, draft)
 	}
 	if b.err != nil {
 		return
 	}
-	b.editColumns(drafts)
+	for _, edit := range b.editColumns(drafts, edits, func(d draftColumn, edit syntax.ColumnEdit) bool {
+		return d.source == NewColumn && edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
+	}) {
+		b.failUnknownColumn(edit.Name)
+	}
 	drafts = b.mergeSelectColumns(drafts)
 	b.table.Columns = nil
 	for _, draft := range drafts {
@@ -89,7 +99,7 @@ func (b *tableBuilder) retainColumns() []draftColumn {
 		if index := slices.IndexFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.OldName, column.Name) }); index >= 0 {
 			draft.definition = b.change.Columns[index]
 			draft.Name = draft.definition.Name
-		} else if b.change.ConvertsCharset {
+		} else if b.change.ConvertTo != nil {
 			b.convertCharset(&draft.Column)
 		}
 		drafts = append(drafts, draft)
@@ -111,10 +121,8 @@ func (b *tableBuilder) convertCharset(column *catalog.Column) {
 	if from.Collation == 0 || from.Collation == catalog.CollationBinary {
 		return
 	}
-	t.Collation = b.table.Collation
-	if t.Kind == catalog.KindText {
-		t.Length = getBlobLength(from.Length / from.Collation.MaxBytesPerCharacter() * t.Collation.MaxBytesPerCharacter())
-	}
+	t.Collation = b.resolveTableCollation(*b.change.ConvertTo)
+	b.resizeConvertedText(t, &from)
 	b.normalizeStringType(column.Name, t)
 	if t.Kind.HasLabels() && strings.ContainsFunc(strings.Join(t.Labels, ""), func(character rune) bool { return character > 0x7F }) &&
 		!(strings.HasPrefix(from.Collation.CharsetName(), "utf8") && t.Collation.CharsetName() == "utf8mb4") {
@@ -126,18 +134,28 @@ func (b *tableBuilder) convertCharset(column *catalog.Column) {
 	}
 }
 
-func (b *tableBuilder) editColumns(drafts []draftColumn) {
+// resizeConvertedText gives a TEXT column the capacity for the characters of its old type. With CONVERT
+// TO CHARACTER SET, MySQL does so even if the statement also names another TEXT type for it.
+func (b *tableBuilder) resizeConvertedText(t, old *catalog.Type) {
+	switch {
+	case t.Kind != catalog.KindText, t.Length == catalog.LongBlobLength:
+	case old.Kind == catalog.KindText:
+		t.Length = getBlobLength(old.Length / old.Collation.MaxBytesPerCharacter() * t.Collation.MaxBytesPerCharacter())
+	case old.Kind.IsString():
+		t.Length = getBlobLength(old.Length * t.Collation.MaxBytesPerCharacter())
+	default:
+		b.refuse("changing a column from %s to TEXT together with CONVERT TO CHARACTER SET", old.Name())
+	}
+}
+
+// editColumns applies each edit to the draft that matches it, and returns the edits without one.
+func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEdit, matches func(draftColumn, syntax.ColumnEdit) bool) (unmatched []syntax.ColumnEdit) {
 	isEdited := make([]bool, len(drafts))
-	for _, edit := range b.change.ColumnEdits {
-		index := slices.IndexFunc(drafts, func(d draftColumn) bool {
-			if d.definition != nil {
-				return d.source == NewColumn && edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
-			}
-			return strings.EqualFold(b.old.Columns[d.source].Name, edit.Name)
-		})
+	for _, edit := range edits {
+		index := slices.IndexFunc(drafts, func(d draftColumn) bool { return matches(d, edit) })
 		if index < 0 || (isEdited[index] && b.session.isClient()) {
-			b.failUnknownColumn(edit.Name)
-			return
+			unmatched = append(unmatched, edit)
+			continue
 		}
 		isEdited[index] = true
 		switch column := &drafts[index].Column; {
@@ -148,10 +166,11 @@ func (b *tableBuilder) editColumns(drafts []draftColumn) {
 			column.Invisible = *edit.Invisible
 		case edit.DropDefault:
 			column.Default = nil
-		default:
+		case !column.AutoIncrement:
 			column.Default = b.resolveDefault(column, edit.SetDefault)
 		}
 	}
+	return unmatched
 }
 
 // mergeSelectColumns appends the columns of CREATE TABLE ... SELECT. A declared column with the same

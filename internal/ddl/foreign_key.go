@@ -264,3 +264,28 @@ func areCompatible(child, parent *catalog.Type, ignoresCollation bool) bool {
 		return convert.KeepsBytes(child, parent)
 	}
 }
+
+// checkForeignKeyValues forbids changing the values of a column on either side of a retained foreign
+// key, which could leave rows without a parent.
+func (b *tableBuilder) checkForeignKeyValues() {
+	if b.session.DisableForeignKeyChecks {
+		return
+	}
+	changes := func(position int) bool {
+		source := &b.work.Columns[position]
+		return source.Position != NewColumn && (source.changesValue() || (b.work.NumbersRows && b.table.Columns[position].AutoIncrement))
+	}
+	for _, foreignKey := range b.table.ForeignKeys {
+		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {
+			b.deferForClient(1832, "Cannot change column '%s': used in a foreign key constraint '%s'", b.table.Columns[foreignKey.Columns[i]].Name, foreignKey.Name)
+		}
+	}
+	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
+		positions, _ := b.table.FindColumns(b.renameColumns(reference.ForeignKey.ReferencedColumns))
+		isRetained := reference.Child != b.old || findForeignKey(b.table.ForeignKeys, reference.ForeignKey.Name) >= 0
+		if i := slices.IndexFunc(positions, changes); i >= 0 && isRetained {
+			b.deferForClient(1833, "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s.%s'",
+				b.table.Columns[positions[i]].Name, reference.ForeignKey.Name, reference.Child.Database, reference.Child.Name)
+		}
+	}
+}

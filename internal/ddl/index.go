@@ -25,8 +25,11 @@ func findIndex(indexes []*catalog.Index, name string) int {
 
 // buildIndexes sets b.indexes, without IDs, and makes the columns of the primary key NOT NULL.
 func (b *tableBuilder) buildIndexes() {
-	indexes := b.retainIndexes()
-	oldIndexes := slices.Clone(indexes)
+	var indexes []*catalog.Index
+	oldIndexes := b.retainIndexes()
+	for _, index := range oldIndexes {
+		indexes = b.addIndex(indexes, nil, index)
+	}
 	for _, definition := range b.change.Indexes {
 		index := b.resolveIndex(definition)
 		if b.err != nil {
@@ -64,7 +67,7 @@ func (b *tableBuilder) buildIndexes() {
 		index.Ordinal = ordinal
 	}
 	if b.indexes = indexes; len(indexes) > 0 && indexes[0].Invisible && b.canBePrimary(indexes[0]) {
-		b.fail(3522, "A primary key index cannot be invisible")
+		b.failForClient(3522, "A primary key index cannot be invisible")
 	}
 }
 
@@ -91,6 +94,7 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 			b.fail(1280, "Incorrect index name 'PRIMARY'")
 		} else if i := b.findExistingIndex(remaining, rename.From); i >= 0 {
 			indexes[i].Name, indexes[i].Implicit = rename.To, false
+			remaining[i] = &catalog.Index{}
 		}
 	}
 	for _, visibility := range b.change.IndexVisibilities {
@@ -124,8 +128,14 @@ func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
 	var parts []catalog.IndexPart
 	for _, part := range old.Parts {
 		if part.Expression == "" {
+			oldType := &b.old.Columns[part.Column].Type
 			if part.Column = b.findIndexedColumn(part.Column); part.Column < 0 {
 				continue
+			}
+			if column := &b.table.Columns[part.Column]; b.sources[part.Column] == NewColumn && old.Kind == catalog.IndexOrdered &&
+				(b.session.isClient() || column.Type.Kind.IsString()) && !column.Type.Equal(oldType) {
+				// The length of the old part becomes a prefix length of the new column.
+				part.PrefixLength = b.resolvePrefixLength(column, cmp.Or(part.PrefixLength, oldType.FixedSize(), oldType.Length))
 			}
 			if t := &b.table.Columns[part.Column].Type; !t.Kind.IsString() || (!isLargeObject(t) && part.PrefixLength >= t.Length) {
 				part.PrefixLength = 0
@@ -192,7 +202,7 @@ func (b *tableBuilder) resolvePrefixLength(column *catalog.Column, length int) i
 		b.fail(1391, "Key part '%s' length cannot be 0", column.Name)
 	case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || (t.Kind.IsString() && length < t.Length):
 		return length
-	case !t.Kind.IsString() || length > t.Length:
+	case t.Kind.IsString() && length > t.Length, !t.Kind.IsString() && length != t.FixedSize(), t.Kind.HasLabels():
 		b.fail(1089, "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, "+
 			"or the storage engine doesn't support unique prefix keys")
 	}
@@ -207,6 +217,9 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 		// SHOW CREATE TABLE does not tell that an index is implicit, so the source may have dropped one
 		// that is still here, and may now use its name again.
 		isStale := !b.session.isClient() && !other.Unique && slices.Contains(oldIndexes, other) && strings.EqualFold(other.Name, index.Name)
+		if b.session.Origin == OriginStream && index.Unique && index.Name == "" && b.mayBeImplicit(other) && covers(index, other) {
+			b.refuse("an unnamed unique index that may or may not replace the foreign key's index %s on the source", other.Name)
+		}
 		switch {
 		case other.Implicit && covers(index, other):
 		case index.Implicit && covers(other, index):
@@ -220,13 +233,20 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 	return append(indexes, index)
 }
 
+// mayBeImplicit reports whether index is not known to be implicit, but has the columns and the generated
+// name of an implicit one. The name of a later index then depends on whether it is.
+func (b *tableBuilder) mayBeImplicit(index *catalog.Index) bool {
+	return !index.Unique && !index.Implicit && strings.HasPrefix(index.Name, b.table.Columns[index.Parts[0].Column].Name) &&
+		slices.ContainsFunc(b.old.ForeignKeys, func(foreignKey *catalog.ForeignKey) bool {
+			return parseGeneratedNumber(foreignKey.Name, b.old.Name, foreignKeyInfix) > 0 &&
+				slices.EqualFunc(foreignKey.Columns, index.Parts, func(column int, part catalog.IndexPart) bool { return column == b.sources[part.Column] })
+		})
+}
+
 // covers reports whether index starts with the columns of the implicit index.
 func covers(index, implicit *catalog.Index) bool {
-	columns := make([]int, len(implicit.Parts))
-	for i, part := range implicit.Parts {
-		columns[i] = part.Column
-	}
-	return index.StartsWith(columns)
+	count := len(implicit.Parts)
+	return index.Kind == catalog.IndexOrdered && len(index.Parts) >= count && slices.Equal(index.Parts[:count], implicit.Parts)
 }
 
 func (b *tableBuilder) generateIndexName(index *catalog.Index, earlier []*catalog.Index) string {
@@ -312,31 +332,42 @@ func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPa
 	return part.PrefixLength * characterSize
 }
 
+// The properties that move an index back in MySQL's order, from the least to the most significant.
+const (
+	rankNotPrimaryKey = 1 << iota
+	rankVirtual
+	rankPrefix
+	rankNullable
+	rankNotUnique
+	rankFullText
+)
+
 // getIndexRank orders indexes as MySQL does, so that the first one is the best primary index.
 func (b *tableBuilder) getIndexRank(index *catalog.Index) int {
-	switch {
-	case isPrimaryKey(index):
+	if isPrimaryKey(index) {
 		return 0
-	case index.Kind == catalog.IndexFullText:
-		return 10
-	case !index.Unique:
-		return 9
 	}
-	var isNullable, isVirtualKey, isPrefix int
+	rank := rankNotPrimaryKey
 	for _, part := range index.Parts {
-		if column := &b.table.Columns[part.Column]; column.Nullable {
-			isNullable = 1
-		} else if isVirtual(column) {
-			isVirtualKey = 1
+		column := &b.table.Columns[part.Column]
+		if part.Expression != "" || isVirtual(column) {
+			rank |= rankVirtual
 		}
-		if part.PrefixLength > 0 {
-			isPrefix = 1
+		if index.Unique && column.Nullable {
+			rank |= rankNullable
+		}
+		if index.Unique && part.PrefixLength > 0 {
+			rank |= rankPrefix
 		}
 	}
-	if isNullable == 1 {
-		isVirtualKey = 0
+	if index.Kind == catalog.IndexFullText {
+		return rankFullText
+	} else if !index.Unique {
+		return rank | rankNotUnique
 	}
-	return 1 + 4*isNullable + 2*isVirtualKey + isPrefix
+	return rank
 }
 
-func (b *tableBuilder) canBePrimary(index *catalog.Index) bool { return b.getIndexRank(index) <= 1 }
+func (b *tableBuilder) canBePrimary(index *catalog.Index) bool {
+	return b.getIndexRank(index) <= rankNotPrimaryKey
+}

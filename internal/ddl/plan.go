@@ -4,6 +4,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -46,11 +47,11 @@ type planner struct {
 	session   Session
 	statement *syntax.Statement
 	// catalog includes the effects of the steps so far.
-	catalog     *catalog.Catalog
-	lastID      uint32
-	reservedIDs []uint32
-	result      Result
-	err         error
+	catalog          *catalog.Catalog
+	lastID           uint32
+	reservedIDs      []uint32
+	result           Result
+	err, deferredErr error
 }
 
 // Plan returns the plan of sql on current.
@@ -70,8 +71,9 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	}
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL = text
-	if p.planStatement(); p.err != nil {
-		return nil, p.err
+	p.planStatement()
+	if err := cmp.Or(p.err, p.deferredErr); err != nil {
+		return nil, err
 	}
 	p.result.Change = catalog.Diff(current, p.catalog)
 	return &p.result, nil
@@ -122,6 +124,13 @@ func (p *planner) fail(number uint16, format string, arguments ...any) {
 func (p *planner) failForClient(number uint16, format string, arguments ...any) {
 	if p.session.isClient() {
 		p.fail(number, format, arguments...)
+	}
+}
+
+// deferForClient is failForClient for an error that MySQL reports only if it finds no other.
+func (p *planner) deferForClient(number uint16, format string, arguments ...any) {
+	if p.session.isClient() && p.deferredErr == nil {
+		p.deferredErr = sqlerror.New(number, format, arguments...)
 	}
 }
 

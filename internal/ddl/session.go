@@ -97,7 +97,7 @@ func (s *Session) parse(sql string) (*syntax.Statement, string, error) {
 		Mode: sqllexer.Mode{
 			ANSIQuotes: s.hasMode("ANSI_QUOTES", "ANSI"), NoBackslashEscapes: s.hasMode("NO_BACKSLASH_ESCAPES"), Version: s.ServerVersion,
 		},
-		Database: s.Database, AllowsReservedWords: !s.isClient(),
+		Database: s.Database, IsTrusted: !s.isClient(),
 		RealAsFloat: s.hasMode("REAL_AS_FLOAT", "ANSI"), PipesAsConcat: s.hasMode("PIPES_AS_CONCAT", "ANSI"),
 		HighNotPrecedence: s.hasMode("HIGH_NOT_PRECEDENCE"),
 		ClientCollation:   cmp.Or(s.ClientCollation, catalog.CollationDefault), Collation: cmp.Or(s.Collation, catalog.CollationDefault),

@@ -114,8 +114,8 @@ func (b *tableBuilder) resolveColumnCollation(written *syntax.DataType) catalog.
 		return b.resolveCollation(syntax.CharsetClause{Charset: "binary", Collation: written.Collation}, catalog.CollationBinary)
 	}
 	collation := b.resolveCollation(written.CharsetClause, b.table.Collation)
-	if b.change.ConvertsCharset && collation != catalog.CollationBinary {
-		collation = b.table.Collation
+	if b.change.ConvertTo != nil && collation != catalog.CollationBinary {
+		collation = b.resolveTableCollation(*b.change.ConvertTo)
 	}
 	if written.HasBinaryAttribute && written.Collation == "" && collation != catalog.CollationBinary {
 		return b.resolveCollation(syntax.CharsetClause{Collation: collation.CharsetName() + "_bin"}, collation)

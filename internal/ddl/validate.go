@@ -148,7 +148,7 @@ func (b *tableBuilder) checkColumnExpression(position int) {
 	}
 	isOld := definition == nil && b.sources[position] != NewColumn && getExpression(&b.old.Columns[b.sources[position]]) == getExpression(column)
 	for _, input := range b.checkExpression(context, column.Name, expression, isOld) {
-		if other := &b.table.Columns[input]; input >= position && (other.Generated != nil || (column.Generated == nil && getExpression(other) != "")) {
+		if other := &b.table.Columns[input]; input >= position && getExpression(other) != "" {
 			b.fail(errorNumber, "Expression of %s '%s' can refer only to computed columns defined prior to it.", context.description, column.Name)
 		}
 	}

@@ -33,7 +33,7 @@ const keyCount = 3000
 
 func (w *writer) formatRow(id int) string { return fmt.Sprintf("%d|%d", id, w.values[id]) }
 
-// submitTransaction does not wait for the commit, so that a build also meets pending transactions.
+// submitTransaction seldom waits for the commit, so that a build also meets pending transactions.
 func (w *writer) submitTransaction() error {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
@@ -56,7 +56,10 @@ func (w *writer) submitTransaction() error {
 			inserts = append(inserts, w.newInsert(table, w.parseRow(table, w.formatRow(id))))
 		}
 	}
-	_, err := w.epoch.Submit(w.t.Context(), &command.Transaction{Rows: append(deletes, inserts...)})
+	ticket, err := w.epoch.Submit(w.t.Context(), &command.Transaction{Rows: append(deletes, inserts...)})
+	if err == nil && w.random.IntN(20) == 0 {
+		return ticket.Wait(w.t.Context())
+	}
 	return err
 }
 

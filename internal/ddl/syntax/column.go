@@ -182,7 +182,10 @@ func (p *parser) acceptColumnAttribute(column *Column) bool {
 	case p.Accept("null"):
 		column.IsNull, column.IsNotNull = true, false
 	case p.Accept("default"):
-		column.Default = p.parseDefault()
+		previous := column.Default
+		if column.Default = p.parseDefault(); previous != nil && (previous.Expression == nil) != (column.Default.Expression == nil) {
+			p.Fail(sqlerror.New(1067, "Invalid default value for '%s'", column.Name))
+		}
 	case p.Accept("on", "update"):
 		column.OnUpdateScale = p.parseCurrentTimestamp()
 	case p.Accept("auto_increment"):

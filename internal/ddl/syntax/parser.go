@@ -19,8 +19,9 @@ type Options struct {
 	// Database qualifies unqualified names.
 	Database                                      string
 	RealAsFloat, PipesAsConcat, HighNotPrecedence bool
-	// AllowsReservedWords accepts any word as a name, because MySQL versions reserve different ones.
-	AllowsReservedWords bool
+	// IsTrusted tells that a MySQL server has accepted the statement. Any word may then be a name,
+	// because versions reserve different ones.
+	IsTrusted bool
 	// ClientCollation is that of the statement before it was converted to UTF-8, and Collation is
 	// that of string literals.
 	ClientCollation, Collation catalog.Collation
@@ -172,8 +173,15 @@ func (p *parser) acceptCharsetOption(clause *CharsetClause) bool {
 		return false
 	}
 	p.Accept("=")
-	*target = p.parseLowerCaseName()
+	p.parseCharsetOptionValue(target)
 	return true
+}
+
+func (p *parser) parseCharsetOptionValue(target *string) {
+	previous := *target
+	if *target = p.parseLowerCaseName(); previous != "" && previous != *target && !p.options.IsTrusted {
+		p.Fail(sqlerror.New(1302, "Conflicting declarations: '%s' and '%s'", previous, *target))
+	}
 }
 
 // parseLowerCaseName parses the name of a character set, collation or engine.
@@ -186,7 +194,7 @@ func (p *parser) isAtIdentifier() bool {
 }
 
 func (p *parser) parseIdentifier() string {
-	if !p.isAtIdentifier() && !p.options.AllowsReservedWords && !p.Previous.Is(".") && !p.Peek().Is(".") {
+	if !p.isAtIdentifier() && !p.options.IsTrusted && !p.Previous.Is(".") && !p.Peek().Is(".") {
 		p.FailSyntax()
 	}
 	name := p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier)

@@ -67,9 +67,9 @@ type TableChange struct {
 
 	Options []catalog.TableOption
 	Charset CharsetClause
-	// ConvertsCharset is CONVERT TO CHARACTER SET, whose target is Charset.
-	ConvertsCharset bool
-	RenameTo        *Name
+	// ConvertTo is the target of CONVERT TO CHARACTER SET, which also sets Charset.
+	ConvertTo *CharsetClause
+	RenameTo  *Name
 	// Algorithm is the upper-case value of the ALGORITHM clause.
 	Algorithm string
 

@@ -169,10 +169,12 @@ func (p *parser) parseAlterClause() {
 		if !p.acceptCharsetKeyword() {
 			p.FailSyntax()
 		}
-		table.Charset, table.ConvertsCharset = CharsetClause{Charset: p.parseLowerCaseName()}, true
+		table.Charset.Collation = ""
+		p.parseCharsetOptionValue(&table.Charset.Charset)
 		if p.Accept("collate") {
 			table.Charset.Collation = p.parseLowerCaseName()
 		}
+		table.ConvertTo = new(table.Charset)
 	case p.Accept("order", "by"):
 		sqllexer.ParseList(&p.Cursor, func() string { p.parseOptionalName(); return p.AcceptAny("asc", "desc") })
 	case p.Accept("discard", "tablespace"), p.Accept("import", "tablespace"):

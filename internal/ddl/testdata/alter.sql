@@ -72,3 +72,9 @@ RENAME TABLE gen TO other.gen
 DROP DATABASE other
 DROP DATABASE other
 DROP SCHEMA IF EXISTS other
+CREATE TABLE cv (a text, b text, c varchar(5), d text, e tinytext, f varchar(9) default 'é', g enum('x'), h blob, i int, key (f), key (i)) charset utf8mb3
+ALTER TABLE cv CONVERT TO CHARACTER SET utf8mb4, MODIFY a text, MODIFY c mediumtext, MODIFY d longtext, ADD n text
+ALTER TABLE cv RENAME COLUMN b TO bb, ADD z int AFTER bb
+ALTER TABLE cv DROP f, ADD f varchar(20), DROP i, ADD i int
+ALTER TABLE cv CHARSET latin1, CONVERT TO CHARACTER SET utf8mb4
+ALTER TABLE cv CONVERT TO CHARACTER SET binary
