@@ -58,7 +58,8 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.ComFieldList:
 		return c.listFields(ctx, arguments)
 	case comStatistics:
-		return c.writer.WritePacket(fmt.Appendf(nil, "Threads: %d  Questions: %d", c.server.connectionCount.Load(), c.server.processes.sumCounters().count))
+		return c.writer.WritePacket(fmt.Appendf(nil, "Uptime: %.0f  Threads: %d  Questions: %d",
+			time.Since(c.server.startTime).Seconds(), c.server.connectionCount.Load(), c.server.processes.sumCounters().count))
 	case comProcessKill:
 		decoder = mysqlwire.NewDecoder(arguments)
 		return c.runQuery(ctx, fmt.Appendf(nil, "KILL %d", decoder.ReadUint(4)))

@@ -79,6 +79,7 @@ type Config struct {
 // Server serves clients, and the sessions that other nodes forward. It is a prometheus.Collector.
 type Server struct {
 	config    Config
+	startTime time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
 	listeners []listener
@@ -110,6 +111,7 @@ func New(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config:           config,
+		startTime:        time.Now(),
 		processes:        newProcessList(),
 		getRSAKey:        sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, rsaKeyBits) }),
 		slowQueryLimiter: rate.NewLimiter(slowQueryLogRate, slowQueryLogRate),
