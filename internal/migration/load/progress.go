@@ -174,7 +174,11 @@ func ReadProgress(state *statemachine.State) ([]TableProgress, error) {
 		}
 		if !progress.IsComplete {
 			progress.EstimatedRows = max(record.CopiedRows, record.EstimatedRows)
-			progress.EstimatedBytes = max(record.CopiedBytes, record.EstimatedBytes)
+			progress.EstimatedBytes = record.EstimatedBytes
+			// The source's size includes free space in its pages, which can double it.
+			if record.CopiedRows > 0 {
+				progress.EstimatedBytes = int64(float64(record.CopiedBytes) * (float64(progress.EstimatedRows) / float64(record.CopiedRows)))
+			}
 		}
 		tables = append(tables, progress)
 	}
