@@ -5,29 +5,31 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/consensus"
 )
 
 func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "List and change the members of a cluster",
 		newRemoteCommand(&cobra.Command{Use: "list", Short: "List the members"}, listMembers),
 		newRemoteCommand(&cobra.Command{Use: "check", Short: "Have every member hash its data at one log index, and compare the hashes"}, checkReplicas),
-		newMemberChangeCommand(admin.AddMember, &cobra.Command{
+		newMemberChangeCommand(admin.AddMember.Call, &cobra.Command{
 			Use:     "add PEER_ADDRESS",
 			Short:   "Admit an empty node, which votes once it has caught up",
 			Example: "  transload member add db6:4010 --cluster db1:4000",
 			Args:    cobra.ExactArgs(1),
 		}),
-		newMemberChangeCommand(admin.RemoveMember, &cobra.Command{
+		newMemberChangeCommand(removeMember, &cobra.Command{
 			Use:     "remove ADDRESS",
 			Short:   "Remove the member with a peer or SQL address",
 			Example: "  transload member remove db5:4000 --cluster db1:4000",
 			Args:    cobra.ExactArgs(1),
 		}),
-		newMemberChangeCommand(admin.TransferLeadership, &cobra.Command{
+		newMemberChangeCommand(admin.TransferLeadership.Call, &cobra.Command{
 			Use:   "transfer-leader [ADDRESS]",
 			Short: "Move leadership to a member, by default the most current one",
 			Args:  cobra.MaximumNArgs(1),
@@ -35,13 +37,29 @@ func newMemberCommand() *cobra.Command {
 	)
 }
 
-func newMemberChangeCommand(operation admin.Operation[admin.MemberRequest, admin.Empty], command *cobra.Command) *cobra.Command {
+type memberChange func(context.Context, *admin.Client, admin.MemberRequest) (admin.Empty, error)
+
+// removeMember first takes leadership from the member, which would otherwise exit before it has answered.
+func removeMember(ctx context.Context, client *admin.Client, request admin.MemberRequest) (admin.Empty, error) {
+	status, err := client.WaitForLeader(ctx)
+	if err == nil && len(status.Nodes) > 1 && slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool {
+		return member.SQLAddress == status.Leader && (request.Address == member.SQLAddress || request.Address == member.PeerAddress)
+	}) {
+		_, err = admin.TransferLeadership.Call(ctx, client, admin.MemberRequest{})
+	}
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	return admin.RemoveMember.Call(ctx, client, request)
+}
+
+func newMemberChangeCommand(change memberChange, command *cobra.Command) *cobra.Command {
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
 		var request admin.MemberRequest
 		if len(session.arguments) > 0 {
 			request.Address = session.arguments[0]
 		}
-		if _, err := operation.Call(ctx, session.client, request); err != nil {
+		if _, err := change(ctx, session.client, request); err != nil {
 			return err
 		}
 		if _, err := session.client.WaitForLeader(ctx); err != nil {
