@@ -148,12 +148,12 @@ func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error 
 		names, isUsed := make([]string, len(columns.fields)), map[string]bool{}
 		for i, field := range columns.fields {
 			names[i] = field.Name
-			if isUsed[strings.ToLower(field.Name)] && view.ColumnNames == nil {
+			if isUsed[strings.ToLower(field.Name)] && len(view.ColumnNames) == 0 {
 				return sqlerror.New(1060, "Duplicate column name '%s'", field.Name)
 			}
 			isUsed[strings.ToLower(field.Name)] = true
 		}
-		if view.ColumnNames != nil && len(view.ColumnNames) != len(names) {
+		if len(view.ColumnNames) > 0 && len(view.ColumnNames) != len(names) {
 			return sqlerror.New(1353, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
 		}
 		if len(isUsed) == len(names) && syntax.HasWildcard(view.Body, s.settings.syntaxMode) {

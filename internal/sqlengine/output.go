@@ -22,24 +22,21 @@ var nullValue = sql.TypedValue{Typ: types.Null}
 
 // resultColumns tells how the rows of a query become a result set.
 type resultColumns struct {
-	schema sql.Schema
-	fields []*querypb.Field
-	// storedTypes has the type of each column that shows a table's column unchanged, and nil for the others.
-	storedTypes []*catalog.Type
-	origins     []access.Origin
-	// directPositions is the result of access.PlanDirectOutput.
-	directPositions           []int
+	schema  sql.Schema
+	fields  []*querypb.Field
+	origins []access.Origin
+	// direct is the result of access.PlanDirectOutput.
+	direct                    []access.Origin
 	hasLimit, countsFoundRows bool
 }
 
-// newResultColumns takes the names of the columns from named and their types from schema. origins may be nil.
+// newResultColumns takes the names of the columns from named and their types from schema.
 func (s *Session) newResultColumns(ctx *sql.Context, named, schema sql.Schema, origins []access.Origin) resultColumns {
-	columns := resultColumns{schema: schema, origins: origins, fields: make([]*querypb.Field, len(schema)), storedTypes: make([]*catalog.Type, len(schema))}
+	columns := resultColumns{schema: schema, origins: origins, fields: make([]*querypb.Field, len(schema))}
 	for i, column := range schema {
 		columns.fields[i] = mysqlcompat.NewField(ctx, named[i], column.Type)
-		if origins != nil && origins[i].Table != nil {
+		if origins[i].Table != nil {
 			mysqlcompat.DescribeStoredColumn(columns.fields[i], origins[i].Table, origins[i].Position)
-			columns.storedTypes[i] = &origins[i].Table.Columns[origins[i].Position].Type
 		}
 	}
 	return columns
@@ -66,26 +63,27 @@ func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resul
 	for i, field := range columns.fields {
 		start, value := len(text), row[i]
 		var cell rowcodec.Value
+		stored := columns.origins[i].Type()
 		// A stored cell is formatted directly, without becoming a Go value.
-		if columns.directPositions != nil && columns.directPositions[i] >= 0 && columns.storedTypes[i] != nil {
-			value, cell = nil, s.scans.DirectRow[columns.directPositions[i]]
+		if columns.direct != nil && columns.direct[i].Table != nil {
+			value, cell, stored = nil, s.scans.DirectRow[columns.direct[i].Position], columns.direct[i].Type()
 			if cell != nil && field.Type == sqltypes.Float32 && writer.IsBinary() {
 				value, cell = float32(rowcodec.DecodeFloat(cell)), nil
 			}
 		}
 		switch number, isFloat := value.(float32); {
-		case cell != nil && s.values.IsSentUnchanged(columns.storedTypes[i]):
+		case cell != nil && s.values.IsSentUnchanged(stored):
 			values = append(values, sqltypes.MakeTrusted(field.Type, cell))
 			continue
 		case cell != nil:
-			text, err = s.values.AppendResultCell(text, columns.storedTypes[i], cell)
+			text, err = s.values.AppendResultCell(text, stored, cell)
 		case value == nil:
 			values = append(values, sqltypes.NULL)
 			continue
 		case isFloat && writer.IsBinary():
 			text = scalar.AppendDouble(text, float64(number))
 		default:
-			text, err = mysqlcompat.AppendResultValue(ctx, text, value, columns.schema[i].Type, columns.storedTypes[i])
+			text, err = mysqlcompat.AppendResultValue(ctx, text, value, columns.schema[i].Type, stored)
 		}
 		if err != nil {
 			return err
@@ -130,7 +128,7 @@ func (s *Session) sendListing(ctx *sql.Context, f *frame, names string, rows ...
 		return errResultSetNotAllowed
 	}
 	schema := parseColumnList("", "", names)
-	columns := s.newResultColumns(ctx, schema, schema, nil)
+	columns := s.newResultColumns(ctx, schema, schema, make([]access.Origin, len(schema)))
 	err := wrapWriterError(f.writer.WriteFields(columns.fields))
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err = s.writeRow(ctx, f.writer, &columns, rows[i], false)

@@ -222,7 +222,7 @@ func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound sql.Node, f
 	built.columns.hasLimit = isLimited || isSetOperation && setOperation.Limit != nil
 	built.columns.countsFoundRows = isLimited && limit.CalcFoundRows
 	if built.query.Into == nil && !built.query.IsExpression {
-		built.columns.directPositions = access.PlanDirectOutput(ctx, built.root)
+		built.columns.direct = access.PlanDirectOutput(ctx, built.root)
 	}
 	built.trees, built.isReusable = []sql.Node{built.root}, mysqlcompat.IsReusable(ctx, built.root)
 	return nil

@@ -151,7 +151,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefi
 	if view.DefaultDatabase != "" {
 		text = "CREATE VIEW " + catalog.QuoteIdentifier(view.DefaultDatabase) + "." + catalog.QuoteIdentifier(name)
 	}
-	if view.ColumnNames != nil {
+	if len(view.ColumnNames) > 0 {
 		text += " (" + joinIdentifiers(view.ColumnNames) + ")"
 	}
 	return sql.ViewDefinition{Name: name, TextDefinition: query.Text, CreateViewStatement: text + " AS " + query.Text, SqlMode: view.SQLMode}, true, nil

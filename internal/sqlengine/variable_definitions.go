@@ -77,6 +77,7 @@ var registerVariables = sync.OnceFunc(func() {
 		"character_set_connection": "utf8mb4", "character_set_results": "utf8mb4", "character_set_database": "utf8mb4",
 		"collation_server": "utf8mb4_0900_ai_ci", "collation_connection": "utf8mb4_0900_ai_ci", "collation_database": "utf8mb4_0900_ai_ci",
 		"default_collation_for_utf8mb4": "utf8mb4_0900_ai_ci", "disable_merge_join": on,
+		"terminology_use_previous":   []string{"NONE", "BEFORE_8_0_26", "BEFORE_8_2_0"},
 		"transload_read_consistency": []string{"linearizable", "local"},
 	})
 	sql.SystemVariables.AddSystemVariables(definitions)

@@ -18,6 +18,14 @@ type Origin struct {
 	Position int
 }
 
+// Type returns the column's type, or nil for a computed column.
+func (o Origin) Type() *catalog.Type {
+	if o.Table == nil {
+		return nil
+	}
+	return &o.Table.Columns[o.Position].Type
+}
+
 // FindOrigins returns the origin of each column of a bound query.
 func FindOrigins(ctx *sql.Context, query sql.Node) []Origin {
 	origins := make([]Origin, len(query.Schema(ctx)))
@@ -67,9 +75,9 @@ func findOrigin(ctx *sql.Context, node sql.Node, id sql.ColumnId) Origin {
 }
 
 // PlanDirectOutput arranges, for an analyzed query that streams the rows of one table, that the columns which it only returns
-// are never decoded. The result maps each result column to its position in State.DirectRow, or to -1 if the caller must use
+// are never decoded. The result gives each result column's position in State.DirectRow, or no table if the caller must use
 // the row's value. It is nil for any other query. A returned row is valid only until the next one.
-func PlanDirectOutput(ctx *sql.Context, query sql.Node) []int {
+func PlanDirectOutput(ctx *sql.Context, query sql.Node) []Origin {
 	// sources holds the input column that each result column passes through, or -1. evaluated holds those that are needed.
 	sources := make([]int, len(query.Schema(ctx)))
 	for i := range sources {
@@ -135,7 +143,7 @@ func projectInputs(ctx *sql.Context, projections []sql.Expression, sources, eval
 	return evaluated
 }
 
-func skipColumns(node *plan.IndexedTableAccess, sources, evaluated []int) []int {
+func skipColumns(node *plan.IndexedTableAccess, sources, evaluated []int) []Origin {
 	chosen, ok := node.Index().(*path)
 	if !ok {
 		return nil
@@ -144,10 +152,11 @@ func skipColumns(node *plan.IndexedTableAccess, sources, evaluated []int) []int 
 	for i := range chosen.isSkipped {
 		chosen.isSkipped[i] = !slices.Contains(evaluated, i)
 	}
+	origins := make([]Origin, len(sources))
 	for i, source := range sources {
 		if source >= 0 {
-			sources[i] = chosen.table.positions[source]
+			origins[i] = Origin{Table: chosen.table.Definition, Position: chosen.table.positions[source]}
 		}
 	}
-	return sources
+	return origins
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -59,6 +60,10 @@ func (r tableReference) replaceTable(ctx *sql.Context, node sql.Node) (_ sql.Nod
 
 func (r tableReference) newRestriction(ctx *sql.Context) *restriction {
 	restriction := &restriction{table: r.table, columns: r.node.Columns()}
+	if r.alias != nil {
+		// The analyzer turns (SELECT * FROM t) AS a into an alias that keeps the derived table's column ids.
+		restriction.columns = r.alias.Columns()
+	}
 	if r.filter != nil {
 		restriction.addCondition(ctx, &restriction.conjunction, r.filter.Expression)
 	}
@@ -287,8 +292,10 @@ func (r tableReference) choosePath(ctx *sql.Context, above request) (sql.Node, b
 func (r *restriction) markColumns(ctx *sql.Context, e sql.Expression) []bool {
 	isUsed := make([]bool, len(r.table.positions))
 	hasSubquery := transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
-		if i := slices.Index(r.table.positions, r.findColumn(e)); i >= 0 {
-			isUsed[i] = true
+		if field, ok := e.(*expression.GetField); ok {
+			for i, column := range r.table.schema {
+				isUsed[i] = isUsed[i] || r.table.positions[i] == r.findColumn(e) || strings.EqualFold(column.Name, field.Name())
+			}
 		}
 		_, isSubquery := e.(*plan.Subquery)
 		return isSubquery

@@ -73,10 +73,21 @@ func (w *Writer) store(ctx *sql.Context, table *catalog.Table, position int, val
 
 func (w *Writer) fireTriggers(ctx *sql.Context, table *catalog.Table, timing, event string, before, after rowcodec.Row) error {
 	for _, trigger := range w.Catalog.Triggers(table) {
-		if trigger.Timing == timing && trigger.Event == event {
-			if err := w.Host.FireTrigger(ctx, trigger, table, before, after); err != nil {
+		if trigger.Timing != timing || trigger.Event != event {
+			continue
+		}
+		if timing == "BEFORE" && after != nil {
+			// The trigger may read generated columns, which are computed again after it.
+			rules, err := w.Host.GetRules(ctx, table)
+			if err == nil {
+				err = w.computeGeneratedColumns(ctx, rules, after)
+			}
+			if err != nil {
 				return err
 			}
+		}
+		if err := w.Host.FireTrigger(ctx, trigger, table, before, after); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -184,12 +195,12 @@ func describeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error
 	values := make([]string, len(duplicate.Index.Parts))
 	for i, part := range duplicate.Index.Parts {
 		columnType, cell := &duplicate.Table.Columns[part.Column].Type, duplicate.Row[part.Column]
-		if part.PrefixLength != 0 {
-			cell = rowcodec.TruncateCharacters(columnType.Collation, cell, part.PrefixLength)
-		}
 		text, err := state.AppendResultCell(nil, columnType, cell)
 		if err != nil {
 			return err
+		}
+		if part.PrefixLength != 0 {
+			text = rowcodec.TruncateCharacters(catalog.CollationDefault, text, part.PrefixLength)
 		}
 		values[i] = strings.ToValidUTF8(string(text), "?")
 	}
