@@ -96,6 +96,9 @@ func (b *tableBuilder) planStorage() {
 	if len(work.Indexes)+len(work.Conditions)+len(work.ForeignKeys) > 0 || work.RowError != nil ||
 		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.NullError != nil }) {
 		b.result.Work = work
+		if b.change.Algorithm == "INSTANT" {
+			b.deferForClient(1845, "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.")
+		}
 	}
 }
 

@@ -123,6 +123,9 @@ func generateJSON(random *rand.Rand, depth int) string {
 		return "{" + strings.Join(members, ",\n") + "}"
 	case choice == 6:
 		return `"` + generateString(random, []string{"plain text", `\"`, `\\`, `\/`, `\u0001`, `\u007f`, `\u00e9`, `\ud83d\ude00`, "😀", `\t`}, 5) + `"`
+	case choice == 8:
+		return pick(random, "", "-") + pick(random, "0", "1"+generateDigits(random, random.IntN(25))) + generateFraction(random, random.IntN(25)) +
+			pick(random, "", "", "e"+strconv.Itoa(random.IntN(600)-330))
 	case choice == 7 && random.IntN(20) == 0:
 		return `"` + strings.Repeat("x", 65500+random.IntN(40)) + `"`
 	default:

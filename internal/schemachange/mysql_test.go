@@ -254,7 +254,7 @@ func TestRandomAlterTableMatchesMySQL(t *testing.T) {
 					sql += ", " + g.generateClause()
 				}
 				outcome := p.compareAlter(sql, sqlMode, ddl.Origin(g.IntN(2)))
-				if outcome == "refused" || step%40 == 39 {
+				if outcome == "refused" || outcome == "beyond MySQL's algorithms" || step%40 == 39 {
 					require.NoError(t, p.oracle.execute("DROP TABLE t"))
 					require.NoError(t, p.execute("DROP TABLE t"))
 				}
@@ -266,7 +266,8 @@ func TestRandomAlterTableMatchesMySQL(t *testing.T) {
 	}
 }
 
-// compareAlter requires that both sides apply or reject sql, unless the node refuses it with error 1235.
+// compareAlter requires that both sides apply or reject sql, unless the node refuses it with error
+// 1235, or none of the algorithms of MySQL can execute it.
 func (p pair) compareAlter(sql, sqlMode string, origin ddl.Origin) (outcome string) {
 	context := fmt.Sprintf("%s\nsql_mode=%q origin=%d\n%s", sql, sqlMode, origin, p.oracle.showCreateTable())
 	expectedErr, actualErr := p.alter(sql, sqlMode, origin)
@@ -274,6 +275,8 @@ func (p pair) compareAlter(sql, sqlMode string, origin ddl.Origin) (outcome stri
 	case sqlerror.HasNumber(actualErr, sqlerror.NotSupportedYet):
 		p.t.Logf("refused: %v", actualErr)
 		return "refused"
+	case expectedNumber == 1846 && actualErr == nil:
+		return "beyond MySQL's algorithms"
 	case (expectedErr == nil) != (actualErr == nil):
 		p.t.Fatalf("expected %v\nactual %v\n%s", expectedErr, actualErr, context)
 	case expectedErr == nil:

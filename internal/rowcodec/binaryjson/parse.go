@@ -23,22 +23,22 @@ func (e *SyntaxError) Error() string {
 }
 
 // Parse appends the binary form of JSON text in UTF-8, as MySQL stores text from a client: a number
-// is an integer if it fits 64 bits, and otherwise a double.
+// is an integer if it fits 64 bits, and otherwise a double with MySQL's rounding errors.
 func Parse(dst, text []byte) ([]byte, error) { return parseDocument(dst, text, false) }
 
-// ParseOutput is like Parse for text that MySQL printed. A number that MySQL would not print for any
+// ParseOutput is like Parse for text that MySQL printed. It reads doubles exactly. A number that MySQL would not print for any
 // integer or double, such as 1.50, was a DECIMAL and is stored as one, so AppendText restores the text.
 func ParseOutput(dst, text []byte) ([]byte, error) { return parseDocument(dst, text, true) }
 
 type parser struct {
 	*arena
-	text         []byte
-	offset       int
-	keepsDecimal bool
+	text     []byte
+	offset   int
+	isOutput bool
 }
 
-func parseDocument(dst, text []byte, keepsDecimal bool) ([]byte, error) {
-	p := parser{arena: arenaPool.Get().(*arena), text: text, keepsDecimal: keepsDecimal}
+func parseDocument(dst, text []byte, isOutput bool) ([]byte, error) {
+	p := parser{arena: arenaPool.Get().(*arena), text: text, isOutput: isOutput}
 	defer p.release()
 	if p.skipSpace(); p.offset == len(text) {
 		return nil, p.newError("The document is empty.")
@@ -155,7 +155,7 @@ func (p *parser) parseString() ([]byte, error) {
 	for {
 		plain := p.text[p.offset:]
 		plain = plain[:countPlainBytes(plain)]
-		if !p.keepsDecimal && !utf8.Valid(plain) {
+		if !p.isOutput && !utf8.Valid(plain) {
 			return nil, p.newError("Invalid encoding in string.")
 		}
 		p.offset += len(plain)
@@ -254,13 +254,19 @@ func (p *parser) parseNumber(n *Node) error {
 			return nil
 		}
 	}
-	number, err := strconv.ParseFloat(string(text), 64)
-	if err != nil {
+	var number float64
+	var err error
+	if p.isOutput {
+		number, err = strconv.ParseFloat(string(text), 64)
+	} else {
+		number = approximateDouble(text)
+	}
+	if err != nil || math.IsInf(number, 0) {
 		return &SyntaxError{Cause: "Number too big to be stored in double.", Offset: start}
 	}
 	n.Kind, n.Bits = KindDouble, math.Float64bits(number)
 	var buffer [40]byte
-	if precision := integerCount + fractionCount; p.keepsDecimal && !hasExponent &&
+	if precision := integerCount + fractionCount; p.isOutput && !hasExponent &&
 		precision <= scalar.MaxDecimalPrecision && !bytes.Equal(appendDouble(buffer[:0], number), text) {
 		first := len(p.bytes)
 		p.bytes, _, err = scalar.AppendDecimal(append(p.bytes, byte(precision), byte(fractionCount)), text, precision, fractionCount)
