@@ -5,7 +5,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,8 +27,8 @@ import (
 	"github.com/transload/transload/internal/storage"
 )
 
-// readInterval is the number of updates for each sampled read.
-const readInterval = 50
+// nodeMemoryBudget is the default of a node.
+const nodeMemoryBudget = 4 << 30
 
 // rowStore is a loaded table (id PRIMARY KEY, k with an index, payload) whose rows are a function of
 // their id and version.
@@ -35,8 +39,8 @@ type rowStore struct {
 	random   *rand.Rand
 	rowSize  int
 	versions []uint32
-	// readTime is spent on the reads that updateRows samples.
-	readTime time.Duration
+	// readTime is the time that the goroutines of readBeforeImages took.
+	readTime atomic.Int64
 	// text is about 3x compressible.
 	text []byte
 }
@@ -57,11 +61,8 @@ func (s *rowStore) chooseRow() int {
 }
 
 func loadRowStore(b *testing.B, rowSize, rowCount int) *rowStore {
-	// These are the settings of a node with its default memory budget.
-	debug.SetMemoryLimit(4 << 30)
-	debug.SetGCPercent(400)
 	s := &rowStore{
-		Node:    committest.StartWithOptions(b, statemachine.Options{MemoryBudget: 2 << 30}),
+		Node:    committest.StartWithOptions(b, statemachine.Options{MemoryBudget: nodeMemoryBudget / 2}),
 		rowSize: rowSize, versions: make([]uint32, rowCount), random: rand.New(rand.NewPCG(rand.Uint64(), 1)),
 		table: &catalog.Table{
 			ID: 1, Database: "d", Name: "t",
@@ -72,8 +73,8 @@ func loadRowStore(b *testing.B, rowSize, rowCount int) *rowStore {
 		},
 	}
 	words := strings.Fields("container pallet freight customs consignee warehouse delivered refrigerated manifest terminal hazardous insured")
-	for len(s.text) < 64<<20 {
-		s.text = append(append(s.text, words[s.random.IntN(len(words))]...), ' ')
+	for len(s.text) < 4<<20 {
+		s.text = strconv.AppendInt(append(s.text, words[s.random.IntN(len(words))]...), s.random.Int64N(10), 10)
 	}
 	s.epoch = s.WaitForEpoch(b)
 	require.NoError(b, s.epoch.Commit(b.Context(), &command.Transaction{
@@ -104,7 +105,7 @@ func loadRowStore(b *testing.B, rowSize, rowCount int) *rowStore {
 
 func (s *rowStore) updateRows(b *testing.B, updateCount int) {
 	var transaction command.Transaction
-	var buffer, stored []byte
+	var buffer []byte
 	encode := func(row rowcodec.Row) []byte {
 		start := len(buffer)
 		buffer = rowcodec.AppendRow(buffer, s.table, row)
@@ -115,22 +116,42 @@ func (s *rowStore) updateRows(b *testing.B, updateCount int) {
 		for buffer = buffer[:0]; len(buffer) < 4<<20 && updateCount > 0; updateCount-- {
 			id := s.chooseRow()
 			before := s.getRow(id)
-			if updateCount%readInterval == 0 {
-				start, view := time.Now(), s.Machine.View()
-				stored, _, _ = view.Get(stored[:0], rowcodec.AppendPrimaryKey(nil, s.table, before))
-				view.Close()
-				s.readTime += time.Since(start)
-			}
 			s.versions[id]++
 			transaction.Rows = append(transaction.Rows, command.RowChange{
 				TableID: s.table.ID, Key: rowcodec.AppendPrimaryKey(nil, s.table, before), Before: encode(before), After: encode(s.getRow(id)),
 			})
 		}
+		s.readBeforeImages(b, transaction.Rows)
 		_, err := s.epoch.Submit(b.Context(), &transaction)
 		require.NoError(b, err)
 	}
 	require.NoError(b, s.epoch.Barrier(b.Context()))
 	require.NoError(b, s.Machine.Flush())
+}
+
+// readBeforeImages reads each row in key order, as the stream does to check its before images.
+func (s *rowStore) readBeforeImages(b *testing.B, rows []command.RowChange) {
+	var keys [][]byte
+	for _, row := range rows {
+		keys = append(keys, row.Key)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	view := s.Machine.View()
+	defer view.Close()
+	var workers sync.WaitGroup
+	for part := range slices.Chunk(keys, len(keys)/3+1) {
+		workers.Go(func() {
+			start := time.Now()
+			var row []byte
+			for _, key := range part {
+				if row, _, _ = view.Get(row[:0], key); len(row) == 0 {
+					b.Errorf("row %x is missing", key)
+				}
+			}
+			s.readTime.Add(int64(time.Since(start)))
+		})
+	}
+	workers.Wait()
 }
 
 func (s *rowStore) waitForCompactions(b *testing.B) {
@@ -166,6 +187,8 @@ func getCPUTime(b *testing.B) time.Duration {
 // BenchmarkUpstreamUpdates loads a table, updates b.N rows and their index entries through Submit and
 // Apply, and then reads rows back. Give it a count, such as -benchtime 2000000x.
 func BenchmarkUpstreamUpdates(b *testing.B) {
+	debug.SetMemoryLimit(nodeMemoryBudget)
+	debug.SetGCPercent(400)
 	for _, c := range []struct {
 		name              string
 		rowSize, rowCount int
@@ -189,7 +212,7 @@ func BenchmarkUpstreamUpdates(b *testing.B) {
 			b.ReportMetric(float64(loadTime.Microseconds())/float64(rowCount), "cpu-µs/loaded-row")
 			b.ReportMetric(float64(statistics.WrittenBytes-writtenBytes)/float64(b.N), "written-B/update")
 			b.ReportMetric(float64(statistics.TableBytes>>20), "size-MiB")
-			b.ReportMetric(float64(s.readTime.Microseconds())/float64(b.N/readInterval+1), "µs/busy-read")
+			b.ReportMetric(float64(s.readTime.Load())/1e3/float64(b.N), "µs/busy-read")
 			readCount := min(b.N, 200_000)
 			reportCPUTime("cpu-µs/idle-read", readCount, func() { s.readRows(b, readCount) })
 		})

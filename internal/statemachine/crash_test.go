@@ -175,7 +175,8 @@ func TestFailedWriteStopsTheMachineAndLosesNothing(t *testing.T) {
 				var operationCount atomic.Int64
 				operationCount.Store(-1 << 32)
 				memory := s.cloneFS()
-				fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				var cloneMutex sync.Mutex
+				fs := errorfs.Wrap(&serialLinkFS{memory, &cloneMutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 					if slices.Contains(fault.kinds, operation.Kind) && operationCount.Add(1) == faultNumber {
 						return fault.err
 					}
@@ -209,9 +210,10 @@ func TestFailedWriteStopsTheMachineAndLosesNothing(t *testing.T) {
 				require.ErrorContains(t, err, "this node stops")
 				_, _, err = machine.View().Get(nil, getKey(3, 0))
 				require.Error(t, err, "a stopped machine answered a read")
-				checkRecovery(t, s, crashImage{
-					description: fmt.Sprint("fault ", faultNumber), durableIndex: durableIndex.Load(), fs: memory.CrashClone(vfs.CrashCloneCfg{}),
-				})
+				cloneMutex.Lock()
+				image := crashImage{description: fmt.Sprint("fault ", faultNumber), durableIndex: durableIndex.Load(), fs: memory.CrashClone(vfs.CrashCloneCfg{})}
+				cloneMutex.Unlock()
+				checkRecovery(t, s, image)
 			}
 		})
 	}
