@@ -17,7 +17,7 @@ import (
 	"github.com/transload/transload/internal/sqlclient"
 )
 
-const logTailBytes = 4 << 10
+const logTailBytes = 2 << 10
 
 // Launcher says how to run Transload server processes.
 type Launcher struct {

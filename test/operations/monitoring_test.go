@@ -1,0 +1,58 @@
+package operations
+
+import (
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
+	t.Parallel()
+	upstream, cluster := clustertest.StartUpstream(t), clustertest.Start(t, 3)
+	startTraffic(t, upstream.Endpoint).Stop()
+	cluster.RunCLI("migrate", "start", "--source", upstream.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	leaderIndex := slices.Index(cluster.Nodes, cluster.Leader())
+	followerIndex := (leaderIndex + 1) % 3
+	requireAnswer := func(nodeIndex int, path string, expectedCode int) string {
+		t.Helper()
+		code, body := fetchURL(t, "http://"+cluster.GetHTTPAddress(nodeIndex)+path)
+		require.Equal(t, expectedCode, code, "%s: %s", path, body)
+		require.NotContains(t, body, clustertest.Password)
+		return body
+	}
+	requireAnswer(leaderIndex, "/health/leader", http.StatusOK)
+	requireAnswer(followerIndex, "/health/leader", http.StatusServiceUnavailable)
+	requireAnswer(followerIndex, "/health/ready", http.StatusOK)
+	requireAnswer(followerIndex, "/health/cutover", http.StatusServiceUnavailable)
+	require.Contains(t, requireAnswer(followerIndex, "/status.json", http.StatusOK), "lag_seconds", "a follower shows the leader's measurements")
+
+	metrics := requireAnswer(leaderIndex, "/metrics", http.StatusOK)
+	require.Contains(t, metrics, `transload_migration_phase{phase="following"} 1`)
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(`transload_\w+`).FindAllString(string(rules), -1) {
+		if name != "transload_reverse_stream_running" { // It needs real MySQL as the source.
+			require.Contains(t, metrics, "\n"+name+" ")
+		}
+	}
+
+	cluster.RunCLI("migrate", "cutover")
+	requireAnswer(followerIndex, "/health/cutover", http.StatusOK)
+	for index, node := range cluster.Nodes {
+		if index != followerIndex {
+			require.NoError(t, node.Kill(t.Context()))
+		}
+		log, err := os.ReadFile(node.LogPath())
+		require.NoError(t, err)
+		require.NotContains(t, string(log), clustertest.Password)
+	}
+	requireAnswer(followerIndex, "/health/ready", http.StatusServiceUnavailable)
+	requireAnswer(followerIndex, "/health/live", http.StatusOK)
+}

@@ -1,0 +1,77 @@
+//go:build mysql
+
+package operations
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/tabledigest"
+	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+func runSysbench(ctx context.Context, endpoint sqlclient.Endpoint, arguments ...string) (string, error) {
+	host, port, _ := net.SplitHostPort(endpoint.Address)
+	output, err := exec.CommandContext(ctx, "sysbench", append([]string{
+		"--mysql-host=" + host, "--mysql-port=" + port, "--mysql-user=" + endpoint.User, "--mysql-password=" + endpoint.Password,
+		"--mysql-db=sbtest", "--tables=4", "--table-size=20000", "--threads=8",
+	}, arguments...)...).CombinedOutput()
+	return string(output), err
+}
+
+func TestTakeoverFromMySQLUnderSysbench(t *testing.T) {
+	t.Parallel()
+	source, cluster := mysqltest.Start(t), clustertest.Start(t, 5)
+	sourcePool := source.Connect(t, "")
+	clustertest.Execute(t, sourcePool, "CREATE DATABASE sbtest")
+	output, err := runSysbench(t.Context(), source.Endpoint, "oltp_write_only", "prepare")
+	require.NoError(t, err, output)
+	readExecutedSet := func(queryer sqlclient.Queryer) string {
+		column, err := sqlclient.QueryColumn(t.Context(), queryer, "SELECT @@global.gtid_executed")
+		require.NoError(t, err)
+		return column[0]
+	}
+	preparedSet, writerOutput := readExecutedSet(sourcePool), make(chan string, 1)
+	go func() {
+		output, _ := runSysbench(t.Context(), source.Endpoint, "--time=0", "--rate=500", "oltp_write_only", "run")
+		writerOutput <- output
+	}()
+	clustertest.WaitUntil(t, func() error {
+		if readExecutedSet(sourcePool) == preparedSet {
+			return errors.New("sysbench has not written yet")
+		}
+		return nil
+	})
+
+	cluster.RunCLI("migrate", "start", "--source", source.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	cluster.KillLeader()
+	cluster.RunCLI("migrate", "wait")
+	cluster.StartNodes()
+	cluster.RunCLI("migrate", "verify")
+	cluster.RunCLI("migrate", "cutover")
+	require.Contains(t, <-writerOutput, "1290", "sysbench must write until the fence stops it")
+
+	expectedDigests, err := tabledigest.ComputeDatabase(t.Context(), sourcePool, "sbtest")
+	require.NoError(t, err)
+	require.Len(t, expectedDigests, 4)
+	for _, node := range cluster.Nodes {
+		pool := clustertest.Connect(t, node.Endpoint, "")
+		digests, err := tabledigest.ComputeDatabase(t.Context(), pool, "sbtest")
+		require.NoError(t, err)
+		require.Equal(t, expectedDigests, digests, node.Address)
+		require.Equal(t, readExecutedSet(sourcePool), readExecutedSet(pool), node.Address)
+	}
+
+	output, err = runSysbench(t.Context(), cluster.Followers()[0].Endpoint, "--time=0", "--events=1000", "oltp_read_write", "run")
+	require.NoError(t, err, output)
+	require.Regexp(t, `transactions:\s+1000 `, output)
+	cluster.RunCLI("member", "check")
+}
