@@ -1,9 +1,11 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -109,8 +111,8 @@ func AppendBody(dst []byte, rows []RowChange, writes []Write) []byte {
 	dst = appendList(dst, rows, func(dst []byte, row RowChange) []byte {
 		dst = binary.AppendUvarint(dst, uint64(row.TableID)<<1|selectFlag(row.KeyChanged, 1))
 		dst = appendBytes(dst, row.Key)
-		dst = appendOptionalBytes(dst, row.Before, row.Before != nil)
-		return appendOptionalBytes(dst, row.After, row.After != nil)
+		dst = appendOptionalBytes(dst, row.After, row.After != nil)
+		return appendDifference(dst, row.Before, row.After)
 	})
 	return appendList(dst, writes, func(dst []byte, write Write) []byte {
 		return appendOptionalBytes(appendBytes(dst, write.Key), write.Value, !write.Delete)
@@ -121,7 +123,7 @@ func AppendBody(dst []byte, rows []RowChange, writes []Write) []byte {
 func EstimateBodySize(rows []RowChange, writes []Write) int {
 	size := 2 * binary.MaxVarintLen32
 	for i := range rows {
-		size += len(rows[i].Key) + len(rows[i].Before) + len(rows[i].After) + 12
+		size += len(rows[i].Key) + len(rows[i].Before) + len(rows[i].After) + 16
 	}
 	for i := range writes {
 		size += len(writes[i].Key) + len(writes[i].Value) + 5
@@ -140,6 +142,21 @@ func appendOptionalBytes(dst, value []byte, present bool) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(value))+1), value...)
 }
 
+// appendDifference appends value, which may be nil, without the prefix and the suffix that it shares
+// with base. Most updates change a small part of their row.
+func appendDifference(dst, value, base []byte) []byte {
+	const step = 32
+	limit, prefix, suffix := min(len(value), len(base)), 0, 0
+	for prefix+step <= limit && bytes.Equal(value[prefix:][:step], base[prefix:][:step]) {
+		prefix += step
+	}
+	for prefix+suffix+step <= limit && bytes.Equal(value[len(value)-suffix-step:][:step], base[len(base)-suffix-step:][:step]) {
+		suffix += step
+	}
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(prefix)), uint64(suffix))
+	return appendOptionalBytes(dst, value[prefix:len(value)-suffix], value != nil)
+}
+
 func appendRecord(dst []byte, record RecordWrite) []byte {
 	return appendOptionalBytes(appendBytes(dst, record.Name), record.Value, record.Value != nil)
 }
@@ -155,37 +172,40 @@ func appendList[T any](dst []byte, items []T, appendItem func([]byte, T) []byte)
 // Decoder reads the transactions of one entry. The zero value has none.
 type Decoder struct {
 	data []byte
-	err  error
+	// images holds the before images of the last transaction.
+	images []byte
+	err    error
 }
 
-// NewDecoder returns a Decoder of Entry.Data.
-func NewDecoder(data []byte) Decoder {
-	if len(data) == 0 {
-		return Decoder{}
+// Reset makes d read data, an Entry.Data.
+func (d *Decoder) Reset(data []byte) {
+	if d.data, d.err = nil, nil; cap(d.images) > 1<<20 {
+		d.images = nil
 	}
-	if data[0] != FormatVersion {
-		return Decoder{err: fmt.Errorf("%w: format version %d, expected %d", ErrMalformed, data[0], FormatVersion)}
+	if len(data) > 0 && data[0] != FormatVersion {
+		d.setError(fmt.Errorf("format version %d, expected %d", data[0], FormatVersion))
+	} else if len(data) > 0 {
+		d.data = data[1:]
 	}
-	return Decoder{data: data[1:]}
 }
 
 // Err returns the error that ended Next, if any.
 func (d *Decoder) Err() error { return d.err }
 
 // Next decodes the next transaction into t and reports whether there was one. It reuses the slices
-// of t, and byte slices in t alias the entry.
+// of t. Byte slices in t alias the entry, except that Before is valid only until the next call.
 func (d *Decoder) Next(t *Transaction) bool {
 	if d.err != nil || len(d.data) == 0 {
 		return false
 	}
 	*t = Transaction{Rows: t.Rows[:0], Writes: t.Writes[:0], Counters: t.Counters[:0]}
+	d.images = d.images[:0]
 	d.readHeader(t)
 	for range d.readCount() {
 		tableID := d.readNumber()
-		t.Rows = append(t.Rows, RowChange{
-			TableID: uint32(tableID >> 1), KeyChanged: tableID&1 != 0,
-			Key: d.readBytes(), Before: d.readOptionalBytes(), After: d.readOptionalBytes(),
-		})
+		row := RowChange{TableID: uint32(tableID >> 1), KeyChanged: tableID&1 != 0, Key: d.readBytes(), After: d.readOptionalBytes()}
+		row.Before = d.readDifference(row.After)
+		t.Rows = append(t.Rows, row)
 	}
 	for range d.readCount() {
 		key, value := d.readBytes(), d.readOptionalBytes()
@@ -294,6 +314,20 @@ func (d *Decoder) readOptionalBytes() []byte {
 		return d.readSlice(size - 1)
 	}
 	return nil
+}
+
+func (d *Decoder) readDifference(base []byte) []byte {
+	prefix, suffix, middle := d.readNumber(), d.readNumber(), d.readOptionalBytes()
+	if prefix == 0 && suffix == 0 {
+		return middle
+	}
+	if baseSize := uint64(len(base)); prefix > baseSize || suffix > baseSize {
+		d.setError(errTruncated)
+		return nil
+	}
+	start := len(d.images)
+	d.images = append(append(append(d.images, base[:prefix]...), middle...), base[uint64(len(base))-suffix:]...)
+	return slices.Clip(d.images[start:])
 }
 
 func (d *Decoder) readGTIDSet() *gtid.Set {

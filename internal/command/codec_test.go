@@ -1,6 +1,9 @@
 package command_test
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,7 +57,8 @@ func encodeEntry(t testing.TB, transactions ...*command.Transaction) []byte {
 
 func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	expected := newFullTransaction(t)
-	decoder := command.NewDecoder(encodeEntry(t, expected, &command.Transaction{CommitTime: time.UnixMicro(1)}))
+	var decoder command.Decoder
+	decoder.Reset(encodeEntry(t, expected, &command.Transaction{CommitTime: time.UnixMicro(1)}))
 	var actual command.Transaction
 	require.True(t, decoder.Next(&actual))
 	require.Equal(t, *expected, actual)
@@ -67,6 +71,29 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	require.NoError(t, decoder.Err())
 }
 
+func TestBeforeImageIsStoredAsItsDifference(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var decoder command.Decoder
+	for range 500 {
+		expected, changedSize := &command.Transaction{}, 0
+		for range 3 {
+			// Few distinct bytes make prefixes and suffixes overlap.
+			after := bytes.Repeat([]byte{1}, random.IntN(300))
+			start := random.IntN(len(after) + 1)
+			inserted := bytes.Repeat([]byte{byte(random.IntN(2))}, random.IntN(40))
+			before := slices.Concat([]byte{}, after[:start], inserted, after[min(start+random.IntN(40), len(after)):], []byte{1})
+			expected.Rows = append(expected.Rows, command.RowChange{Key: []byte("k"), Before: before, After: after})
+			changedSize += len(after) + len(inserted)
+		}
+		data := encodeEntry(t, expected)
+		require.Less(t, len(data), changedSize+300)
+		var actual command.Transaction
+		decoder.Reset(data)
+		require.True(t, decoder.Next(&actual))
+		require.Equal(t, expected.Rows, actual.Rows)
+	}
+}
+
 func TestTruncatedEntryAndUnknownVersionAreRefused(t *testing.T) {
 	data := encodeEntry(t, newFullTransaction(t))
 	inputs := [][]byte{{command.FormatVersion + 1}}
@@ -74,7 +101,8 @@ func TestTruncatedEntryAndUnknownVersionAreRefused(t *testing.T) {
 		inputs = append(inputs, data[:length])
 	}
 	for _, input := range inputs {
-		decoder := command.NewDecoder(input)
+		var decoder command.Decoder
+		decoder.Reset(input)
 		require.False(t, decoder.Next(&command.Transaction{}), "length %d", len(input))
 		require.ErrorIs(t, decoder.Err(), command.ErrMalformed)
 	}

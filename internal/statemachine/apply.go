@@ -42,6 +42,7 @@ type applier struct {
 	state   *State
 	// transaction is the buffer that each transaction is decoded into.
 	transaction command.Transaction
+	decoder     command.Decoder
 	metadata    metadataChanges
 	// batch receives rows and deleted spans, except for an entry with files, whose deleted spans
 	// are collected in ingestedSpans.
@@ -107,7 +108,8 @@ func (a *applier) addEntry(entry command.Entry) (acceptedCount int, err error) {
 	}
 	a.state = &next
 
-	t, decoder := &a.transaction, command.NewDecoder(entry.Data)
+	t, decoder := &a.transaction, &a.decoder
+	decoder.Reset(entry.Data)
 	for decoder.Next(t) {
 		if len(t.Files) != len(entry.FilePaths) || len(t.Files) > 0 && len(t.Rows)+len(t.Writes) > 0 {
 			return 0, fmt.Errorf("entry %d has %d files, but its transaction has %d files, %d rows and %d writes",

@@ -150,7 +150,7 @@ func TestHashIsTakenAtTheRequestingEntryWhateverTheBatching(t *testing.T) {
 	require.Equal(t, expected, computeRequestedHash(entries, len(entries)))
 
 	entries[9].Data = slices.Clone(entries[9].Data)
-	entries[9].Data[len(entries[9].Data)-2] ^= 1
+	entries[9].Data[len(entries[9].Data)-5] ^= 1
 	require.NotEqual(t, expected.Digest, computeRequestedHash(entries, 1).Digest, "one changed bit was not detected")
 }
 
