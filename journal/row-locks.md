@@ -1,0 +1,48 @@
+# Row locks on private write sets
+
+## Problem
+
+Applications written for InnoDB expect to wait on a hot row, not to abort, and expect locking reads to
+exclude phantoms. InnoDB gets both from uncommitted rows that sit in the shared B-tree. Ours must not:
+storage holds only committed state, so that apply is identical on every member.
+
+## Options
+
+1. Optimistic validation at commit. Rejected without a build: with skewed keys it turns waits into 1213.
+2. Range locks that conflict with each other. Two `FOR UPDATE` scans of an empty range would block, which
+   InnoDB's gap locks do not, and queue workers with `SKIP LOCKED` would serialize.
+3. Chosen: row locks by primary key, plus two per-table structures. An insert publishes an intent for
+   each new index entry; a scan publishes the gaps that it passed. Whichever comes second waits.
+
+A scan's reader may be older than a lock that it has just waited for. Each table has a commit counter; if
+it moved, the scan reopens its reader and seeks again. Repeating until the counter stands still would
+starve on a busy table, so the scan also accepts an entry whose gap and row it locked before the reopen.
+
+Gaps cover the searched range only. Extending them to the neighboring rows, as InnoDB does, costs a seek
+and buys only more waits and deadlocks.
+
+One mutex guards the lock table. Deadlock detection, gaps and intents all need a consistent view, and
+each operation is a map access. The detector skips the queue of a lock when it has already visited all
+its holders, which keeps a row with thousands of waiters from costing quadratic time.
+
+## Releasing locks once ordered
+
+Locks are released when the transaction has its position in the log, not when it commits. A successor is
+ordered after it in the same term, so it cannot commit without it. What remains is that uncommitted
+values must not reach a client: each read of the pending overlay records the ticket that it hit, and the
+statement waits for that ticket. An autocommit write skips the wait because its own commit implies it.
+
+An `UPDATE` inside an explicit transaction does wait, although only its affected-row count is exposed.
+That count can depend on the uncommitted value, so skipping the wait was rejected.
+
+## Evidence
+
+`TestConcurrentSerializableTransactionsEqualTheirSerialExecution` runs 4,000 random transactions on 40
+keys from 8 clients with leader changes, and replays them on a model in commit order. Planted bugs:
+
+| Planted bug | Caught by |
+|---|---|
+| No gap locks | The serial replay |
+| No reopen after a commit | The serial replay |
+| No wait for the pending rows read | `TestAnswerWaitsForThePendingRowsThatItRead` |
+| Shared instead of exclusive lock on a unique value | Nothing at first; the window is a few microseconds. `TestOneOfSimultaneousInsertsOfAUniqueValueSucceeds` was added and catches it |
