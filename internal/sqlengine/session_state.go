@@ -26,12 +26,11 @@ type exportedState struct {
 	Version  int
 	Database string
 	// Variables holds nil for NULL.
-	Variables                         map[string]*string
-	UserVariables                     map[string]exportedValue `json:",omitempty"`
-	Prepared                          map[string][]byte        `json:",omitempty"`
-	LastInsertID, RowCount, FoundRows int64
-	Diagnostics                       diagnostics
-	Next                              characteristics
+	Variables     map[string]*string
+	UserVariables map[string]exportedValue `json:",omitempty"`
+	Prepared      map[string][]byte        `json:",omitempty"`
+	Diagnostics   diagnostics
+	Next          characteristics
 }
 
 type exportedValue struct {
@@ -42,19 +41,34 @@ type exportedValue struct {
 // StateVersion changes whenever the result of ExportState may have changed.
 func (s *Session) StateVersion() uint64 { return s.stateVersion }
 
+// Counters are LAST_INSERT_ID(), ROW_COUNT() and FOUND_ROWS(). Most statements change them, so they move between nodes apart
+// from the exported state.
+type Counters struct{ LastInsertID, RowCount, FoundRows int64 }
+
+// Counters returns the session's counters.
+func (s *Session) Counters() Counters {
+	return Counters{LastInsertID: s.lastQuery.LastInsertId.Load(), RowCount: s.lastQuery.RowCount.Load(), FoundRows: s.lastQuery.FoundRows.Load()}
+}
+
+// SetCounters replaces the session's counters.
+func (s *Session) SetCounters(counters Counters) {
+	s.lastQuery.LastInsertId.Store(counters.LastInsertID)
+	s.lastQuery.RowCount.Store(counters.RowCount)
+	s.lastQuery.FoundRows.Store(counters.FoundRows)
+}
+
 // IsPinned reports whether the session holds state that ExportState cannot carry: a transaction or any lock.
 func (s *Session) IsPinned() bool { return s.InTransaction() || s.HoldsLocks() }
 
 // HoldsLocks reports whether the session holds a lock that outlives its transactions.
 func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
 
-// ExportState encodes the default database, variables, PREPARE statements and the results of the last statement.
+// ExportState encodes the default database, variables, PREPARE statements and warnings.
 func (s *Session) ExportState() ([]byte, error) {
 	ctx := s.NewContext(context.Background())
 	state := exportedState{
 		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next,
 		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{},
-		LastInsertID: s.lastQuery.LastInsertId.Load(), RowCount: s.lastQuery.RowCount.Load(), FoundRows: s.lastQuery.FoundRows.Load(),
 	}
 	for name, value := range s.variables {
 		if state.Variables[name] = nil; value != nil {
@@ -111,9 +125,6 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 		}
 	}
 	s.database, s.diagnostics, s.next = state.Database, state.Diagnostics, state.Next
-	s.lastQuery.LastInsertId.Store(state.LastInsertID)
-	s.lastQuery.RowCount.Store(state.RowCount)
-	s.lastQuery.FoundRows.Store(state.FoundRows)
 	s.stateVersion++
 	return nil
 }

@@ -111,7 +111,6 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		s.clearWarnings()
 	}
 	sqlContext := s.NewContext(ctx)
-	rowCount, foundRows, lastInsertID := s.lastQuery.RowCount.Load(), s.lastQuery.FoundRows.Load(), s.lastQuery.LastInsertId.Load()
 	err = s.runRecovering(func() (err error) {
 		if err := s.locks.Err(); err != nil {
 			return err
@@ -129,9 +128,6 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		result, err = s.executeCommand(sqlContext, &top, statement.command)
 		return err
 	})
-	if rowCount != s.lastQuery.RowCount.Load() || foundRows != s.lastQuery.FoundRows.Load() || lastInsertID != s.lastQuery.LastInsertId.Load() {
-		s.stateVersion++
-	}
 	if err != nil {
 		return Result{}, s.reportError(ctx, err)
 	}

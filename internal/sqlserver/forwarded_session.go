@@ -82,11 +82,13 @@ func (f *forwardedSession) serveRequest() error {
 		}
 		f.stateVersion = engine.StateVersion()
 	}
+	engine.SetCounters(received.counters)
 	var reply response
 	if reply.result, err = f.execute(&received); err != nil {
 		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
 	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks()}
+	reply.counters = engine.Counters()
 	if version := engine.StateVersion(); version != f.stateVersion {
 		if reply.state, err = engine.ExportState(); err != nil {
 			return err

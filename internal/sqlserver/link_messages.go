@@ -34,13 +34,14 @@ type request struct {
 	text       string
 	isPrepared bool
 	parameters []sqltypes.Value
+	counters   sqlengine.Counters
 	// state is the session's exported state, or empty if the leader has it already.
 	state []byte
 }
 
 func (r *request) append(buffer []byte) []byte {
 	buffer = mysqlwire.AppendString(mysqlwire.AppendString(appendFlags(buffer, r.isPrepared), r.text), r.state)
-	buffer = mysqlwire.AppendLength(buffer, uint64(len(r.parameters)))
+	buffer = mysqlwire.AppendLength(appendCounters(buffer, r.counters), uint64(len(r.parameters)))
 	for _, value := range r.parameters {
 		buffer = mysqlwire.AppendString(mysqlwire.AppendLength(buffer, uint64(value.Type())), value.Raw())
 	}
@@ -51,6 +52,7 @@ func decodeRequest(body []byte) (r request, err error) {
 	decoder := mysqlwire.NewDecoder(body)
 	readFlags(&decoder, &r.isPrepared)
 	r.text, r.state = string(decoder.ReadString()), decoder.ReadString()
+	r.counters = readCounters(&decoder)
 	r.parameters = make([]sqltypes.Value, min(decoder.ReadLength(), uint64(len(body))))
 	for index := range r.parameters {
 		r.parameters[index] = sqltypes.MakeTrusted(querypb.Type(decoder.ReadLength()), decoder.ReadString())
@@ -68,6 +70,7 @@ type response struct {
 	// isNotLeader means that nothing was executed, and isFatal that the client's connection must close.
 	isNotLeader, isFatal bool
 	result               sqlengine.Result
+	counters             sqlengine.Counters
 	// failure has the number 0 after a success.
 	failure sqlerror.Error
 	// state is the session's exported state, or empty if it has not changed.
@@ -82,7 +85,7 @@ func (r *response) append(buffer []byte) []byte {
 	for _, text := range [...]string{r.result.Info, r.failure.SQLState, r.failure.Message} {
 		buffer = mysqlwire.AppendString(buffer, text)
 	}
-	return mysqlwire.AppendString(buffer, r.state)
+	return appendCounters(mysqlwire.AppendString(buffer, r.state), r.counters)
 }
 
 func decodeResponse(body []byte) (r response, err error) {
@@ -90,8 +93,19 @@ func decodeResponse(body []byte) (r response, err error) {
 	readFlags(&decoder, &r.isPinned, &r.inTransaction, &r.holdsLocks, &r.isNotLeader, &r.isFatal)
 	r.result.AffectedRows, r.result.LastInsertID, r.failure.Number = decoder.ReadLength(), decoder.ReadLength(), uint16(decoder.ReadLength())
 	r.result.Info, r.failure.SQLState, r.failure.Message = string(decoder.ReadString()), string(decoder.ReadString()), string(decoder.ReadString())
-	r.state = decoder.ReadString()
+	r.state, r.counters = decoder.ReadString(), readCounters(&decoder)
 	return r, decoder.Err()
+}
+
+func appendCounters(buffer []byte, counters sqlengine.Counters) []byte {
+	for _, counter := range [...]int64{counters.LastInsertID, counters.RowCount, counters.FoundRows} {
+		buffer = mysqlwire.AppendLength(buffer, uint64(counter))
+	}
+	return buffer
+}
+
+func readCounters(decoder *mysqlwire.Decoder) sqlengine.Counters {
+	return sqlengine.Counters{LastInsertID: int64(decoder.ReadLength()), RowCount: int64(decoder.ReadLength()), FoundRows: int64(decoder.ReadLength())}
 }
 
 func appendFlags(buffer []byte, flags ...bool) []byte {

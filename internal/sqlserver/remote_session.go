@@ -85,7 +85,7 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 	if remote.link.ctx.Err() != nil {
 		return reply, errNotSent
 	}
-	sent := request{text: parsed.text, isPrepared: parsed.isPrepared}
+	sent := request{text: parsed.text, isPrepared: parsed.isPrepared, counters: engine.Counters()}
 	if parsed.isPrepared {
 		sent.parameters = parsed.parameters
 	}
@@ -105,6 +105,7 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 		remote.link.close()
 		return reply, errLinkClosed
 	}
+	engine.SetCounters(reply.counters)
 	remote.remoteState, remote.stateVersion, remote.hasState = reply.remoteState, engine.StateVersion(), true
 	return reply, nil
 }
