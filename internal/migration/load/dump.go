@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/statemachine"
 )
 
 const (
@@ -23,12 +25,12 @@ const (
 
 // loadDump loads the whole dump and makes its set the load position. An interrupted attempt is
 // discarded, since a dump has no key ranges to resume from.
-func (l *loader) loadDump(ctx context.Context, conn *source.Conn, currentStage stage) error {
+func (l *loader) loadDump(ctx context.Context, conn *source.Conn) error {
 	content, err := dump.Open(ctx, l.options.DumpPath)
 	if err != nil {
 		return err
 	}
-	if err := l.startDump(ctx, conn, currentStage); err != nil {
+	if err := l.startDump(ctx, conn); err != nil {
 		return err
 	}
 	l.options.ReportRetry(nil)
@@ -44,7 +46,7 @@ func (l *loader) loadDump(ctx context.Context, conn *source.Conn, currentStage s
 
 	state := l.epoch.State()
 	transaction := &command.Transaction{ResetGTIDs: &content.GTIDSet, Records: []command.RecordWrite{encodeStage(stageReconcile)}}
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return err
@@ -60,7 +62,7 @@ func (l *loader) loadDump(ctx context.Context, conn *source.Conn, currentStage s
 
 // startDump leaves the migrated databases empty. They get the source's definitions, which the dump
 // of a single database lacks.
-func (l *loader) startDump(ctx context.Context, conn *source.Conn, currentStage stage) error {
+func (l *loader) startDump(ctx context.Context, conn *source.Conn) error {
 	schema, err := conn.ReadSchema(ctx, l.options.Databases)
 	if err != nil {
 		return err
@@ -68,7 +70,7 @@ func (l *loader) startDump(ctx context.Context, conn *source.Conn, currentStage 
 	schema.Definitions = slices.DeleteFunc(schema.Definitions, func(definition source.Definition) bool { return definition.Kind != source.KindDatabase })
 	state := l.epoch.State()
 	// No table is complete before the end of the dump.
-	emptied, err := l.keepCompleteTables(state)
+	emptied, err := keepCompleteTables(state)
 	if err != nil {
 		return err
 	}
@@ -77,15 +79,10 @@ func (l *loader) startDump(ctx context.Context, conn *source.Conn, currentStage 
 		return fmt.Errorf("create %s: %w", plan.Failures[0].Definition.Describe(), plan.Failures[0].Err)
 	}
 	records := slices.DeleteFunc(DeleteRecords(state), func(write command.RecordWrite) bool { return write.Name == stageRecordName })
-	return l.epoch.Commit(ctx, &command.Transaction{
-		Conditions: command.Conditions{NoTables: currentStage == stageNone},
-		Catalog:    catalog.Diff(state.Catalog, plan.Catalog),
-		Records:    append(records, encodeStage(stageDump)),
+	return l.commitSchema(ctx, &command.Transaction{
+		Catalog: catalog.Diff(state.Catalog, plan.Catalog),
+		Records: append(records, encodeStage(stageDump)),
 	})
-}
-
-func (l *loader) includesDatabase(name string) bool {
-	return !source.IsSystemDatabase(name) && (len(l.options.Databases) == 0 || slices.Contains(l.options.Databases, name))
 }
 
 // dumpHandler implements dump.Handler.
@@ -111,18 +108,23 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 		return nil
 	}
 	state, target := l.epoch.State(), classification.Targets[0]
-	if !l.includesDatabase(target.Database) || (classification.Object == ddl.ObjectDatabase && state.Catalog.Database(target.Database) != nil) {
+	if !isLoaded(state, target.Database) || (classification.Object == ddl.ObjectDatabase && state.Catalog.Database(target.Database) != nil) {
 		return nil
 	}
-	result, err := ddl.Plan(state.Catalog, session, statement.SQL)
-	if err != nil {
-		return err
+	for {
+		result, err := ddl.Plan(l.epoch.State().Catalog, session, statement.SQL)
+		if err != nil {
+			return err
+		}
+		if result.Work != nil {
+			return fmt.Errorf("the statement rebuilds table %s; dump without options that add keys after the rows", catalog.QuoteIdentifier(target.Name))
+		}
+		// The only condition is the catalog's version, which clients advance in other databases.
+		_, err = l.epoch.Submit(ctx, &command.Transaction{Catalog: result.Change, Counters: appendCounters(nil, result)})
+		if !errors.Is(err, statemachine.ErrConditionFailed) {
+			return err
+		}
 	}
-	if result.Work != nil {
-		return fmt.Errorf("the statement rebuilds table %s; dump without options that add keys after the rows", catalog.QuoteIdentifier(target.Name))
-	}
-	_, err = l.epoch.Submit(ctx, &command.Transaction{Catalog: result.Change, Counters: appendCounters(nil, result)})
-	return err
 }
 
 func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
@@ -130,7 +132,7 @@ func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
 	if batch.Database == "" && len(l.options.Databases) == 1 {
 		batch.Database = l.options.Databases[0]
 	}
-	if batch.Database != "" && !l.includesDatabase(batch.Database) {
+	if batch.Database != "" && !isLoaded(l.epoch.State(), batch.Database) {
 		return nil
 	}
 	table := l.epoch.State().Catalog.Table(batch.Database, batch.Table)

@@ -28,7 +28,7 @@ type copiedKeys struct {
 func newFilter(epoch *commit.Epoch) (*filter, error) {
 	state := epoch.State()
 	f := &filter{epoch: epoch, tables: map[uint32]copiedKeys{}}
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err

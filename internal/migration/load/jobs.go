@@ -18,7 +18,7 @@ func planJobs(state *statemachine.State) ([]*scan.Job, error) {
 	var jobs []*scan.Job
 	jobByTable := map[*catalog.Table]*scan.Job{}
 	ancestors := map[*catalog.Table][]*catalog.Table{}
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err

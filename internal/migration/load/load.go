@@ -37,7 +37,7 @@ const (
 // Options configures Run. Source, CatchUp and Logger are required.
 type Options struct {
 	Source source.Config
-	// Databases is empty to load every user database.
+	// Databases is empty to load every user database. It must equal the databases of the gate.
 	Databases []string
 	// DumpPath names a dump to load before anything is read from the source.
 	DumpPath string
@@ -111,13 +111,16 @@ func (l *loader) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if tables := listTables(l.epoch.State()); currentStage == stageNone && len(tables) > 0 {
+		return fmt.Errorf("the cluster is not empty: it has table %s and no recorded position", tables[0].QualifiedName())
+	}
 	conn, err := source.Connect(ctx, l.options.Source)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	if currentStage == stageDump || (currentStage == stageNone && l.options.DumpPath != "") {
-		return l.loadDump(ctx, conn, currentStage)
+		return l.loadDump(ctx, conn)
 	}
 	snapshotAge, err := l.chooseSnapshotAge(ctx, conn)
 	if err != nil {
@@ -177,7 +180,7 @@ func (l *loader) chooseSnapshotAge(ctx context.Context, conn *source.Conn) (time
 // is left, so that the next snapshot spends its age on copying.
 func (l *loader) prepareRenewal(ctx context.Context, conn *source.Conn, snapshotAge time.Duration) error {
 	state := l.epoch.State()
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err == nil && record.CopiedRows > 0 && len(record.Copied) == 0 {
 			err = discardTable(ctx, l.epoch, table, false)
@@ -235,13 +238,13 @@ func (l *loader) publishIfComplete(ctx context.Context, position gtid.Set) error
 	}
 	failpoint.Trigger("load-before-publish")
 	transaction := &command.Transaction{
-		Conditions: command.Conditions{UpstreamGTIDs: &position, CatalogVersion: &state.Catalog.Version},
+		Conditions: command.Conditions{UpstreamGTIDs: &position},
 		Gate:       &command.Gate{Mode: command.GateFollowing, Databases: state.Gate.Databases},
 		Records:    DeleteRecords(state),
 	}
 	if err := l.epoch.Commit(ctx, transaction); err != nil {
 		return err
 	}
-	l.options.Logger.Info("load published", "table_count", state.Catalog.TableCount(), "gtid_set", position.String())
+	l.options.Logger.Info("load published", "table_count", len(listTables(state)), "gtid_set", position.String())
 	return nil
 }

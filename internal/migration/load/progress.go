@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/statemachine"
 )
 
@@ -57,6 +58,16 @@ type tableRecord struct {
 
 type storedRecord interface {
 	stageRecord | tableRecord | carriedAccountsRecord
+}
+
+// isLoaded reports whether the load owns a database. Clients may use the others meanwhile.
+func isLoaded(state *statemachine.State, database string) bool {
+	return !source.IsSystemDatabase(database) && (len(state.Gate.Databases) == 0 || slices.Contains(state.Gate.Databases, database))
+}
+
+// listTables returns the tables that the load owns.
+func listTables(state *statemachine.State) []*catalog.Table {
+	return slices.DeleteFunc(state.Catalog.AllTables(), func(table *catalog.Table) bool { return !isLoaded(state, table.Database) })
 }
 
 func getTableRecordName(table *catalog.Table) string {
@@ -162,7 +173,7 @@ type TableProgress struct {
 // ReadProgress returns the progress of every table of a running load, on any node.
 func ReadProgress(state *statemachine.State) ([]TableProgress, error) {
 	var tables []TableProgress
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err

@@ -75,19 +75,19 @@ func appendCounters(counters []command.CounterAdvance, result *ddl.Result) []com
 
 // keepCompleteTables removes everything else of the migrated databases, so that it gets the source's
 // definition. A dump rounds FLOAT defaults, and may lack routines or their sql_mode.
-func (l *loader) keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
+func keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 	change := &catalog.Change{BaseVersion: state.Catalog.Version}
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err
 		}
-		if !record.isComplete() && l.includesDatabase(table.Database) {
+		if !record.isComplete() {
 			change.DropTables = append(change.DropTables, table.ID)
 		}
 	}
 	for _, object := range state.Catalog.AllObjects() {
-		if l.includesDatabase(object.Database) {
+		if isLoaded(state, object.Database) {
 			change.DropObjects = append(change.DropObjects, object.Key())
 		}
 	}
@@ -102,17 +102,16 @@ func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *
 		return err
 	}
 	transaction := &command.Transaction{
-		Conditions: command.Conditions{NoTables: currentStage == stageNone},
 		ResetGTIDs: &snapshot.GTIDSet,
 		Records:    []command.RecordWrite{encodeStage(stageCopy)},
 	}
-	state := l.epoch.State()
-	if err := AddAccountsAndSettings(ctx, conn, state, transaction); err != nil {
+	if err := AddAccountsAndSettings(ctx, conn, l.epoch.State(), transaction); err != nil {
 		return err
 	}
+	state := l.epoch.State()
 	base := state.Catalog
 	if currentStage == stageReconcile {
-		if base, err = l.keepCompleteTables(state); err != nil {
+		if base, err = keepCompleteTables(state); err != nil {
 			return err
 		}
 	}
@@ -132,9 +131,14 @@ func (l *loader) createSchema(ctx context.Context, conn *source.Conn, snapshot *
 			transaction.Records = append(transaction.Records, record.encode(table))
 		}
 	}
-	err = l.epoch.Commit(ctx, transaction)
-	if errors.Is(err, statemachine.ErrConditionFailed) && !errors.Is(err, statemachine.ErrNotEmpty) {
-		// A client changed an account or another database meanwhile.
+	return l.commitSchema(ctx, transaction)
+}
+
+// commitSchema marks as retriable the refusal that a client causes by changing an account or another
+// database after the transaction was planned.
+func (l *loader) commitSchema(ctx context.Context, transaction *command.Transaction) error {
+	err := l.epoch.Commit(ctx, transaction)
+	if errors.Is(err, statemachine.ErrConditionFailed) {
 		return fmt.Errorf("%w: %w", err, source.ErrRetry)
 	}
 	return err
