@@ -48,6 +48,7 @@ func (r *replica) applyEntries() error {
 			return fmt.Errorf("apply entries %d to %d: %w", appliedIndex+1, last.Index, err)
 		}
 		node.appliedIndex.Store(last.Index)
+		r.fileFailure.Store(nil)
 		node.proposals.resolveApplied(entries)
 		node.reads.releaseApplied()
 		if last.Term != appliedTerm {

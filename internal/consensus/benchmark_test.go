@@ -54,8 +54,8 @@ type benchmarkCluster struct {
 	nodes  []*Node
 	leader *Node
 	term   uint64
-	// proxies, if requested, has those of each node's outgoing and incoming streams.
-	proxies map[*Node][]*proxy.Proxy
+	// If requested, these are the proxies of each peer address's streams.
+	outgoing, incoming map[string][]*proxy.Proxy
 }
 
 func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
@@ -69,7 +69,7 @@ func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
 	witnessDirectory, err := os.MkdirTemp("/dev/shm", "transload-benchmark")
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = os.RemoveAll(witnessDirectory) })
-	cluster, proxies := &benchmarkCluster{proxies: map[*Node][]*proxy.Proxy{}}, map[string][]*proxy.Proxy{}
+	cluster := &benchmarkCluster{outgoing: map[string][]*proxy.Proxy{}, incoming: map[string][]*proxy.Proxy{}}
 	for _, address := range addresses {
 		config := Config{
 			Directory: filepath.Join(b.TempDir(), "consensus"), PeerAddress: address, InitialPeers: addresses, DialAddresses: map[string]string{},
@@ -81,7 +81,7 @@ func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
 				require.NoError(b, err)
 				b.Cleanup(link.Close)
 				config.DialAddresses[target] = link.Address()
-				proxies[address], proxies[target] = append(proxies[address], link), append(proxies[target], link)
+				cluster.outgoing[address], cluster.incoming[target] = append(cluster.outgoing[address], link), append(cluster.incoming[target], link)
 			}
 		}
 		node, err := Start(config, &discardMachine{})
@@ -90,7 +90,6 @@ func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
 		cluster.nodes = append(cluster.nodes, node)
 	}
 	for _, node := range cluster.nodes {
-		cluster.proxies[node] = proxies[node.config.PeerAddress]
 		require.NoError(b, poll.WaitUntil(b.Context(), func() error { return node.ReadIndex(b.Context()) }))
 	}
 	cluster.waitForNewLeader(b.Context())
@@ -239,16 +238,21 @@ func BenchmarkReplicateFile(b *testing.B) {
 	})
 }
 
+func blockProxies(links []*proxy.Proxy) {
+	for _, link := range links {
+		link.SetCondition(proxy.ToTarget, proxy.Condition{Blocked: true})
+	}
+}
+
 // BenchmarkFailover measures from the fault to the next leader's first commit.
 func BenchmarkFailover(b *testing.B) {
 	for name, fault := range map[string]func(*benchmarkCluster){
 		"crash": func(cluster *benchmarkCluster) { cluster.leader.cancel(ErrClosed) },
 		"partition": func(cluster *benchmarkCluster) {
-			for _, link := range cluster.proxies[cluster.leader] {
-				link.SetCondition(proxy.ToTarget, proxy.Condition{Blocked: true})
-				link.SetCondition(proxy.FromTarget, proxy.Condition{Blocked: true})
-			}
+			blockProxies(cluster.outgoing[cluster.leader.config.PeerAddress])
+			blockProxies(cluster.incoming[cluster.leader.config.PeerAddress])
 		},
+		"incoming traffic lost": func(cluster *benchmarkCluster) { blockProxies(cluster.incoming[cluster.leader.config.PeerAddress]) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			var gaps []time.Duration

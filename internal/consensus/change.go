@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -181,6 +182,8 @@ func (n *Node) planChange(current *view, request changeRequest) (*membership.Con
 			return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
 		case request.Operation == operationJoin && !hasAddress:
 			return nil, fmt.Errorf("%s has not been added", member.PeerAddress)
+		case hasAddress && n.isRunning(occupant.ID):
+			return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
 		case !hasAddress && len(configuration.Members) >= membership.MaximumMemberCount:
 			return nil, fmt.Errorf("the cluster has the maximum of %d members", membership.MaximumMemberCount)
 		}
@@ -214,6 +217,12 @@ func (n *Node) planChange(current *view, request changeRequest) (*membership.Con
 		return next, n.checkReachableQuorum(next)
 	}
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)
+}
+
+// isRunning is stricter than reachability, so that a restarted node waits less.
+func (n *Node) isRunning(id uint64) bool {
+	last, _ := n.loadReport(id)
+	return time.Since(last.receiveTime) < n.config.ElectionTimeout
 }
 
 func (n *Node) checkReachableQuorum(configuration *membership.Configuration) error {

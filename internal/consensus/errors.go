@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"errors"
-	"fmt"
-)
+import "errors"
 
 var (
 	// ErrNotCommitted means that a proposal is not committed and never will be.
@@ -15,9 +12,9 @@ var (
 	// ErrNoQuorum means that no leader confirmed a quorum within the timeout.
 	ErrNoQuorum = errors.New("no quorum is reachable")
 	// ErrBehind means that this node cannot answer a read until it has applied
-	// more of the log, and is not expected to within the timeout. It wraps
+	// more of the log, and is not expected to within the timeout. It also matches
 	// ErrNoQuorum, since callers refuse the read in the same way.
-	ErrBehind = fmt.Errorf("this node is still catching up: %w with the current state", ErrNoQuorum)
+	ErrBehind error = behindError{}
 	// ErrClosed means that the node was closed or stopped by a fault.
 	ErrClosed = errors.New("the consensus node is stopped")
 	// ErrEntryTooLarge means that a proposal exceeds MaximumEntrySize.
@@ -28,3 +25,8 @@ var (
 	// cluster or another member.
 	ErrForeignDirectory = errors.New("the data directory belongs to another cluster or member")
 )
+
+type behindError struct{}
+
+func (behindError) Error() string { return "this node is still catching up with the cluster" }
+func (behindError) Unwrap() error { return ErrNoQuorum }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -43,6 +44,7 @@ func (r *replica) downloadFiles(index uint64, missing []command.FileReference) {
 	if err == nil {
 		return
 	}
+	r.fileFailure.Store(new(fmt.Sprintf("a peer to supply the file %s of entry %d", missing[0].ID, index)))
 	// A peer that applied the entry and lacks the file has compacted it away.
 	if errors.Is(err, bulk.ErrNotFound) && slices.ContainsFunc(peers, func(other reachablePeer) bool { return other.appliedIndex >= index }) {
 		r.requireSnapshot(index)

@@ -85,6 +85,8 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 			r.stop(errLostEntries)
 			return
 		}
+	case raftpb.MsgHeartbeatResp:
+		r.responseTicks[message.GetFrom()] = r.tickCount
 	case raftpb.MsgApp:
 		isFromLeader = message.GetTerm() >= r.status.GetTerm()
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -239,10 +241,14 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 	if previous.RaftState == raft.StateLeader && (!isLeader || hasTermChanged) {
 		r.termStartIndex = 0
 		r.node.proposals.setTerm(0)
+		if !hasTermChanged {
+			r.broadcastSignal(signal{frameStepDown, [5]uint64{term}})
+		}
 		time.AfterFunc(outcomeTimeout*r.node.config.ElectionTimeout, func() { r.node.proposals.abandonThrough(previous.GetTerm()) })
 	}
 	if isLeader && r.termStartIndex == 0 {
-		r.termStartIndex = entries[len(entries)-1].GetIndex()
+		r.termStartIndex, r.termStartTick = entries[len(entries)-1].GetIndex(), r.tickCount
+		clear(r.responseTicks)
 		r.node.uploads.beginTerm(term)
 		r.node.proposals.setTerm(term)
 	}

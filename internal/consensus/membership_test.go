@@ -139,6 +139,21 @@ func TestWipedNodesRejoinUnderNewIDs(t *testing.T) {
 	require.False(t, slices.ContainsFunc(members, func(member Member) bool { return slices.Contains(previousIDs, member.ID) }))
 }
 
+func TestSecondProcessCannotTakeOverARunningMember(t *testing.T) {
+	cluster := newTestCluster(t, 4, func(node *testNode) {
+		node.config.InitialPeers, node.config.ElectionTimeout = node.config.InitialPeers[:3], 10*testElectionTimeout
+	})
+	members, duplicate := cluster.nodes[:3], cluster.nodes[3]
+	cluster.startNodes(members...)
+	cluster.requireConverged(members...)
+	leader, _ := cluster.waitForLeader(members...)
+	original := cluster.listOthers(leader)[0].node().Self()
+	duplicate.config.ListenAddress, duplicate.config.PeerAddress = duplicate.config.PeerAddress, original.PeerAddress
+	cluster.startNodes(duplicate)
+	duplicate.waitForReason("another process is running")
+	require.Contains(t, leader.node().Members(), original)
+}
+
 func TestWipedMajorityFormsNoNewCluster(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	for _, node := range cluster.nodes[:2] {

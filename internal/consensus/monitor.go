@@ -45,11 +45,13 @@ func (r *replica) monitorMembership() error {
 }
 
 func (r *replica) describeBacklog() string {
-	switch failure := r.snapshotFailure.Load(); {
+	switch failure, fileFailure := r.snapshotFailure.Load(), r.fileFailure.Load(); {
 	case r.needsSnapshot() && failure != nil:
 		return "a snapshot" + *failure
 	case r.needsSnapshot():
 		return "a snapshot"
+	case fileFailure != nil:
+		return *fileFailure
 	case r.voteFloor.Load() != nil:
 		return "the log to catch up with the peers that were polled at the start"
 	}

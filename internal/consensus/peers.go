@@ -87,6 +87,12 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	}
 }
 
+func (r *replica) broadcastSignal(outgoing signal) {
+	for _, recipient := range *r.peers.Load() {
+		recipient.control.Send(frame{signal: outgoing})
+	}
+}
+
 func (n *Node) sendSignal(to uint64, outgoing signal) {
 	if running := n.replica.Load(); running != nil {
 		if recipient := (*running.peers.Load())[to]; recipient != nil {
@@ -119,7 +125,7 @@ func (r *replica) countIncomingLinks(from uint64, delta int) {
 	_ = r.runInLoop(r.ctx, func() { // It fails only if the replica has ended.
 		if r.incomingLinkCounts[from] += delta; r.incomingLinkCounts[from] == 0 {
 			delete(r.incomingLinkCounts, from)
-			r.handleDisconnect(from)
+			r.handleLeaderLoss(from)
 		}
 	})
 }
@@ -146,6 +152,12 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
 		case incoming.signal.kind == frameReport:
 			buffer = encoded
 			r.node.reports.record(from, decodeReport(incoming.signal))
+		case incoming.signal.kind == frameStepDown:
+			_ = r.runInLoop(r.ctx, func() { // The next read fails if the replica has ended.
+				if incoming.signal.values[0] == r.status.GetTerm() {
+					r.handleLeaderLoss(from)
+				}
+			})
 		default:
 			buffer = encoded
 			r.node.reads.handleSignal(from, incoming.signal)

@@ -52,8 +52,8 @@ type replica struct {
 	// this node up to date; wakeFetcher follows each change.
 	requiredSnapshotIndex atomic.Uint64
 	wakeFetcher           chan struct{}
-	// snapshotFailure describes the last failed download, for the status.
-	snapshotFailure atomic.Pointer[string]
+	// These describe the last failed downloads, for the status.
+	snapshotFailure, fileFailure atomic.Pointer[string]
 	// stagedSenderTerm is set when the replica ends with errSnapshotStaged.
 	stagedSenderTerm uint64
 	// voteFloor, while not nil, is the oldest log for which the node may vote.
@@ -88,6 +88,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.peers.Store(&peerSet{})
 	running.voteFloor.Store(voteFloor)
 	running.configuration, running.incomingLinkCounts = n.identity.Configuration, map[uint64]int{}
+	running.responseTicks = map[uint64]uint64{}
 	running.appender = newAppender(running)
 
 	running.startWorker(running.appender.writeAppends)

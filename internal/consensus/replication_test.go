@@ -8,11 +8,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/testenv/proxy"
 )
 
 func withoutListener(node *testNode) { node.config.PeerAddress, node.config.InitialPeers = "", nil }
@@ -175,6 +177,46 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	release()
 	stopWriters()
 	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestLeadershipEndsUpOnANodeThatCanApply(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	stuck := cluster.listOthers(leader)[0]
+	stuck.node().list.applyGate.Lock()
+	release := sync.OnceFunc(stuck.node().list.applyGate.Unlock)
+	defer release()
+	cluster.writeTo(cluster.listOthers(stuck), 3, 0, false)
+	require.NoError(t, leader.node().TransferLeadership(cluster.ctx, stuck.config.PeerAddress))
+	cluster.writeTo(cluster.listOthers(stuck), 1, 0, false)
+	release()
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestLeaderThatOnlySendsIsReplaced(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	for _, follower := range cluster.listOthers(leader) {
+		follower.proxies[slices.Index(cluster.nodes, leader)].SetCondition(proxy.ToTarget, proxy.Condition{Blocked: true})
+	}
+	cluster.writeTo(cluster.listOthers(leader), 1, 0, false)
+	cluster.setPartition()
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestElectionSucceedsWhenSyncsOutlastTheElectionTimeout(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	for _, node := range cluster.nodes {
+		node.setInjector(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(2 * testElectionTimeout)
+			}
+			return nil
+		})
+	}
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	leader.kill()
+	cluster.requireConverged(cluster.listOthers(leader)...)
 }
 
 func TestCloseHandsLeadershipOver(t *testing.T) {

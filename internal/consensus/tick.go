@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -20,42 +21,52 @@ const (
 	campaignStaggerTickCount = 4
 	// campaignDelayTickCount is how long a node with a backlog lets others campaign.
 	campaignDelayTickCount = 4 * electionTickCount
+	// quorumTickCount is how long a leader may go without the responses of a quorum.
+	quorumTickCount = 3 * electionTickCount / 2
+	// backlogLimitTickCount is how far behind in applying a node has a backlog.
+	backlogLimitTickCount = electionTickCount / 2
 	// stallTickCount is how long a leader may be unable to apply before it hands over.
 	stallTickCount = 4 * electionTickCount
 	// windowTimeout, in election timeouts, bounds the wait for followers to apply.
 	windowTimeout = 4
 )
 
-// maximumCandidateBacklog is the unapplied log that makes a node a poor leader.
-const maximumCandidateBacklog = 4 * proposalWindowSize
-
 // timers counts ticks. A paused process misses ticks, so it suspects nobody.
 type timers struct {
 	tickCount uint64
+	// These are values of tickCount: at each member's last response, and at the
+	// start of this node's leadership.
+	responseTicks map[uint64]uint64
+	termStartTick uint64
 	// silentTickCount counts from the last message of a leader.
 	silentTickCount int
 	// campaignTickCount, if not zero, counts down to a campaign.
 	campaignTickCount int
 	// stalledTickCount counts while a leader's synced index stays at stalledIndex
-	// although later entries are committed, or it waits for a snapshot.
+	// although later entries are committed, or it is unable to apply them.
 	stalledTickCount int
 	stalledIndex     uint64
+	// backlogTickCount counts from the time at which backlogIndex, which is not
+	// applied yet, was the last committed entry.
+	backlogTickCount int
+	backlogIndex     uint64
 }
 
 func (r *replica) handleTick() {
 	r.tickCount++
+	if r.backlogTickCount++; r.node.appliedIndex.Load() >= r.backlogIndex {
+		r.backlogTickCount, r.backlogIndex = 0, r.committedIndex
+	}
 	if r.status.RaftState == raft.StateLeader {
 		r.silentTickCount = 0
 		r.rawNode.Tick()
+		r.checkQuorum()
 		r.tickLeader()
 	} else {
 		r.tickFollower()
 	}
 	if r.tickCount%heartbeatTickCount == 1 {
-		outgoing := frame{signal: r.node.buildReport().encode()}
-		for _, recipient := range *r.peers.Load() {
-			recipient.control.Send(outgoing)
-		}
+		r.broadcastSignal(r.node.buildReport().encode())
 	}
 }
 
@@ -81,10 +92,10 @@ func (r *replica) tickFollower() {
 	}
 }
 
-// handleDisconnect starts an election early when the leader's connections close,
-// as they do when its process dies. If the leader is alive, the pre-vote fails
-// unless a quorum has lost its connection too.
-func (r *replica) handleDisconnect(from uint64) {
+// handleLeaderLoss starts an election early when the leader has stepped down or
+// its connections have closed, as they do when its process dies. If it still
+// leads, the pre-vote fails unless a quorum has lost its connections too.
+func (r *replica) handleLeaderLoss(from uint64) {
 	r.stepQueuedMessages()
 	if from != r.rawNode.BasicStatus().Lead {
 		return
@@ -102,12 +113,36 @@ func (r *replica) handleDisconnect(from uint64) {
 }
 
 func (r *replica) mayCampaign() bool {
-	if r.voteFloor.Load() != nil {
-		return false
+	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader())
+}
+
+// isPoorLeader reports whether this node would need long to apply its log, which
+// a leader must do before it serves, while an eligible voter is further along.
+func (r *replica) isPoorLeader() bool {
+	if r.backlogTickCount <= backlogLimitTickCount {
+		return r.needsSnapshot()
 	}
 	appliedIndex := r.node.appliedIndex.Load()
-	return r.silentTickCount > campaignDelayTickCount ||
-		(!r.needsSnapshot() && r.node.log.MeasureBytesAfter(appliedIndex) < maximumCandidateBacklog)
+	return r.needsSnapshot() || slices.ContainsFunc(r.node.listReachablePeers(), func(other reachablePeer) bool {
+		return !other.Learner && other.role != RoleLeader && other.appliedIndex >= max(r.backlogIndex, appliedIndex+1)
+	})
+}
+
+// checkQuorum steps down sooner than Raft's own check, which can take two election
+// timeouts. Followers that still hear this leader do not campaign until it has.
+func (r *replica) checkQuorum() {
+	activeCount := 0
+	for _, member := range r.configuration.Members {
+		if !member.Learner && (member.ID == r.id || r.tickCount-max(r.responseTicks[member.ID], r.termStartTick) <= quorumTickCount) {
+			activeCount++
+		}
+	}
+	if activeCount < r.configuration.Quorum() {
+		// The first check clears the activity that Raft has recorded, so the second fails.
+		for range 2 {
+			_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
+		}
+	}
 }
 
 func (r *replica) tickLeader() {
@@ -124,7 +159,7 @@ func (r *replica) tickLeader() {
 	r.node.proposals.releaseWindow(r.node.appliedIndex.Load(), r.computeQuorumAppliedIndex(), time.Now().Add(-windowTimeout*r.node.config.ElectionTimeout))
 
 	syncedIndex := r.node.loadLastEntry().Index
-	if r.needsSnapshot() || (syncedIndex == r.stalledIndex && syncedIndex < r.status.GetCommit()) {
+	if (!r.node.views.load().isEstablishedLeader() && r.isPoorLeader()) || r.needsSnapshot() || (syncedIndex == r.stalledIndex && syncedIndex < r.status.GetCommit()) {
 		r.stalledTickCount++
 	} else {
 		r.stalledTickCount, r.stalledIndex = 0, syncedIndex
@@ -161,6 +196,6 @@ func (r *replica) chooseSuccessor() uint64 {
 		return raft.None
 	}
 	return slices.MaxFunc(candidates, func(a, b reachablePeer) int {
-		return cmp.Or(cmp.Compare(progress[a.ID].Match, progress[b.ID].Match), cmp.Compare(a.appliedIndex, b.appliedIndex))
+		return cmp.Or(cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
 	}).ID
 }

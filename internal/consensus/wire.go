@@ -28,6 +28,8 @@ const (
 	frameReadResponse
 	frameConfirmRequest
 	frameConfirmResponse
+	// frameStepDown says that the leader of a term has lost its quorum.
+	frameStepDown
 )
 
 // signal is a message of this package's own protocols. The meaning of its
