@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
@@ -89,4 +90,32 @@ func TestGoldenFilesAreMySQLTranscripts(t *testing.T) {
 		}
 		require.Equal(t, readFile(t, getGoldenPath(path)), transcript)
 	}
+}
+
+// The stream must reproduce whatever the source accepts, on every MySQL version.
+func TestStreamReproducesAcceptedStatements(t *testing.T) {
+	server := mysqltest.Start(t, "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0")
+	for _, path := range listScripts(t) {
+		source, replica := newMySQLServer(t, server), newPlanServer(t)
+		replica.session.Origin, replica.session.ServerVersion = ddl.OriginStream, source.getVersion(t)
+		for _, statement := range readStatements(t, path) {
+			if source.execute(t, statement) != 0 {
+				continue
+			}
+			require.Zero(t, replica.execute(t, statement), statement)
+		}
+		actual := replica.listDefinitions(t)
+		for name, expected := range source.listDefinitions(t) {
+			if expected != actual[name] {
+				t.Errorf("%s", describeDifference(expected, actual[name]))
+			}
+		}
+	}
+}
+
+func (s *mysqlServer) getVersion(t *testing.T) int {
+	var major, minor, patch int
+	_, err := fmt.Sscanf(s.query(t, "SELECT VERSION()")[0][0], "%d.%d.%d", &major, &minor, &patch)
+	require.NoError(t, err)
+	return major*10000 + minor*100 + patch
 }

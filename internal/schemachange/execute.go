@@ -7,6 +7,7 @@
 package schemachange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,7 @@ type Request struct {
 	Session ddl.Session
 	SQL     string
 	// Base is committed with the change. Execute sets its Catalog, adds to its Counters and, for
-	// OriginClient, sets the SQL of its Statement. It must have no condition on the catalog version.
+	// OriginClient, sets its Statement. It must have no condition on the catalog version.
 	Base command.Transaction
 	// Evaluator may be nil; a statement that needs it is then refused.
 	Evaluator Evaluator
@@ -258,17 +259,26 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 		transaction.Counters = append(transaction.Counters, command.CounterAdvance{ID: counter.ID, Value: counter.Value})
 	}
 	if transaction.Origin == command.OriginClient {
-		statement := command.Statement{
-			Database: e.Session.Database, SQLMode: e.Session.SQLMode, Collation: e.Session.Collation,
-			ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
+		transaction.Statement = &command.Statement{
+			SQL: p.BinlogSQL, Database: e.Session.Database, SQLMode: e.Session.SQLMode, TimeZone: e.formatTimeZone(p),
+			Collation: e.Session.Collation, ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
 		}
-		if transaction.Statement != nil {
-			statement = *transaction.Statement
-		}
-		statement.SQL, transaction.Statement = p.BinlogSQL, &statement
 		if transaction.CommitTime.IsZero() && p.UsesTime {
 			transaction.CommitTime = e.Session.Time
 		}
 	}
 	return &transaction
+}
+
+// formatTimeZone returns the time_zone under which a replica repeats p. It names a zone only if an offset
+// will not do, because a replica without time zone tables stops at a name.
+func (e *execution) formatTimeZone(p plan) string {
+	now := e.Session.Time.In(cmp.Or(e.Session.TimeZone, time.UTC))
+	hasTimestamp := func(column catalog.Column) bool { return column.Type.Kind == catalog.KindTimestamp }
+	usesZone := slices.ContainsFunc(p.Change.PutTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.Columns, hasTimestamp) }) ||
+		(p.Work != nil && slices.ContainsFunc(p.Work.Old.Columns, hasTimestamp))
+	if start, end := now.ZoneBounds(); usesZone && !(start.IsZero() && end.IsZero()) {
+		return now.Location().String()
+	}
+	return now.Format("-07:00")
 }

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+	_ "time/tzdata"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +20,7 @@ import (
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
 )
 
 func TestParallelBuildSortsOnDisk(t *testing.T) {
@@ -188,4 +192,40 @@ func TestConcurrentStatementsAllCommit(t *testing.T) {
 	group.Wait()
 	require.Equal(t, make([]error, len(errs)), errs)
 	require.Len(t, h.readRows(), len(errs))
+}
+
+// statementRecorder is a statemachine.Observer that keeps the last statement for the binlog.
+type statementRecorder struct {
+	last atomic.Pointer[command.Statement]
+}
+
+func (*statementRecorder) Restore(*statemachine.State) error { return nil }
+func (*statementRecorder) Sync() error                       { return nil }
+
+func (r *statementRecorder) Observe(t *command.Transaction, _, _ *statemachine.State) error {
+	r.last.Store(new(*t.Statement))
+	return nil
+}
+
+func TestBinlogStatementCarriesTheSession(t *testing.T) {
+	recorder := &statementRecorder{}
+	h := &harness{Node: committest.StartWithOptions(t, statemachine.Options{Observer: recorder}), t: t}
+	h.epoch = h.WaitForEpoch(t)
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	require.NoError(t, err)
+	for _, c := range []struct {
+		sql      string
+		zone     *time.Location
+		expected string
+	}{
+		{"CREATE DATABASE d", nil, "+00:00"},
+		{"CREATE TABLE a (t datetime)", berlin, "+01:00"},
+		{"CREATE TABLE b (t timestamp)", berlin, "Europe/Berlin"},
+		{"CREATE TABLE c (t timestamp)", time.FixedZone("", -9000), "-02:30"},
+	} {
+		request := h.newRequest(c.sql)
+		request.Session.TimeZone, request.Session.Time = c.zone, time.Unix(1700000000, 0)
+		require.NoError(t, h.executeRequest(request))
+		require.Equal(t, &command.Statement{SQL: c.sql, Database: "d", SQLMode: strictSQLMode, TimeZone: c.expected}, recorder.last.Load())
+	}
 }
