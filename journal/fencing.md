@@ -54,3 +54,10 @@ abort skips the unfence when the settings are unchanged.
 Dropping the copy on `abort` would be the simple way to make the cluster writable without breaking P8. But an abort is likely
 just when the source is in trouble, and then the copy may be the only one. `abort` keeps data and position closed to writes, and
 `abort --discard` is a separate decision.
+
+## Moving the reverse stream to a new leader
+
+The first version ran `STOP REPLICA`, `CHANGE REPLICATION SOURCE`, `START REPLICA`. One run of the rollback test hung. When the
+old leader dies inside a transaction, MySQL's parallel applier waits 60 s for the rest before it stops.
+`TestReverseStreamMovesToNewLeaderInsideTransaction` reproduces that. Now only the receiver is stopped, and the applier rolls the
+partial transaction back by itself.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/accounts"
@@ -83,13 +84,9 @@ func (c channel) execute(ctx context.Context, statement string) error {
 	return c.conn.Execute(ctx, statement+" FOR CHANNEL "+catalog.QuoteString(c.name))
 }
 
-// stop and remove succeed if the channel does not exist.
-func (c channel) stop(ctx context.Context) error {
-	return ignoreMissingChannel(c.execute(ctx, "STOP REPLICA"))
-}
-
+// remove succeeds if the channel does not exist.
 func (c channel) remove(ctx context.Context) error {
-	if err := c.stop(ctx); err != nil {
+	if err := ignoreMissingChannel(c.execute(ctx, "STOP REPLICA")); err != nil {
 		return err
 	}
 	return ignoreMissingChannel(c.execute(ctx, "RESET REPLICA ALL"))
@@ -102,8 +99,8 @@ func ignoreMissingChannel(err error) error {
 	return err
 }
 
-// pointAt configures a stopped channel to connect to this node.
-func (c channel) pointAt(ctx context.Context, config *Config, user, password, position string) error {
+// pointAt configures a channel whose receiver is stopped to connect to this node.
+func (c channel) pointAt(ctx context.Context, config *Config, user, password string, options ...string) error {
 	host, port, err := net.SplitHostPort(config.SQLAddress)
 	if err != nil {
 		return err
@@ -114,8 +111,8 @@ func (c channel) pointAt(ctx context.Context, config *Config, user, password, po
 	}
 	// The password comes last: an error quotes only the start of a statement.
 	return c.execute(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_CONNECT_RETRY = 1, "+
-		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
-		catalog.QuoteString(host), port, encryption, position, catalog.QuoteString(user), catalog.QuoteString(password)))
+		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
+		catalog.QuoteString(host), port, strings.Join(append(options, encryption), ", "), catalog.QuoteString(user), catalog.QuoteString(password)))
 }
 
 // channelState is the state of a channel's receiver and applier.
@@ -173,7 +170,8 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 			err = fmt.Errorf("%w; the source account needs REPLICATION_SLAVE_ADMIN and RELOAD", err)
 		}
 	}()
-	if err := probe.remove(ctx); err != nil {
+	// An earlier migration may have left a stopped channel, and with it a relay log.
+	if err := errors.Join(probe.remove(ctx), channel{conn, reverseChannel}.remove(ctx)); err != nil {
 		return err
 	}
 	if err := probe.pointAt(ctx, &t.manager.config, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
@@ -214,10 +212,15 @@ func (t *term) refuseClusterOnlyTables() error {
 // away from a node that has failed.
 func (t *term) startReverseStream(ctx context.Context, session controlSession, current record) error {
 	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
-	if err := stream.stop(ctx); err != nil {
+	// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
+	var position []string
+	err := stream.execute(ctx, "STOP REPLICA IO_THREAD")
+	if source.GetErrorNumber(err) == errorNoSuchChannel {
+		position = []string{"SOURCE_AUTO_POSITION = 1"}
+	} else if err != nil {
 		return err
 	}
-	err := t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+	err = t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
 		if updated.Reverse == nil {
 			return errSuperseded
 		}
@@ -235,7 +238,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 			return err
 		}
 	}
-	if err := stream.pointAt(ctx, &t.manager.config, reverseUser, reverse.Password, "SOURCE_AUTO_POSITION = 1"); err != nil {
+	if err := stream.pointAt(ctx, &t.manager.config, reverseUser, reverse.Password, position...); err != nil {
 		return err
 	}
 	if err := stream.execute(ctx, "START REPLICA"); err != nil {

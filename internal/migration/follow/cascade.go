@@ -116,7 +116,7 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 		return fmt.Errorf("foreign key %s of table %s has no index", catalog.QuoteIdentifier(action.ForeignKey.Name), child.QualifiedName())
 	}
 	prefix := rowcodec.AppendIndexPrefix(nil, child, index, action.convertValues(before)...)
-	return r.visitCandidateRows(indexRange{child, index, prefix, prefix}, func(key, stored []byte) error {
+	return r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {
 		row, err := rowcodec.DecodeRow(nil, child, stored)
 		if err != nil || !bytes.HasPrefix(rowcodec.AppendRowPrefix(nil, child, index, row), prefix) {
 			return err

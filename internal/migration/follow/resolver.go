@@ -38,7 +38,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 	r.rows.filter = follower.options.Filter
 	r.rows.compileExpression = func(table *catalog.Table, column *catalog.Column) (expression, error) {
 		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database}
-		return r.options.Evaluator.Compile(r.epoch.Context(), session, table, column.Generated.Expression, column)
+		return r.options.Evaluator.Compile(r.rows.ctx, session, table, column.Generated.Expression, column)
 	}
 	if until := follower.options.Until; until != nil {
 		r.remainingCount = until.Subtract(position).Count()
@@ -47,6 +47,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 }
 
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
+	r.rows.ctx = ctx
 	r.startGeneration(1)
 	err := r.resolveGroups(ctx, reader)
 	r.discardLargeTransaction()

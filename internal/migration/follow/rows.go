@@ -2,6 +2,7 @@ package follow
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 
@@ -21,6 +22,8 @@ func (i *invalidation) Error() string {
 
 // rowResolver turns logged rows into changes of stored rows.
 type rowResolver struct {
+	// ctx is that of the connection. One logged row can cascade to any number of stored ones.
+	ctx     context.Context
 	catalog *catalog.Catalog
 	filter  Filter
 	changes writeSet
@@ -29,7 +32,7 @@ type rowResolver struct {
 	// lastRowIDs has the largest row ID assigned, by primary index ID.
 	lastRowIDs map[uint32]uint64
 	// searchStarts has, by row-hash prefix, where the last search for that row ended.
-	searchStarts map[string][]byte
+	searchStarts map[string]indexRange
 	// expressions caches the results of compileExpression for generated columns.
 	compileExpression func(*catalog.Table, *catalog.Column) (expression, error)
 	expressions       map[*catalog.Column]expression
@@ -71,6 +74,9 @@ func (r *rowResolver) getCoverage(table *catalog.Table) Coverage {
 
 // readRow returns the current row at key, or nil. logged may be nil.
 func (r *rowResolver) readRow(key []byte, logged *decodedRow) ([]byte, error) {
+	if r.ctx.Err() != nil {
+		return nil, context.Cause(r.ctx)
+	}
 	if row, isPending, err := r.changes.find(key); isPending || err != nil {
 		return row, err
 	}

@@ -20,6 +20,8 @@ type indexRange struct {
 	table         *catalog.Table
 	index         *catalog.Index
 	prefix, start []byte
+	// skipsApplied leaves out the entries of the view, which come before the pending ones in a search.
+	skipsApplied bool
 }
 
 func (s indexRange) getEnd() []byte { return rowcodec.AppendPrefixEnd(nil, s.prefix) }
@@ -33,11 +35,12 @@ func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err er
 	}
 	index := row.table.RowHashIndex()
 	prefix := rowcodec.AppendRowPrefix(nil, row.table, index, before)
-	for _, start := range [][]byte{r.searchStarts[string(prefix)], prefix} {
-		if start == nil {
-			continue
-		}
-		err := r.visitCandidateRows(indexRange{row.table, index, prefix, start}, func(candidateKey, candidate []byte) error {
+	ranges := []indexRange{r.searchStarts[string(prefix)], {table: row.table, index: index, prefix: prefix, start: prefix}}
+	if ranges[0].table != row.table {
+		ranges = ranges[1:]
+	}
+	for _, searched := range ranges {
+		err := r.visitCandidateRows(&searched, func(candidateKey, candidate []byte) error {
 			if column, err := findDifference(row.table, row.before, candidate); column != nil || err != nil {
 				return err
 			}
@@ -46,9 +49,10 @@ func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err er
 		})
 		if errors.Is(err, errRowFound) {
 			if r.searchStarts == nil || len(r.searchStarts) == maxSearchStartCount {
-				r.searchStarts = map[string][]byte{}
+				r.searchStarts = map[string]indexRange{}
 			}
-			r.searchStarts[string(prefix)] = slices.Concat(prefix, key[rowcodec.IndexPrefixSize:])
+			searched.start = slices.Concat(prefix, key[rowcodec.IndexPrefixSize:])
+			r.searchStarts[string(prefix)] = searched
 			return key, stored, nil
 		}
 		if err != nil {
@@ -59,8 +63,9 @@ func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err er
 }
 
 // visitCandidateRows calls visit with the current version of at least every copied row that has an
-// entry in searched. A row may be visited twice, and visit may change rows.
-func (r *rowResolver) visitCandidateRows(searched indexRange, visit func(key, row []byte) error) error {
+// entry in searched. A row may be visited twice, and visit may change rows. searched.skipsApplied
+// becomes true when the view's entries are exhausted.
+func (r *rowResolver) visitCandidateRows(searched *indexRange, visit func(key, row []byte) error) error {
 	visitKey := func(key []byte) error {
 		if !r.isCopied(searched.table, key) {
 			return nil
@@ -71,13 +76,16 @@ func (r *rowResolver) visitCandidateRows(searched indexRange, visit func(key, ro
 		}
 		return visit(key, row)
 	}
-	err := visitRange(r.view, searched.start, searched.getEnd(), func(entry storage.Iterator) error {
-		return searched.visitRowKey(entry, visitKey)
-	})
-	if err != nil {
-		return err
+	if !searched.skipsApplied {
+		err := visitRange(r.view, searched.start, searched.getEnd(), func(entry storage.Iterator) error {
+			return searched.visitRowKey(entry, visitKey)
+		})
+		if err != nil {
+			return err
+		}
+		searched.start, searched.skipsApplied = searched.prefix, true
 	}
-	return r.changes.visitCandidates(searched, visitKey)
+	return r.changes.visitCandidates(*searched, visitKey)
 }
 
 // visitRange calls visit with an iterator at each key of [lower, upper).

@@ -44,7 +44,7 @@ func (f *Follower) getTimeZone(ctx context.Context, name string) (*time.Location
 // zone SYSTEM, and the source knows it only by an ambiguous abbreviation.
 func readTimeZone(ctx context.Context, conn *source.Conn, name string) (*time.Location, error) {
 	const first, dayCount = secondsPerDay, math.MaxInt32/secondsPerDay - 1
-	if err := conn.Execute(ctx, fmt.Sprint("SET SESSION cte_max_recursion_depth = ", dayCount)); err != nil {
+	if err := conn.Execute(ctx, fmt.Sprint("SET SESSION cte_max_recursion_depth = ", dayCount+1)); err != nil {
 		return nil, err
 	}
 	probe := zoneProbe{conn: conn, name: name}

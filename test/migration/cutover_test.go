@@ -1,0 +1,212 @@
+package migration_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/workload"
+)
+
+// traffic is the freight workload, on clients that have the addresses of the source and of all nodes.
+type traffic struct {
+	dataset *workload.Dataset
+	ledger  *workload.Ledger
+	run     *workload.Run
+}
+
+func (k *takeover) startTraffic() *traffic {
+	dataset := workload.NewDataset(1, 1<<20)
+	require.NoError(k.t, dataset.Populate(k.t.Context(), k.sourceEndpoint, func(int) {}))
+	started := &traffic{dataset: dataset, ledger: workload.NewLedger(dataset)}
+	endpoints := append([]sqlclient.Endpoint{k.sourceEndpoint}, k.Endpoints()...)
+	started.run = dataset.Start(k.t.Context(), started.ledger, workload.Options{Endpoints: endpoints, ClientCount: 4, Rate: 100})
+	k.t.Cleanup(started.run.Stop)
+	return started
+}
+
+func (r *traffic) waitForCommits(t *testing.T) {
+	t.Helper()
+	target := r.ledger.AcknowledgedCount() + 20
+	clustertest.WaitUntil(t, func() error {
+		if count := r.ledger.AcknowledgedCount(); count < target {
+			return fmt.Errorf("%d transactions are acknowledged, expected %d", count, target)
+		}
+		return nil
+	})
+}
+
+// requireExactlyOnce stops the traffic. Each endpoint must have every acknowledged transaction once, and no refused one.
+func (r *traffic) requireExactlyOnce(t *testing.T, endpoints ...sqlclient.Endpoint) {
+	t.Helper()
+	r.waitForCommits(t)
+	r.run.Stop()
+	for _, endpoint := range endpoints {
+		_, err := r.dataset.Check(clustertest.NewContext(t), endpoint, r.ledger.History())
+		require.NoError(t, err, endpoint.Address)
+	}
+}
+
+// P8: a write that the source accepted after the cluster's first would be missing on the cluster.
+func TestCutoverCompletesAfterLeaderCrashAtEachStep(t *testing.T) {
+	t.Parallel()
+	for _, crashPoint := range []string{"cutover-before-fence", "cutover-after-fence", "cutover-before-enable", "cutover-after-enable"} {
+		t.Run(crashPoint, func(t *testing.T) {
+			k := newUpstreamTakeover(t, 3)
+			k.createLedger()
+			clients := k.startTraffic()
+			k.follow()
+			leader := k.Leader()
+			k.armFailpoint(crashPoint, "")
+			output := k.RunCLI("migrate", "cutover", "--timeout", "2m")
+			require.Contains(t, output, "no reverse stream")
+			k.waitForFailpoint(crashPoint)
+			clustertest.Restart(t, leader)
+			k.requireOnlyClusterWritable()
+			clients.requireExactlyOnce(t, k.Endpoints()...)
+		})
+	}
+}
+
+// The successor finds the attempt expired, and dies too while it unfences the source.
+func TestExpiredCutoverUnfencesSourceAfterCrashes(t *testing.T) {
+	t.Parallel()
+	for _, crashPoint := range []string{"before-unfence", "after-unfence"} {
+		t.Run(crashPoint, func(t *testing.T) {
+			k := newUpstreamTakeover(t, 3)
+			k.createLedger()
+			k.follow()
+			k.expireFencedAttempt(func() { k.armFailpoint(crashPoint, "") })
+			k.waitForFailpoint(crashPoint)
+			clustertest.WaitUntil(t, func() error { return k.Up(t.Context()) })
+
+			require.Contains(t, k.waitForPhase(migration.PhaseFollowing).CutoverFailure, "timeout")
+			k.StartNodes()
+			k.requireOnlySourceWritable()
+			k.requireCaughtUp()
+			k.RunCLI("migrate", "cutover")
+			k.requireOnlyClusterWritable()
+		})
+	}
+}
+
+// expireFencedAttempt kills the whole cluster while the source is fenced, calls beforeRestart, and
+// starts the cluster after the attempt's timeout.
+func (k *takeover) expireFencedAttempt(beforeRestart func()) {
+	const timeout = 5 * time.Second
+	leader := k.Leader()
+	k.armFailpoint("cutover-after-fence", failpoint.StopAction)
+	followers := k.Followers()
+	// CallNode does not repeat the request, as the CLI would.
+	go admin.CutOver.CallNode(k.t.Context(), leader.Endpoint, migration.CutoverRequest{Timeout: timeout}) //nolint:errcheck // The node dies.
+	// Without a quorum no successor can complete the attempt.
+	k.waitForFailpoint("cutover-after-fence")
+	expiry := time.After(timeout)
+	for _, node := range append(followers, leader) {
+		require.NoError(k.t, node.Kill(k.t.Context()))
+	}
+	require.EqualValues(k.t, errorReadOnly, tryWrite(k.t, k.source))
+	<-expiry
+	beforeRestart()
+	for _, node := range k.Nodes {
+		require.NoError(k.t, node.Start(k.t.Context()))
+	}
+}
+
+// A leader is paused after it has decided to unfence. When it wakes, a later attempt has completed.
+func TestPausedLeaderCannotUnfenceAfterCutover(t *testing.T) {
+	k := newUpstreamTakeover(t, 3)
+	k.createLedger()
+	k.follow()
+	k.expireFencedAttempt(func() { k.armFailpoint("before-unfence", failpoint.StopAction) })
+	k.waitForFailpoint("before-unfence")
+	k.waitForPhase(migration.PhaseFollowing)
+	k.RunCLI("migrate", "cutover")
+
+	for _, node := range k.Nodes {
+		require.NoError(t, node.Signal(syscall.SIGCONT))
+	}
+	for _, node := range k.Nodes {
+		clustertest.WaitUntil(t, func() error {
+			status, err := admin.GetStatus.CallNode(t.Context(), node.Endpoint, admin.Empty{})
+			if err == nil && status.Migration.Phase != migration.PhaseCompleted {
+				return fmt.Errorf("node %s is in phase %s", node.Address, status.Migration.Phase)
+			}
+			return err
+		})
+	}
+	k.requireOnlyClusterWritable()
+}
+
+func TestCutoverIsFinal(t *testing.T) {
+	k := newUpstreamTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	applied := k.readAppliedSet()
+	k.RunCLI("migrate", "cutover")
+	k.requireRefusal("phase completed", "migrate", "resume")
+	k.requireRefusal("the cutover has completed", "migrate", "abort", "--discard")
+	k.requireRefusal("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+
+	k.execute("SET GLOBAL super_read_only = OFF", "SET GLOBAL read_only = OFF", "INSERT INTO entries (note) VALUES ('late')")
+	clustertest.Restart(t, k.Nodes[0])
+	k.RunCLI("migrate", "finish")
+	require.Equal(t, applied.String(), k.readAppliedSet().String())
+	require.Equal(t, "0", queryValue(t, k.connect(k.Nodes[0]), "SELECT COUNT(*) FROM entries"))
+}
+
+func TestTransactionOpenAtTheFenceCannotCommit(t *testing.T) {
+	checkTransactionOpenAtTheFence(t, newUpstreamTakeover(t, 1))
+}
+
+func checkTransactionOpenAtTheFence(t *testing.T, k *takeover) {
+	k.createLedger()
+	k.follow()
+	session := k.openSession(k.source)
+	executeOn(t, session, "BEGIN", "INSERT INTO entries (note) VALUES ('open')")
+	k.RunCLI("migrate", "cutover")
+	_, err := session.ExecContext(t.Context(), "COMMIT")
+	require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(err), err)
+	k.requireSameData()
+}
+
+func TestCutoverTakesOverAutoIncrement(t *testing.T) {
+	checkAutoIncrementHandover(t, newUpstreamTakeover(t, 1))
+}
+
+func checkAutoIncrementHandover(t *testing.T, k *takeover) {
+	k.createLedger()
+	k.follow()
+	k.writeEntries(k.source, 10)
+	// The binlog shows nothing of the value 11.
+	k.execute("DELETE FROM entries WHERE id > 5", "BEGIN", "INSERT INTO entries (note) VALUES ('rolled back')", "ROLLBACK",
+		"SET GLOBAL sql_mode = 'ANSI_QUOTES'", "SET GLOBAL time_zone = '+03:00'")
+	k.RunCLI("migrate", "cutover")
+	pool := k.connect(k.Nodes[0])
+	require.Zero(t, tryWrite(t, pool))
+	require.Equal(t, "12", queryValue(t, pool, "SELECT MAX(id) FROM entries"))
+	require.Equal(t, "ANSI_QUOTES +03:00", queryValue(t, pool, "SELECT CONCAT(@@sql_mode, ' ', @@time_zone)"))
+}
+
+func TestExternalFenceIsChecked(t *testing.T) {
+	k := newUpstreamTakeover(t, 1)
+	k.createLedger()
+	clients := k.startTraffic()
+	k.follow()
+	k.requireRefusal("the source is not fenced", "migrate", "cutover", "--external-fence")
+	k.requireOnlySourceWritable()
+
+	k.execute("SET GLOBAL super_read_only = ON")
+	k.RunCLI("migrate", "cutover", "--external-fence")
+	clients.requireExactlyOnce(t, k.Endpoints()...)
+}

@@ -1,0 +1,230 @@
+//go:build mysql
+
+package migration_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+	"github.com/transload/transload/internal/testenv/proxy"
+	"github.com/transload/transload/internal/workload"
+)
+
+func TestTransactionOpenAtTheFenceCannotCommitOnMySQL(t *testing.T) {
+	checkTransactionOpenAtTheFence(t, newMySQLTakeover(t, 1))
+}
+
+func TestCutoverTakesOverAutoIncrementFromMySQL(t *testing.T) {
+	checkAutoIncrementHandover(t, newMySQLTakeover(t, 1))
+}
+
+// super_read_only stops neither XA PREPARE nor XA COMMIT.
+func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.execute("XA START 'prepared'", "INSERT INTO entries (note) VALUES ('prepared')", "XA END 'prepared'", "XA PREPARE 'prepared'")
+	k.requireRefusal("XA", "migrate", "cutover", "--timeout", "3s")
+	k.requireOnlySourceWritable()
+
+	open := k.openSession(k.source)
+	executeOn(t, open, "XA START 'open'", "INSERT INTO entries (note) VALUES ('open')", "XA END 'open'")
+	wait := k.startCLI("migrate", "cutover", "--timeout", "2m")
+	k.waitForSourceFence()
+	k.execute("XA COMMIT 'prepared'")
+	output, err := wait()
+	require.NoError(t, err, output)
+	_, err = open.ExecContext(t.Context(), "XA PREPARE 'open'")
+	require.Error(t, err)
+	k.requireSameData()
+}
+
+func (k *takeover) waitForSourceFence() {
+	clustertest.WaitUntil(k.t, func() error {
+		if queryValue(k.t, k.source, "SELECT @@global.super_read_only") != "1" {
+			return errors.New("the source is not fenced")
+		}
+		return nil
+	})
+}
+
+// The source is down when the attempt is aborted, and it comes back fenced.
+func TestAbortIsRetriedUntilTheSourceIsUnfenced(t *testing.T) {
+	t.Parallel()
+	server := mysqltest.Start(t, "--persisted-globals-load=ON")
+	k := newTakeover(t, server.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	k.execute("XA START 'x'", "INSERT INTO entries (note) VALUES ('x')", "XA END 'x'", "XA PREPARE 'x'")
+	waitForCutover := k.startCLI("migrate", "cutover", "--timeout", "2m")
+	k.waitForSourceFence()
+	server.Kill()
+	waitForAbort := k.startCLI("migrate", "abort")
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.Phase == migration.PhaseUnfencing && status.RetryError != ""
+	})
+
+	require.NoError(t, server.Restart(t.Context()))
+	output, err := waitForAbort()
+	require.NoError(t, err, output)
+	output, err = waitForCutover()
+	require.Error(t, err)
+	require.Contains(t, output, "migrate abort")
+	k.source = server.Connect(t, database)
+	k.requireOnlySourceWritable()
+	k.requireCaughtUp()
+}
+
+func TestCutoverWithoutPrivilegeLeavesTheSourceWritable(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE USER managed IDENTIFIED BY 'managed-password'",
+		"GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, LOCK TABLES, PROCESS, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO managed")
+	k.sourceEndpoint.User, k.sourceEndpoint.Password = "managed", "managed-password"
+	k.follow()
+	k.requireRefusal("--no-reverse-stream", "migrate", "cutover")
+	k.requireRefusal("--external-fence", "migrate", "cutover", "--no-reverse-stream")
+	k.requireOnlySourceWritable()
+
+	k.execute("SET GLOBAL super_read_only = ON")
+	k.RunCLI("migrate", "cutover", "--no-reverse-stream", "--external-fence")
+	k.requireSameData()
+	k.requireOnlyClusterWritable()
+	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+}
+
+// Clients write throughout, to whichever side accepts.
+func TestRollbackAfterLeaderKillsLosesNothing(t *testing.T) {
+	k := newMySQLTakeover(t, 5)
+	// The source must never execute these.
+	clustertest.Execute(t, clustertest.Connect(t, k.Leader().Endpoint, ""), "CREATE DATABASE shop", "DROP DATABASE shop")
+	k.createLedger()
+	k.execute("CREATE TABLE notes (id INT PRIMARY KEY, entry_id BIGINT, FOREIGN KEY (entry_id) REFERENCES entries (id) ON DELETE CASCADE)",
+		"INSERT INTO entries VALUES (1, 'a'), (2, 'b')", "INSERT INTO notes VALUES (1, 1), (2, 2)")
+	clients := k.startTraffic()
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	require.True(t, k.Status().Migration.Cutover.ReverseStream)
+	k.requireOnlyClusterWritable()
+	clustertest.Execute(t, k.connect(k.Leader()), "DELETE FROM entries WHERE id = 1", "ALTER TABLE notes ADD COLUMN body TEXT",
+		"UPDATE notes SET body = 'after the cutover'", "CREATE TABLE added (id INT PRIMARY KEY)", "INSERT INTO added VALUES (1)")
+	for range 2 {
+		clients.waitForCommits(t)
+		k.KillLeader()
+		clients.waitForCommits(t)
+		require.EqualValues(t, errorReadOnly, tryWrite(t, k.source))
+		k.StartNodes()
+	}
+
+	for _, crashPoint := range []string{"rollback-before-drain", "rollback-after-drain"} {
+		k.armFailpoint(crashPoint, "")
+	}
+	k.RunCLI("migrate", "rollback", "--timeout", "2m")
+	k.waitForFailpoint("rollback-after-drain")
+	k.StartNodes()
+	k.requireSameData()
+	k.requireOnlySourceWritable()
+	clients.requireExactlyOnce(t, k.sourceEndpoint)
+	k.requireNoReplicationChannel()
+
+	// Each side accepted writes only in its own periods: source, cluster, source.
+	var clusterStart, clusterEnd time.Time
+	acknowledged := clients.ledger.History().Filter(func(record workload.Record) bool { return record.Outcome == workload.Acknowledged })
+	for _, record := range acknowledged.Filter(func(record workload.Record) bool { return record.Address != k.sourceEndpoint.Address }) {
+		if clusterStart.IsZero() || record.End.Before(clusterStart) {
+			clusterStart = record.End
+		}
+		if record.Start.After(clusterEnd) {
+			clusterEnd = record.Start
+		}
+	}
+	require.True(t, clusterEnd.After(clusterStart))
+	require.Empty(t, acknowledged.Filter(func(record workload.Record) bool {
+		return record.Address == k.sourceEndpoint.Address && record.Start.After(clusterStart) && record.End.Before(clusterEnd)
+	}))
+
+	// A second takeover starts from scratch.
+	k.RunCLI("migrate", "abort", "--discard")
+	k.follow()
+	k.requireCaughtUp()
+	k.RunCLI("migrate", "cutover")
+	k.requireOnlyClusterWritable()
+	k.RunCLI("migrate", "rollback")
+	k.requireSameData()
+}
+
+func (k *takeover) requireNoReplicationChannel() {
+	channels, err := sqlclient.QueryColumn(k.t.Context(), k.source, "SELECT CHANNEL_NAME FROM performance_schema.replication_connection_configuration")
+	require.NoError(k.t, err)
+	require.Empty(k.t, channels)
+}
+
+func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	pool := k.connect(k.Nodes[0])
+
+	// The applier waits for this lock, so the rollback's drain times out.
+	blocker := k.openSession(k.source)
+	executeOn(t, blocker, "LOCK TABLES entries READ")
+	k.writeEntries(pool, 3)
+	k.requireRefusal("the cluster accepts writes again", "migrate", "rollback", "--timeout", "2s")
+	executeOn(t, blocker, "UNLOCK TABLES")
+	k.requireOnlyClusterWritable()
+
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.ReverseStream != nil && status.ReverseStream.Running && readExecutedSet(t, k.source).ContainsSet(readExecutedSet(t, pool))
+	})
+	k.requireSameData()
+	k.RunCLI("migrate", "finish")
+	k.requireNoReplicationChannel()
+	k.requireOnlyClusterWritable()
+	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+}
+
+// The leader dies when the source has received only the start of a transaction.
+func TestReverseStreamMovesToNewLeaderInsideTransaction(t *testing.T) {
+	k := newMySQLTakeover(t, 3)
+	k.execute("CREATE TABLE files (id INT PRIMARY KEY, content MEDIUMBLOB)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	leader := k.Leader()
+	link, err := proxy.Start(leader.Address)
+	require.NoError(t, err)
+	t.Cleanup(link.Close)
+	link.SetCondition(proxy.FromTarget, proxy.Condition{Delay: 50 * time.Millisecond})
+	_, port, _ := strings.Cut(link.Address(), ":")
+	k.execute("STOP REPLICA IO_THREAD", "CHANGE REPLICATION SOURCE TO SOURCE_PORT = "+port+" FOR CHANNEL 'transload'", "START REPLICA")
+
+	session := k.openSession(k.connect(leader))
+	executeOn(t, session, "BEGIN")
+	for id := range 100 {
+		executeOn(t, session, fmt.Sprintf("INSERT INTO files VALUES (%d, REPEAT('x', 200000))", id))
+	}
+	executeOn(t, session, "COMMIT")
+	uncommitted := k.openSession(k.source)
+	executeOn(t, uncommitted, "SET transaction_isolation = 'READ-UNCOMMITTED'")
+	clustertest.WaitUntil(t, func() error {
+		if queryValue(t, uncommitted, "SELECT COUNT(*) FROM files") == "0" {
+			return errors.New("the source has not begun the transaction")
+		}
+		return nil
+	})
+	require.Equal(t, "0", queryValue(t, k.source, "SELECT COUNT(*) FROM files"))
+	k.KillLeader()
+	link.DropConnections()
+
+	k.RunCLI("migrate", "rollback")
+	require.Equal(t, "100", queryValue(t, k.source, "SELECT COUNT(*) FROM files"))
+}
