@@ -127,7 +127,7 @@ func measureLatency(ctx context.Context, b *benchmark) error {
 		var writes, reads sysbenchReport
 		group, groupContext := errgroup.WithContext(ctx)
 		group.Go(func() (err error) {
-			reads, err = b.runSysbench(groupContext, readers, "oltp_point_select", "uniform", readerCount, readRate, b.formatTimeOption(), "--thread-init-timeout=120")
+			reads, err = b.runSysbench(groupContext, readers, "oltp_point_select", "uniform", readerCount, readRate, b.formatTimeOption())
 			return err
 		})
 		group.Go(func() (err error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/commit/committest"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/follow"
 	"github.com/transload/transload/internal/migration/load"
@@ -61,7 +62,17 @@ func newFixture(t *testing.T, server *mysqltest.Server) *fixture {
 // resetNode replaces the node with an empty one that is ready to load.
 func (f *fixture) resetNode() {
 	f.node = committest.Start(f.t)
-	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Gate: &command.Gate{Mode: command.GateLoading}}))
+	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Gate: &command.Gate{Mode: command.GateLoading, Databases: []string{f.database}}}))
+	f.createClientTable()
+}
+
+// createClientTable stands for a client that uses another database during the load, which must ignore it.
+func (f *fixture) createClientTable() {
+	for _, statement := range []string{"CREATE DATABASE other", "CREATE TABLE other.client (id INT PRIMARY KEY)"} {
+		result, err := ddl.Plan(f.getEpoch().State().Catalog, ddl.Session{}, statement)
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Catalog: result.Change}))
+	}
 }
 
 func (f *fixture) getEpoch() *commit.Epoch { return f.node.WaitForEpoch(f.t) }
@@ -106,6 +117,7 @@ func (f *fixture) tryLoad(ctx context.Context, options load.Options) error {
 func (f *fixture) load(options load.Options) {
 	f.t.Helper()
 	require.NoError(f.t, f.tryLoad(f.ctx, options))
+	require.NotNil(f.t, f.node.Machine.State().Catalog.Table("other", "client"))
 	require.Equal(f.t, command.GateFollowing, f.node.Machine.State().Gate.Mode)
 }
 
@@ -124,6 +136,7 @@ func (f *fixture) countCopiedRows() (rowCount int64) {
 	tables, err := load.ReadProgress(f.node.Machine.State())
 	require.NoError(f.t, err)
 	for _, table := range tables {
+		require.Equal(f.t, f.database, table.Database)
 		rowCount += table.CopiedRows
 	}
 	return rowCount

@@ -31,6 +31,7 @@ func TestInProcess(t *testing.T) {
 		{"PreparedXADefersTheFirstSnapshot", testPreparedXADefersTheFirstSnapshot},
 		{"ObjectsCountersAccountsAndSettings", testObjectsCountersAccountsAndSettings},
 		{"AccountWithoutTheGlobalLock", testAccountWithoutTheGlobalLock},
+		{"SourceRestartKeepsCopiedRanges", testSourceRestartKeepsCopiedRanges},
 		{"TLS", testTLS},
 		{"VerifyNamesDifferences", testVerifyNamesDifferences},
 		{"Mysqldump", testMysqldump},

@@ -138,6 +138,11 @@ func testPreflightNamesEachProblem(f *fixture) {
 	require.Regexp(f.t, "warning: account .*root", text)
 	require.NotContains(f.t, text, "answers")
 
+	f.execute("CREATE TABLE fresh (id INT PRIMARY KEY, filler TEXT) STATS_AUTO_RECALC=0")
+	f.insertSeries("fresh", "n, REPEAT('x', 1000)", 5000)
+	report, _ = run(preflight.Options{})
+	require.InEpsilon(f.t, 5e6, report.EstimatedBytes, 0.5, "size of a table whose statistics are stale")
+
 	f.execute("CREATE TABLE plain (a INT) ENGINE=MyISAM", "CREATE TABLE words (a TEXT, FULLTEXT (a))", "CREATE TABLE thai (a CHAR(1) CHARACTER SET tis620)",
 		"CREATE TABLE moods (a ENUM('😀'))", "INSERT INTO moods VALUES (1)",
 		"CREATE DATABASE elsewhere", "CREATE TABLE elsewhere.parent (id INT PRIMARY KEY)",

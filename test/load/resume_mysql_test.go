@@ -40,14 +40,18 @@ var keyShapes = []struct{ columns, key, values string }{
 	{"a INT", "KEY (a)", "n % 100"},
 }
 
-// Rows are inserted, moved between keys and deleted while the copied ranges grow (pitfall 21).
-func testKeyShapesSurviveRenewalsAndLeaderChanges(f *fixture) {
-	const rowCount = 1500
+func (f *fixture) createKeyShapeTables(rowCount int) {
 	for i, shape := range keyShapes {
 		columns := strings.ReplaceAll(shape.columns+", ", ", b", " NOT NULL, b")
 		f.execute(fmt.Sprintf("CREATE TABLE k%d (%s NOT NULL, origin INT, counter INT, %s, KEY (origin))", i, strings.TrimSuffix(columns, ", "), shape.key))
 		f.insertSeries(fmt.Sprint("k", i), shape.values+", n, 0", rowCount)
 	}
+}
+
+// Rows are inserted, moved between keys and deleted while the copied ranges grow (pitfall 21).
+func testKeyShapesSurviveRenewalsAndLeaderChanges(f *fixture) {
+	const rowCount = 1500
+	f.createKeyShapeTables(rowCount)
 	stopWriters := f.startWriters(func(sequence int64) string {
 		i, n := sequence%int64(len(keyShapes)), sequence*7919%(2*rowCount)+1
 		switch sequence / int64(len(keyShapes)) % 4 {
@@ -190,4 +194,17 @@ func testReadErrorIsNotTheEndOfATable(f *fixture) {
 		require.NoError(f.t, wait())
 		f.requireEqual()
 	}
+}
+
+func testSourceRestartKeepsCopiedRanges(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, filler TEXT)")
+	f.insertSeries("t", "n, REPEAT('x', 1000)", 2000)
+	release := f.startBlockedLoad(f.ctx)
+	// The copy of row 1 keeps the old value only if its range is not read again.
+	f.execute("SET sql_log_bin = 0", "UPDATE t SET filler = '' WHERE id = 1", "SET sql_log_bin = 1")
+	require.NoError(f.t, f.server.Restart(f.ctx))
+	f.pool = f.server.Connect(f.t, f.database)
+	f.execute("INSERT INTO t VALUES (0, 'below'), (5000, 'above')")
+	require.NoError(f.t, release())
+	require.Equal(f.t, []string{"`" + f.database + "`.`t`: row (id=1) differs in filler"}, f.verify().ListDifferences())
 }

@@ -108,10 +108,32 @@ func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSumma
 			table.RowCount, _ = strconv.ParseInt(row[3], 10, 64)
 			table.DataBytes, _ = strconv.ParseInt(row[4], 10, 64)
 			table.IndexBytes, _ = strconv.ParseInt(row[5], 10, 64)
+			if err := c.correctStaleSize(ctx, &table); err != nil {
+				return nil, err
+			}
 			tables = append(tables, table)
 		}
 	}
 	return tables, nil
+}
+
+// correctStaleSize estimates the size from some rows if the reported one is too small to be true.
+// InnoDB updates the row count at once, but the size only some seconds after a large change.
+func (c *Conn) correctStaleSize(ctx context.Context, table *TableSummary) error {
+	const rowOverheadBytes = 18
+	if c.isTransload || table.DataBytes >= table.RowCount*rowOverheadBytes {
+		return nil
+	}
+	var rowCount, byteCount int64
+	err := c.VisitRows(ctx, "SELECT * FROM "+table.QualifiedName()+" LIMIT 100", func(cells [][]byte) error {
+		rowCount++
+		for _, cell := range cells {
+			byteCount += int64(len(cell))
+		}
+		return nil
+	})
+	table.DataBytes = table.RowCount * (rowOverheadBytes + byteCount/max(1, rowCount))
+	return err
 }
 
 // QualifiedName returns `database`.`table`.
