@@ -14,7 +14,11 @@ import (
 // droppedRules are the analyzer rules that never run. journal/sql-engine.md has an example for each wrong one.
 var droppedRules = []string{
 	// Wrong results: these fold constants, hash and order values by go-mysql-server's comparison, or remove needed sorts.
-	"simplifyFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",
+	"simplifyFilters", "pushNotFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",
+	// Replaced by checkGrouping. The stock rule matches columns by name and knows few functional dependencies.
+	"validateGroupBy",
+	// Each expression checks the column counts of its own operands, and rewriteAnalyzedNode those of the nodes.
+	"validateOperands",
 	// Replaced by the access planner, whose ranges can depend on parameters.
 	"applyIndexesFromOuterScope", "insertTopNNodes", "validateOffsetAndLimit",
 	// Replaced by the executors of INSERT, UPDATE and DELETE.
@@ -81,6 +85,11 @@ func prependStep(step func(*sql.Context, sql.Node) (sql.Node, error), apply anal
 // Analyze turns a bound plan into an executable one. It runs the batches itself, because the stock entry point switches to
 // fixed lists of rules for simple statements. The selector keeps dropped rules out of those lists in nested analyses.
 func (a *Analyzer) Analyze(ctx *sql.Context, node sql.Node, flags *sql.QueryFlags) (sql.Node, error) {
+	if GetState(ctx).Mode.OnlyFullGroupBy && flags.IsSet(sql.QFlagAggregation) {
+		if err := checkGrouping(ctx, node); err != nil {
+			return nil, err
+		}
+	}
 	node, err := BoundRewriter.RewritePlan(ctx, node)
 	for i := 0; i < len(a.Batches) && err == nil; i++ {
 		node, _, err = a.Batches[i].Eval(ctx, a.Analyzer, node, nil, func(id analyzer.RuleId) bool { return !a.isDropped[id] }, flags)

@@ -1,214 +1,183 @@
 package mysqlcompat
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"math"
+	"slices"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/builtin"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
-	"github.com/transload/transload/internal/rowcodec/binaryjson"
-	"github.com/transload/transload/internal/sqlerror"
 )
 
-// Comparator orders the values of a left and a right expression by MySQL's rules. Filters, index ranges, sorting, grouping and
-// hash joins all derive from it, so they agree. Text is compared with the weights that index keys use.
+// Comparator compares the values of two expressions as MySQL's comparison operators do.
 type Comparator struct {
-	class       class
-	left, right sql.Type
-	// text describes the strings of classString.
-	text catalog.Type
+	exact       *builtin.Comparator
+	left, right *sqlvalue.Type
 }
 
-// NewComparator returns the comparator for left and right, which are not rows. operation names it in errors.
-func NewComparator(ctx *sql.Context, operation string, left, right sql.Expression) (comparator Comparator, err error) {
-	comparator = Comparator{left: left.Type(ctx), right: right.Type(ctx)}
-	if comparator.class = chooseClass(classify(comparator.left), classify(comparator.right)); comparator.class == classString {
-		comparator.text.Kind = catalog.KindVarChar
-		if comparator.text.Collation, err = resolveCollation(ctx, operation, left, right); comparator.text.Collation == catalog.CollationBinary {
-			comparator.text.Kind = catalog.KindVarBinary
-		}
+// NewComparator returns the comparator of left and right, or error 1267 if their collations conflict.
+func NewComparator(ctx *sql.Context, operation string, left, right sql.Expression) (Comparator, error) {
+	arguments, err := describeArguments(ctx, left, right)
+	if err != nil {
+		return Comparator{}, err
 	}
-	return comparator, err
+	exact, err := builtin.NewComparator(&GetState(ctx).Settings, operation, arguments[0], arguments[1])
+	return Comparator{exact, arguments[0].Type, arguments[1].Type}, err
 }
 
-// newOrdering returns the comparator that sorts and groups the values of e. ENUM and SET sort by their numbers.
-func newOrdering(ctx *sql.Context, e sql.Expression) Comparator {
-	comparator, _ := NewComparator(ctx, "", e, e) // An expression's collation never conflicts with itself.
-	if hasLabels(comparator.left) {
-		comparator.class = classInteger
+// ComparesPairwise reports whether BETWEEN or IN compares its first operand with each other one as a single comparison would.
+func ComparesPairwise(ctx *sql.Context, operands ...sql.Expression) bool {
+	operandTypes := make([]*sqlvalue.Type, len(operands))
+	for i, operand := range operands {
+		operandTypes[i] = GetType(operand.Type(ctx))
 	}
-	return comparator
-}
-
-// chooseClass deviates from MySQL in one case: MySQL compares an exact number with a string as DOUBLE, unless the string is a
-// constant that fits the column. Comparing as DECIMAL gives the same result in both cases up to 2^53.
-func chooseClass(left, right class) class {
-	low, high := min(left, right), max(left, right)
-	switch {
-	case low == classNull, low == high:
-		return high
-	case high == classString && low != classDouble:
-		return classDecimal
-	case high == classString:
-		return classDouble
-	case low == classDateTime && high == classTime:
-		return classDateTime
+	settings := &GetState(ctx).Settings
+	joint, err := settings.NewComparison("", operandTypes...)
+	isExact := func(t *sqlvalue.Type) bool {
+		return t.Class() == sqlvalue.ClassInteger || t.Class() == sqlvalue.ClassDecimal
 	}
-	return high
+	return err == nil && !slices.ContainsFunc(operandTypes[1:], func(t *sqlvalue.Type) bool {
+		pair, err := settings.NewComparison("", operandTypes[0], t)
+		isSame := pair.Type.Class() == joint.Type.Class() && pair.Type.Collation == joint.Type.Collation || isExact(pair.Type) && isExact(joint.Type)
+		return err != nil || !isSame && t.Kind != sqlvalue.KindNull
+	})
 }
 
 // Compare orders two values that are not NULL.
 func (c *Comparator) Compare(ctx *sql.Context, left, right any) (int, error) {
-	switch c.class {
-	case classInteger:
-		return toInteger(ctx, left, c.left).compare(toInteger(ctx, right, c.right)), nil
-	case classDecimal:
-		return toDecimal(ctx, left, c.left).Cmp(toDecimal(ctx, right, c.right)), nil
-	case classDouble:
-		return cmp.Compare(toDouble(ctx, left, c.left), toDouble(ctx, right, c.right)), nil
-	case classString:
-		if left, ok := left.(string); ok && left == right {
-			return 0, nil
-		}
+	state := GetState(ctx)
+	order := c.exact.Compare(&state.Context, sqlvalue.Value{Type: c.left, Datum: normalizeDatum(left)}, sqlvalue.Value{Type: c.right, Datum: normalizeDatum(right)})
+	return order, state.Err()
+}
+
+// appendKey appends a hash key of a left or right operand. Equal operands have equal keys; the converse may not hold.
+func (c *Comparator) appendKey(ctx *sql.Context, dst []byte, datum any, isLeft bool) ([]byte, error) {
+	if !c.exact.HasKeys() {
+		return dst, nil
+	}
+	state, comparison, v := GetState(ctx), c.exact.GetGeneralComparison(), sqlvalue.Value{Type: c.right, Datum: normalizeDatum(datum)}
+	if isLeft {
+		v.Type = c.left
+	}
+	dst = state.AppendKey(dst, sqlvalue.Value{Type: comparison.Type, Datum: comparison.Convert(&state.Context, v)})
+	return dst, state.Err()
+}
+
+// Bound is the cell of an index column that is nearest to a value: no storable value lies strictly between the two.
+type Bound struct {
+	Cell rowcodec.Value
+	// Order is negative, zero or positive as the cell is less than, equal to or greater than the value.
+	Order int
+}
+
+// CanUseIndex reports whether an index on the comparator's left operand, a column of the given type, may find the rows that
+// compare with the right operand. For ENUM that holds only for equality, because its index is not in text order.
+func (c *Comparator) CanUseIndex(column *catalog.Type, isEquality bool) bool {
+	return c.right.Kind == sqlvalue.KindNull || c.exact.TriesColumnType() || isInIndexOrder(column, c.exact.GetGeneralComparison(), isEquality)
+}
+
+func isInIndexOrder(column *catalog.Type, comparison *sqlvalue.Comparison, isEquality bool) bool {
+	const maxExactDoubleDigits = 15
+	switch kind, class := column.Kind, comparison.Type.Class(); {
+	case kind.IsNumeric():
+		return comparison.Type.IsNumber() && comparison.IsExact() &&
+			(kind != catalog.KindDecimal || class != sqlvalue.ClassDouble || column.Precision <= maxExactDoubleDigits)
+	case kind == catalog.KindBit, kind == catalog.KindYear:
+		return class == sqlvalue.ClassInteger
+	case kind == catalog.KindTime:
+		return class == sqlvalue.ClassTime
+	case kind.IsTemporal():
+		return class == sqlvalue.ClassDateTime
 	default:
-	}
-	var leftBuffer, rightBuffer [128]byte
-	leftKey, err := c.appendKey(ctx, leftBuffer[:0], left, c.left)
-	if err != nil {
-		return 0, err
-	}
-	rightKey, err := c.appendKey(ctx, rightBuffer[:0], right, c.right)
-	return bytes.Compare(leftKey, rightKey), err
-}
-
-// appendKey appends bytes that order as Compare orders the values, with NULL first. No key is a prefix of another.
-func (c *Comparator) appendKey(ctx *sql.Context, dst []byte, value any, t sql.Type) ([]byte, error) {
-	if value == nil {
-		return append(dst, 0), nil
-	}
-	dst = append(dst, 1)
-	switch c.class {
-	case classInteger:
-		number := toInteger(ctx, value, t)
-		if !number.isNegative() {
-			dst[len(dst)-1]++
-		}
-		return binary.BigEndian.AppendUint64(dst, number.bits), nil
-	case classDecimal:
-		return appendDecimalKey(dst, toDecimal(ctx, value, t)), nil
-	case classDouble:
-		number := toDouble(ctx, value, t)
-		if number < 0 {
-			return binary.BigEndian.AppendUint64(dst, ^math.Float64bits(number)), nil
-		}
-		return binary.BigEndian.AppendUint64(dst, math.Float64bits(number)|1<<63), nil
-	case classDateTime:
-		input, ok := toDateTime(ctx, value, t)
-		if !ok && classify(t) == classString {
-			text, _ := appendText(ctx, nil, value, t)
-			return nil, sqlerror.New(1525, "Incorrect DATETIME value: '%.128s'", text)
-		}
-		return binary.BigEndian.AppendUint64(dst, uint64(input.Pack())), nil
-	case classTime:
-		duration, _ := toTime(ctx, value, t)
-		return binary.BigEndian.AppendUint64(dst, uint64(duration)^1<<63), nil
-	case classJSON:
-		node, err := buildJSONNode(ctx, value, 0)
-		if err != nil {
-			return nil, err
-		}
-		return appendJSONKey(dst, &node)
-	default:
-		text, _, err := encodeText(ctx, cmp.Or(c.text.Collation, catalog.CollationBinary), value, t)
-		if text == nil {
-			text = []byte{}
-		}
-		return rowcodec.AppendSortKey(dst, &c.text, text), err
+		return (kind.IsString() || kind == catalog.KindEnum && isEquality) && class == sqlvalue.ClassString && comparison.Type.Collation == column.Collation
 	}
 }
 
-func appendDecimalKey(dst []byte, decimal *apd.Decimal) []byte {
-	dst = append(dst, byte(1+decimal.Sign()))
-	if decimal.IsZero() {
-		return dst
+// FindBound appends to dst the bound for a value of the right operand that is not NULL. It requires CanUseIndex.
+// It returns false if the value restricts nothing that an index can express, or if the filter has to report on it.
+func (c *Comparator) FindBound(ctx *sql.Context, dst []byte, column *catalog.Type, datum any) (bound Bound, ok bool) {
+	state := GetState(ctx)
+	// The common case: an integer that the column can hold.
+	if number, isInteger := datum.(int64); isInteger && column.Kind.IsInteger() {
+		if minimum, maximum := rowcodec.GetIntegerRange(column); number >= minimum && (number < 0 || uint64(number) <= maximum) {
+			return Bound{Cell: rowcodec.AppendInt(dst, column, number)}, true
+		}
 	}
-	start := len(dst)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(decimal.NumDigits()+int64(decimal.Exponent))^1<<31)
-	dst = append(bytes.TrimRight(decimal.Coeff.Append(dst, 10), "0"), 0)
-	if decimal.Negative {
-		invertBytes(dst[start:])
+	var operand builtin.Operand
+	if !state.Try(func(trial *sqlvalue.Context) {
+		operand = c.exact.Prepare(trial, sqlvalue.Value{Type: c.right, Datum: normalizeDatum(datum)})
+	}) ||
+		!isInIndexOrder(column, operand.Comparison, true) {
+		return bound, false
 	}
-	return dst
+	if column.Kind.IsString() {
+		return Bound{Cell: sqlvalue.ViewBytes(operand.Datum.(string))}, !state.Mode.PadCharToFullLength
+	}
+	state.Try(func(trial *sqlvalue.Context) { bound, ok = findNearestCell(trial, dst, column, operand) })
+	return bound, ok
 }
 
-func invertBytes(key []byte) {
-	for i := range key {
-		key[i] = ^key[i]
+func findNearestCell(trial *sqlvalue.Context, dst []byte, column *catalog.Type, operand builtin.Operand) (bound Bound, ok bool) {
+	const maxExactDouble = 1 << 53
+	v := sqlvalue.Value{Type: operand.Comparison.Type, Datum: operand.Datum}
+	target := &catalog.Column{Type: *column}
+	switch kind := column.Kind; {
+	case kind == catalog.KindFloat || kind == catalog.KindDouble:
+		target.Type.Precision = 0
+	case kind.IsInteger() && v.Type.Class() == sqlvalue.ClassDouble && math.Abs(trial.ToDouble(v)) >= maxExactDouble,
+		kind == catalog.KindBit && trial.ToInteger(v).IsNegative(),
+		kind == catalog.KindYear && (trial.ToInteger(v).Saturate() <= 1900 || trial.ToInteger(v).Saturate() > 2155),
+		kind == catalog.KindEnum && sqlvalue.CompareStrings(v.Datum.(string), "", column.Collation) == 0: // the text of the error value
+		return bound, false
 	}
+	// A number is clamped to the column's range, but an invalid date or TIMESTAMP would become the zero date.
+	trial.Mode, trial.IsStrict = sqlvalue.Mode{AllowInvalidDates: true, TimeTruncateFractional: true}, column.Kind.IsTemporal()
+	if bound.Cell = trial.Store(dst, target, v); trial.Err() != nil {
+		return bound, false
+	}
+	bound.Order, _ = operand.Compare(trial, sqlvalue.Value{Type: sqlvalue.NewColumnType(column), Datum: trial.Load(column, bound.Cell)})
+	return bound, true
 }
 
-// appendJSONKey follows MySQL's precedence of JSON types: null, numbers, strings, objects, arrays, booleans.
-func appendJSONKey(dst []byte, node *binaryjson.Node) (key []byte, err error) {
-	binaryType := catalog.Type{Kind: catalog.KindVarBinary}
-	switch node.Kind {
-	case binaryjson.KindNull:
-		return append(dst, 1), nil
-	case binaryjson.KindFalse:
-		return append(dst, 6), nil
-	case binaryjson.KindTrue:
-		return append(dst, 7), nil
-	case binaryjson.KindObject, binaryjson.KindArray:
-		if dst = append(dst, 4); node.Kind == binaryjson.KindArray {
-			dst[len(dst)-1]++
-		}
-		for i := 0; i < len(node.Children) && err == nil; i++ {
-			dst, err = appendJSONKey(rowcodec.AppendSortKey(append(dst, 1), &binaryType, node.Children[i].Key), &node.Children[i])
-		}
-		return append(dst, 0), err
-	default:
-		value, err := convertJSONNode(node)
-		if text, ok := value.(string); ok {
-			return rowcodec.AppendSortKey(append(dst, 3), &binaryType, viewBytes(text)), nil
-		}
-		return appendDecimalKey(append(dst, 2), toDecimal(nil, value, types.JSON)), err
-	}
-}
-
-// keyEncoder builds the key of a list of expressions.
+// keyEncoder turns the values of expressions into a key that sorts as ORDER BY does.
 type keyEncoder struct {
 	expressions []sql.Expression
-	comparators []Comparator
-	// descending is nil if all parts ascend.
+	types       []*sqlvalue.Type
+	// descending is empty, or has one element for each expression.
 	descending []bool
 }
 
 func newKeyEncoder(ctx *sql.Context, expressions []sql.Expression) *keyEncoder {
-	encoder := &keyEncoder{expressions: expressions, comparators: make([]Comparator, len(expressions))}
-	for i, e := range expressions {
-		encoder.comparators[i] = newOrdering(ctx, e)
+	encoder := &keyEncoder{expressions: expressions}
+	for _, e := range expressions {
+		encoder.types = append(encoder.types, GetType(e.Type(ctx)))
+	}
+	return encoder
+}
+
+func newSortKeyEncoder(ctx *sql.Context, conditions sql.SortConditions) *keyEncoder {
+	encoder := newKeyEncoder(ctx, conditions.ToExpressions())
+	for _, condition := range conditions {
+		encoder.descending = append(encoder.descending, condition.Order == sql.Descending)
 	}
 	return encoder
 }
 
 func (e *keyEncoder) appendKey(ctx *sql.Context, dst []byte, row sql.Row) ([]byte, error) {
-	for i, part := range e.expressions {
-		value, err := part.Eval(ctx, row)
+	state := GetState(ctx)
+	for i, expression := range e.expressions {
+		datum, err := expression.Eval(ctx, row)
 		if err != nil {
 			return nil, err
 		}
 		start := len(dst)
-		if dst, err = e.comparators[i].appendKey(ctx, dst, value, e.comparators[i].left); err != nil {
-			return nil, err
-		}
-		if e.descending != nil && e.descending[i] {
-			invertBytes(dst[start:])
+		dst = state.AppendKey(dst, sqlvalue.Value{Type: e.types[i], Datum: normalizeDatum(datum)})
+		for offset := start; len(e.descending) > 0 && e.descending[i] && offset < len(dst); offset++ {
+			dst[offset] = ^dst[offset]
 		}
 	}
-	return dst, nil
+	return dst, state.Err()
 }

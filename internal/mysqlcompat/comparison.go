@@ -7,15 +7,17 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Operator is a comparison operator.
 type Operator string
 
-// The comparison operators. go-mysql-server represents <> as NOT over =.
+// The comparison operators. Outside ANY and ALL, <> is represented as NOT over =.
 const (
 	Equal          Operator = "="
 	NullSafeEqual  Operator = "<=>"
@@ -23,6 +25,7 @@ const (
 	LessOrEqual    Operator = "<="
 	Greater        Operator = ">"
 	GreaterOrEqual Operator = ">="
+	notEqual       Operator = "<>"
 )
 
 // MatchComparison returns the parts of e if it is one of go-mysql-server's comparisons.
@@ -58,6 +61,8 @@ func (o Operator) Swap() Operator {
 // Accepts reports whether operands with the given order satisfy the operator.
 func (o Operator) Accepts(order int) bool {
 	switch o {
+	case notEqual:
+		return order != 0
 	case Less:
 		return order < 0
 	case LessOrEqual:
@@ -71,15 +76,74 @@ func (o Operator) Accepts(order int) bool {
 	}
 }
 
-// predicate holds what all boolean expressions of this package share.
-type predicate struct{ operands []sql.Expression }
+// predicate is the base of the expressions whose value is 1, 0 or NULL.
+type predicate struct{ operandList }
 
-func (*predicate) Resolved() bool               { return true }
-func (*predicate) Type(*sql.Context) sql.Type   { return types.Boolean }
-func (*predicate) IsNullable(*sql.Context) bool { return true }
-func (p *predicate) Children() []sql.Expression { return p.operands }
+func newPredicate(operands ...sql.Expression) predicate { return predicate{operandList{operands}} }
 
-// comparison compares two values or two rows.
+func (*predicate) Type(*sql.Context) sql.Type { return exactType{sqlvalue.TypeBoolean} }
+
+// getPredicateName returns the builtin function that replaces one of go-mysql-server's predicates and takes its children.
+func getPredicateName(e sql.Expression) (name string, isPredicate bool) {
+	switch e.(type) {
+	case *expression.And:
+		return "and", true
+	case *expression.Or:
+		return "or", true
+	case *expression.Not:
+		return "not", true
+	case *expression.IsNull:
+		return "isnull", true
+	case *expression.Between:
+		return "between", true
+	default:
+		operator, _, _, isComparison := MatchComparison(e)
+		return string(operator), isComparison
+	}
+}
+
+// replacePredicate returns the exact form of one of go-mysql-server's predicates, or else e.
+func replacePredicate(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	if operator, left, right, isComparison := MatchComparison(e); isComparison {
+		return newComparison(ctx, operator, left, right)
+	}
+	if name, isPredicate := getPredicateName(e); isPredicate {
+		return newCall(ctx, name, e.Children()...)
+	}
+	switch e := e.(type) {
+	case *expression.InTuple:
+		return newInList(ctx, e.Left(), e.Right().(expression.Tuple))
+	case *plan.InSubquery:
+		return newQuantified(ctx, Equal, e.LeftChild, e.RightChild)
+	case *plan.ExistsSubquery:
+		return newCall(ctx, "truth", e)
+	case *expression.Like:
+		if e.Escape != nil {
+			return newCall(ctx, "like", e.LeftChild, e.RightChild, e.Escape)
+		}
+		return newCall(ctx, "like", e.LeftChild, e.RightChild)
+	default:
+		return e, nil
+	}
+}
+
+func newInList(ctx *sql.Context, value sql.Expression, list expression.Tuple) (_ sql.Expression, err error) {
+	if len(list) == 1 {
+		return newComparison(ctx, Equal, value, list[0])
+	}
+	if !types.IsTuple(value.Type(ctx)) {
+		return newCall(ctx, "in", append([]sql.Expression{value}, list...)...)
+	}
+	equalities := make([]sql.Expression, len(list))
+	for i, row := range list {
+		if equalities[i], err = newComparison(ctx, Equal, value, row); err != nil {
+			return nil, err
+		}
+	}
+	return newCall(ctx, "or", equalities...)
+}
+
+// comparison compares two rows.
 type comparison struct {
 	predicate
 	operator Operator
@@ -87,8 +151,11 @@ type comparison struct {
 }
 
 func newComparison(ctx *sql.Context, operator Operator, left, right sql.Expression) (sql.Expression, error) {
+	if !types.IsTuple(left.Type(ctx)) {
+		return newCall(ctx, string(operator), left, right)
+	}
 	rows, err := newRowComparator(ctx, string(operator), left, right)
-	return &comparison{predicate: predicate{[]sql.Expression{left, right}}, operator: operator, rows: rows}, err
+	return &comparison{predicate: newPredicate(left, right), operator: operator, rows: rows}, err
 }
 
 func (c *comparison) String() string {
@@ -162,26 +229,26 @@ func (r rowComparator) flatten(dst []any, value any) []any {
 	return dst
 }
 
-// evaluate returns true, false or nil.
+// evaluate returns 1, 0 or NULL.
 func (r rowComparator) evaluate(ctx *sql.Context, operator Operator, left, right any) (any, error) {
 	if len(r) == 1 && left != nil && right != nil {
 		order, err := r[0].Compare(ctx, left, right)
-		return operator.Accepts(order), err
+		return sqlvalue.NewBoolean(operator.Accepts(order)), err
 	}
 	leftValues, rightValues := r.flatten(nil, left), r.flatten(nil, right)
-	var result any = operator.Accepts(0)
+	result := sqlvalue.NewBoolean(operator.Accepts(0))
 	for i := range r {
 		switch left, right := leftValues[i], rightValues[i]; {
 		case left != nil && right != nil:
 			if order, err := r[i].Compare(ctx, left, right); order != 0 || err != nil {
-				return operator.Accepts(order), err
+				return sqlvalue.NewBoolean(operator.Accepts(order)), err
 			}
 		case operator == Equal:
 			result = nil
 		case operator != NullSafeEqual:
 			return nil, nil
 		case left != nil || right != nil:
-			return false, nil
+			return sqlvalue.NewBoolean(false), nil
 		}
 	}
 	return result, nil
@@ -194,12 +261,8 @@ func (r rowComparator) appendKey(ctx *sql.Context, dst []byte, value any, isLeft
 		values = r.flatten(nil, value)
 	}
 	for i := 0; i < len(r) && err == nil; i++ {
-		t := r[i].right
-		if isLeft {
-			t = r[i].left
-		}
 		hasNull = hasNull || values[i] == nil
-		dst, err = r[i].appendKey(ctx, dst, values[i], t)
+		dst, err = r[i].appendKey(ctx, dst, values[i], isLeft)
 	}
 	return dst, hasNull, err
 }
@@ -215,7 +278,7 @@ func (*hashKey) Type(*sql.Context) sql.Type { return types.LongText }
 func (h *hashKey) String() string           { return h.operands[0].String() }
 
 func (h *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &hashKey{predicate: predicate{children}, rows: h.rows, isLeft: h.isLeft}, nil
+	return &hashKey{predicate: newPredicate(children...), rows: h.rows, isLeft: h.isLeft}, nil
 }
 
 func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {

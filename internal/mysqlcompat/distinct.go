@@ -23,14 +23,7 @@ func newRowKeyEncoder(ctx *sql.Context, node sql.Node) *rowKeyEncoder {
 	for i, column := range schema {
 		columns[i] = expression.NewGetField(i, column.Type, column.Name, true)
 	}
-	// The type of a function's result does not always carry its collation, so prefer the expressions.
-	described := columns
-	if project, ok := node.(*plan.Project); ok {
-		described = project.Projections
-	}
-	encoder := newKeyEncoder(ctx, described)
-	encoder.expressions = columns
-	return &rowKeyEncoder{keyEncoder: encoder, columnCount: len(columns)}
+	return &rowKeyEncoder{keyEncoder: newKeyEncoder(ctx, columns), columnCount: len(columns)}
 }
 
 func newDistinctKeyEncoder(ctx *sql.Context, node sql.Node) *rowKeyEncoder {
@@ -98,11 +91,7 @@ func (c *countingIterator) Close(ctx *sql.Context) error {
 
 // buildSetOperation also corrects the order of steps: the stock executor skips OFFSET rows before it sorts.
 func buildSetOperation(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetOp, outer sql.Row) (sql.RowIter, error) {
-	described := sql.Node(node)
-	if node.Left().Schema(ctx).Equals(node.Schema(ctx)) {
-		described = node.Left()
-	}
-	encoder := newRowKeyEncoder(ctx, described)
+	encoder := newRowKeyEncoder(ctx, node)
 	return wrapChild(ctx, builder, node.Left(), outer, func(iterator sql.RowIter) (_ sql.RowIter, err error) {
 		if node.SetOpType == plan.UnionType {
 			iterator = &unionIterator{current: iterator, builder: builder, next: node.Right(), outer: outer}

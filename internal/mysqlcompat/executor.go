@@ -32,6 +32,16 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		})
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outer)
+	case *plan.Project:
+		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
+			return &projectIterator{RowIter: child, projections: node.Projections}, nil
+		})
+	case *plan.Window:
+		return buildWindow(ctx, builder, node, outer)
+	case *coercion:
+		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
+			return &coercionIterator{RowIter: child, node: node, sources: node.Child.Schema(ctx)}, nil
+		})
 	case *plan.HashLookup:
 		return buildHashLookup(ctx, builder, node, outer)
 	case *buffered:
@@ -82,6 +92,26 @@ func VisitNode(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, out
 		return closeErr
 	}
 	return err
+}
+
+// projectIterator keeps a negative zero, which the stock one turns into 0.
+type projectIterator struct {
+	sql.RowIter
+	projections []sql.Expression
+}
+
+func (p *projectIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	input, err := p.RowIter.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	output := make(sql.Row, len(p.projections))
+	for i, projection := range p.projections {
+		if output[i], err = projection.Eval(ctx, input); err != nil {
+			return nil, err
+		}
+	}
+	return output, nil
 }
 
 // buildHashLookup builds the whole table at the first probe. The join checks its condition on each row returned.

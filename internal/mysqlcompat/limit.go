@@ -12,10 +12,10 @@ import (
 
 // rowCount is the sum of LIMIT and OFFSET operands, capped at math.MaxInt64. It accepts parameters of any type, because
 // some drivers send every number as a string or DOUBLE.
-type rowCount struct{ predicate }
+type rowCount struct{ operandList }
 
 // NewRowCount returns the sum of counts as the int64 that go-mysql-server's LIMIT requires.
-func NewRowCount(counts ...sql.Expression) sql.Expression { return &rowCount{predicate{counts}} }
+func NewRowCount(counts ...sql.Expression) sql.Expression { return &rowCount{operandList{counts}} }
 
 func (*rowCount) Type(*sql.Context) sql.Type { return types.Int64 }
 

@@ -3,9 +3,9 @@ package mysqlcompat
 import (
 	"sync/atomic"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -81,9 +81,7 @@ func EstimateRowSize(row sql.Row) int {
 		switch value := value.(type) {
 		case string:
 			size += len(value)
-		case []byte:
-			size += len(value)
-		case *apd.Decimal:
+		case sqlvalue.Decimal:
 			size += valueOverhead
 		case Sizer:
 			size += value.Size()

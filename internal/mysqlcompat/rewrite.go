@@ -1,6 +1,7 @@
 package mysqlcompat
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -8,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -64,7 +64,7 @@ func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (
 var BoundRewriter = PlanRewriter{Expression: rewriteBoundExpression}
 
 // ExactRewriter replaces the expressions that the analyzer had to recognize by ones that follow MySQL.
-var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: rewriteAnalyzedExpression}
+var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replacePredicate}
 
 // GetParameterName returns the bind variable that the parser gives to the placeholder with the given index.
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
@@ -79,66 +79,62 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 		scope, _ := e.Scope.(*sql.MysqlScope)
 		isGlobal := scope != nil && scope.Type == sql.SystemVariableScope_Global
 		return &systemVariable{name: definition.GetName(), text: e.String(), isGlobal: isGlobal, valueType: GetVariableType(definition)}, nil
-	case *expression.Literal:
-		// The binder makes integer literals unsigned if that is narrower, such as 200.
-		if t := e.Type(ctx); t == types.Uint8 || t == types.Uint16 || t == types.Uint32 {
-			return expression.NewLiteral(int64(toInteger(nil, e.Value(), t).bits), types.Int64), nil
-		} else if _, isBytes := e.Value().([]byte); isBytes && t == types.LongBlob {
-			return expression.NewLiteral(e.Value(), hexLiteralType), nil
-		}
 	case *expression.Not:
 		// The analyzer's anti join for NOT IN mishandles NULL, so hide the predicate from it.
 		if in, ok := e.Child.(*plan.InSubquery); ok {
-			exact, err := newInSubquery(ctx, in.LeftChild, in.RightChild)
+			exact, err := newQuantified(ctx, Equal, in.LeftChild, in.RightChild)
 			return expression.NewNot(exact), err
 		}
-	case *expression.Wrapper:
-		// The wrapper of a literal has served its purpose (see protectFraction). Any other one is the keyword DEFAULT.
-		if literal, ok := e.Unwrap().(*expression.Literal); ok {
-			return literal, nil
+	case *plan.ExistsSubquery:
+		if !canUnnest(ctx, e.Query.Query) {
+			return newCall(ctx, "truth", e)
 		}
+	case *expression.Interval:
+		return nil, sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near 'INTERVAL'")
 	case *expression.DefaultColumn:
 		return nil, sqlerror.NewUnsupported("DEFAULT(column)")
 	}
-	return e, nil
+	return replaceCount(ctx, e)
 }
 
-func rewriteAnalyzedExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-	if operator, left, right, ok := MatchComparison(e); ok {
-		return newComparison(ctx, operator, left, right)
-	}
-	switch e := e.(type) {
-	case *expression.Between:
-		lower, err := newComparison(ctx, GreaterOrEqual, e.Val, e.Lower)
-		if err != nil {
-			return nil, err
+// canUnnest reports whether the analyzer may turn EXISTS (query) into a join. It would move conditions past these nodes.
+func canUnnest(ctx *sql.Context, query sql.Node) (isPlain bool) {
+	isPlain = true
+	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		switch node.(type) {
+		case *plan.GroupBy, *plan.Having, *plan.Window, *plan.Limit, *plan.Offset, *plan.SetOp:
+			isPlain = false
 		}
-		upper, err := newComparison(ctx, LessOrEqual, e.Val, e.Upper)
-		return expression.NewAnd(lower, upper), err
-	case *expression.InTuple:
-		return newInList(ctx, append([]sql.Expression{e.Left()}, e.Right().(expression.Tuple)...))
-	case *plan.InSubquery:
-		return newInSubquery(ctx, e.LeftChild, e.RightChild)
-	case *expression.Like:
-		if e.Escape != nil {
-			return newLike(ctx, []sql.Expression{e.LeftChild, e.RightChild, e.Escape})
-		}
-		return newLike(ctx, []sql.Expression{e.LeftChild, e.RightChild})
-	case *expression.Arithmetic:
-		if isPlainInteger(ctx, e.LeftChild) && isPlainInteger(ctx, e.RightChild) {
-			return newIntegerArithmetic(ctx, e.Op[0], e.LeftChild, e.RightChild), nil
-		}
-	}
-	return e, nil
+		return isPlain
+	})
+	return isPlain
 }
 
-func isPlainInteger(ctx *sql.Context, e sql.Expression) bool {
-	_, isInterval := e.(*expression.Interval)
-	return !isInterval && classify(e.Type(ctx)) == classInteger && e.Type(ctx).Type() != sqltypes.Null
+// convertConditions makes the conditions of node 1, 0 or NULL, which go-mysql-server's executors test correctly.
+func convertConditions(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
+	conditions, isChanged := slices.Clone(node.(sql.Expressioner).Expressions()), false
+	for i, condition := range conditions {
+		if t := condition.Type(ctx); types.IsTuple(t) || !GetType(t).IsBoolean {
+			if conditions[i], err = newCall(ctx, "truth", condition); err != nil {
+				return nil, err
+			}
+			isChanged = true
+		}
+	}
+	if !isChanged {
+		return node, nil
+	}
+	return node.(sql.Expressioner).WithExpressions(ctx, conditions...)
 }
 
 func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	switch node := node.(type) {
+	case *plan.Filter, *plan.Having, *plan.JoinNode:
+		return convertConditions(ctx, node)
+	case *plan.Project, *plan.Sort, *plan.TopN, *plan.GroupBy, *plan.Values, *expressionHolder:
+		if slices.ContainsFunc(node.(sql.Expressioner).Expressions(), func(e sql.Expression) bool { return isRow(ctx, e) }) {
+			return nil, errOperandColumns
+		}
 	case *plan.Limit:
 		return node.WithExpressions(ctx, NewRowCount(node.Limit))
 	case *plan.Offset:
@@ -147,10 +143,10 @@ func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		rows, err := newRowComparator(ctx, "=", node.LeftProbeKey, node.RightEntryKey)
 		lookup := *node
 		lookup.Child = newBuffered(node.Child)
-		lookup.LeftProbeKey = &hashKey{predicate: predicate{[]sql.Expression{node.LeftProbeKey}}, rows: rows, isLeft: true}
-		lookup.RightEntryKey = &hashKey{predicate: predicate{[]sql.Expression{node.RightEntryKey}}, rows: rows}
+		lookup.LeftProbeKey = &hashKey{predicate: newPredicate(node.LeftProbeKey), rows: rows, isLeft: true}
+		lookup.RightEntryKey = &hashKey{predicate: newPredicate(node.RightEntryKey), rows: rows}
 		return &lookup, err
-	case *plan.Window, *plan.CachedResults:
+	case *plan.CachedResults:
 		return node.WithChildren(ctx, newBuffered(node.Children()[0]))
 	case *plan.RecursiveCte:
 		return node.WithChildren(ctx, newBuffered(node.Left()), newBuffered(node.Right()))
@@ -163,7 +159,7 @@ func IsReusable(ctx *sql.Context, root sql.Node) bool {
 	isReusable := true
 	transform.InspectWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) bool {
 		switch node.(type) {
-		case *plan.HashLookup, *plan.CachedResults, *plan.Max1Row, *plan.RecursiveCte, *plan.Window, *plan.JSONTable:
+		case *plan.HashLookup, *plan.CachedResults, *plan.Max1Row, *plan.RecursiveCte:
 			isReusable = false
 		}
 		if holder, ok := node.(sql.Expressioner); ok {

@@ -32,10 +32,7 @@ type sortIterator struct {
 
 // newSortIterator accepts a nil limit.
 func newSortIterator(ctx *sql.Context, child sql.RowIter, conditions sql.SortConditions, limit sql.Expression) (sql.RowIter, error) {
-	iterator := &sortIterator{child: child, encoder: newKeyEncoder(ctx, conditions.ToExpressions()), limit: math.MaxInt32}
-	for _, condition := range conditions {
-		iterator.encoder.descending = append(iterator.encoder.descending, condition.Order == sql.Descending)
-	}
+	iterator := &sortIterator{child: child, encoder: newSortKeyEncoder(ctx, conditions), limit: math.MaxInt32}
 	if limit != nil {
 		count, err := EvaluateCount(ctx, limit)
 		if err != nil {

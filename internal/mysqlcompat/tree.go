@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -101,12 +100,19 @@ func (p *TreePreparer) walk(value reflect.Value) {
 
 // replaceExpression returns nil to keep e.
 func (p *TreePreparer) replaceExpression(e sqlparser.Expr) sqlparser.Expr {
-	if column, ok := e.(*sqlparser.ColName); ok && p.ResolveVariable != nil && column.Qualifier.DbQualifier.IsEmpty() {
+	if column, ok := e.(*sqlparser.ColName); ok {
+		return p.replaceColumn(column)
+	}
+	return p.replaceOperator(e)
+}
+
+func (p *TreePreparer) replaceColumn(column *sqlparser.ColName) sqlparser.Expr {
+	if p.ResolveVariable != nil && column.Qualifier.DbQualifier.IsEmpty() {
 		if index, ok := p.ResolveVariable(strings.ToLower(column.Qualifier.Name.String()), column.Name.Lowered()); ok {
 			return sqlparser.NewValArg([]byte(":" + GetParameterName(index)))
 		}
 	}
-	return nil
+	return column
 }
 
 func (p *TreePreparer) refuseIf(condition bool, feature string) {
@@ -125,6 +131,20 @@ func (p *TreePreparer) prepareNode(node any) {
 		// The comments hold go-mysql-server's join hints, which could force an algorithm that coster rules out.
 		node.Comments = nil
 		p.applyLock(node.From, node.Lock)
+		for i := range node.GroupBy {
+			restoreInteger(&node.GroupBy[i])
+		}
+	case *sqlparser.AliasedExpr:
+		node.InputExpression = syntax.RemoveMarkers(node.InputExpression)
+	case *sqlparser.Order:
+		restoreInteger(&node.Expr)
+	case *sqlparser.Limit:
+		restoreInteger(&node.Offset)
+		restoreInteger(&node.Rowcount)
+	case *sqlparser.FrameBound:
+		restoreInteger(&node.Expr)
+		_, isCount := node.Expr.(*sqlparser.SQLVal)
+		p.refuseIf(node.Expr != nil && !isCount, "a window frame whose offset is not an integer")
 	case *sqlparser.SetOp:
 		if last, ok := node.Right.(*sqlparser.Select); ok {
 			p.applyLock(last.From, node.Lock)
@@ -159,27 +179,13 @@ func (p *TreePreparer) prepareNode(node any) {
 		}
 	case *sqlparser.JoinTableExpr:
 		p.refuseIf(node.Join == sqlparser.FullOuterJoinStr || node.Join == sqlparser.NaturalFullJoinStr, "FULL OUTER JOIN")
-	case *sqlparser.ComparisonExpr:
-		node.Left, node.Right = protectFraction(node.Left), protectFraction(node.Right)
+	case *sqlparser.JSONTableExpr:
+		p.refuseIf(true, "JSON_TABLE")
 	case *sqlparser.MatchExpr:
 		p.refuseIf(true, "MATCH ... AGAINST")
 	case *sqlparser.TableFuncExpr:
 		p.refuseIf(true, "table functions")
 	}
-}
-
-// protectFraction keeps the binder from rounding a literal to the type of the column that it is compared with.
-func protectFraction(e sqlparser.Expr) sqlparser.Expr {
-	if literal, ok := e.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.FloatVal {
-		return sqlparser.InjectedExpr{Expression: opaqueLiteral{}, Children: sqlparser.Exprs{e}}
-	}
-	return e
-}
-
-type opaqueLiteral struct{}
-
-func (opaqueLiteral) WithResolvedChildren(_ context.Context, children []any) (any, error) {
-	return expression.WrapExpression(children[0].(sql.Expression)), nil
 }
 
 // visitTables calls visit with the alias or name of each named table of a FROM clause.

@@ -1,174 +1,181 @@
 package mysqlcompat
 
 import (
+	"context"
+	"fmt"
+	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// integerTypes holds the signed and the unsigned type of each integer kind.
-var integerTypes = map[catalog.Kind][2]sql.Type{
-	catalog.KindTinyInt:   {types.Int8, types.Uint8},
-	catalog.KindSmallInt:  {types.Int16, types.Uint16},
-	catalog.KindMediumInt: {types.Int24, types.Uint24},
-	catalog.KindInt:       {types.Int32, types.Uint32},
-	catalog.KindBigInt:    {types.Int64, types.Uint64},
-}
+// exactType carries a sqlvalue.Type through go-mysql-server's plans. Two are == if they wrap the same pointer.
+//
+// Its methods that would compare or convert values fail, so that a part of the library that is not
+// replaced yet refuses a query instead of answering it by other rules than MySQL's.
+type exactType struct{ exact *sqlvalue.Type }
 
-var stringTypes = map[catalog.Kind]querypb.Type{
-	catalog.KindChar: sqltypes.Char, catalog.KindVarChar: sqltypes.VarChar, catalog.KindText: sqltypes.Text,
-	catalog.KindBinary: sqltypes.Binary, catalog.KindVarBinary: sqltypes.VarBinary, catalog.KindBlob: sqltypes.Blob,
-}
+var _ sql.Type = exactType{}
 
-// hexLiteralType marks X'..' and 0x.. literals, which are numbers in a numeric context. No column has this length.
-var hexLiteralType sql.Type = types.MustCreateBinary(sqltypes.VarBinary, 65534)
+// WrapType returns t as a type of go-mysql-server.
+func WrapType(t *sqlvalue.Type) sql.Type { return exactType{t} }
 
-// ConvertType returns go-mysql-server's type for a column type.
-func ConvertType(t *catalog.Type) (sql.Type, error) {
-	collation := sql.CollationID(t.Collation)
-	switch t.Kind {
-	case catalog.KindTinyInt, catalog.KindSmallInt, catalog.KindMediumInt, catalog.KindInt, catalog.KindBigInt:
-		if t.Unsigned {
-			return integerTypes[t.Kind][1], nil
-		}
-		return integerTypes[t.Kind][0], nil
-	case catalog.KindFloat:
-		return types.Float32, nil
-	case catalog.KindDouble:
-		return types.Float64, nil
-	case catalog.KindDecimal:
-		return types.CreateColumnDecimalType(uint8(t.Precision), uint8(t.Scale))
-	case catalog.KindBit:
-		return types.CreateBitType(uint8(t.Length))
-	case catalog.KindYear:
-		return types.Year, nil
-	case catalog.KindDate:
-		return types.Date, nil
-	case catalog.KindTime:
-		return types.Time, nil
-	case catalog.KindDateTime:
-		return types.CreateDatetimeType(sqltypes.Datetime, t.Scale)
-	case catalog.KindTimestamp:
-		return types.CreateDatetimeType(sqltypes.Timestamp, t.Scale)
-	case catalog.KindChar, catalog.KindVarChar, catalog.KindBinary, catalog.KindVarBinary, catalog.KindBlob:
-		return types.CreateString(stringTypes[t.Kind], int64(t.Length), collation)
-	case catalog.KindText:
-		return types.CreateString(sqltypes.Text, int64(t.Length/t.Collation.MaxBytesPerCharacter()), collation)
-	case catalog.KindEnum:
-		return types.CreateEnumType(slices.Clone(t.Labels), collation)
-	case catalog.KindSet:
-		return types.CreateSetType(slices.Clone(t.Labels), collation)
-	case catalog.KindJSON:
-		return types.JSON, nil
-	case catalog.KindGeometry:
-		return types.GeometryType{}, nil
-	case catalog.KindVector:
-		return types.LongBlob, nil
+// ConvertType returns the type of a column's values.
+func ConvertType(t *catalog.Type) sql.Type { return exactType{sqlvalue.NewColumnType(t)} }
+
+// GetType returns what t wraps, or the equivalent of one of go-mysql-server's own types.
+func GetType(t sql.Type) *sqlvalue.Type {
+	if wrapped, isExact := t.(exactType); isExact {
+		return wrapped.exact
 	}
-	return nil, sqlerror.NewUnsupported("the column type %s", t)
-}
-
-// class is the domain in which values are compared.
-type class uint8
-
-const (
-	classNull class = iota
-	classInteger
-	classDecimal
-	classDouble
-	classString
-	classDateTime
-	classTime
-	classJSON
-)
-
-func classify(t sql.Type) class {
 	if t == nil {
-		return classNull
+		return sqlvalue.TypeNull
 	}
 	switch wireType := t.Type(); {
 	case wireType == sqltypes.Null:
-		return classNull
-	case sqltypes.IsIntegral(wireType), wireType == sqltypes.Bit:
-		return classInteger
-	case wireType == sqltypes.Decimal:
-		return classDecimal
+		return sqlvalue.TypeNull
+	case wireType == sqltypes.Int8: // the type of the library's predicates
+		return sqlvalue.TypeBoolean
+	case sqltypes.IsUnsigned(wireType):
+		return sqlvalue.TypeUnsigned
+	case sqltypes.IsIntegral(wireType):
+		return sqlvalue.TypeSigned
 	case sqltypes.IsFloat(wireType):
-		return classDouble
-	case wireType == sqltypes.Date, wireType == sqltypes.Datetime, wireType == sqltypes.Timestamp:
-		return classDateTime
-	case wireType == sqltypes.Time:
-		return classTime
-	case wireType == sqltypes.TypeJSON:
-		return classJSON
+		return sqlvalue.TypeDouble
+	case sqltypes.IsBinary(wireType):
+		return GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityLiteral)
+	default:
+		return GetTextType(catalog.CollationDefault, sqlvalue.CoercibilitySystem)
 	}
-	return classString
 }
 
-func (c class) isNumeric() bool { return c == classInteger || c == classDecimal || c == classDouble }
+var textTypes sync.Map
 
-func hasLabels(t sql.Type) bool {
-	return t != nil && (t.Type() == sqltypes.Enum || t.Type() == sqltypes.Set)
-}
-
-func isUnsigned(t sql.Type) bool { return sqltypes.IsUnsigned(t.Type()) || t.Type() == sqltypes.Bit }
-
-// MySQL's coercibility levels that this package assigns. The lowest level decides the collation of a comparison.
-const (
-	coercibilityLiteral = 4
-	coercibilityNumeric = 5
-)
-
-// getCollation returns the collation of an expression's text and its coercibility. go-mysql-server reports the binary
-// collation for many functions that return text; those get the connection's collation.
-func getCollation(ctx *sql.Context, e sql.Expression) (catalog.Collation, byte) {
-	collation, coercibility := sql.GetCoercibility(ctx, e)
-	t := e.Type(ctx)
-	switch {
-	case classify(t) == classJSON:
-		return catalog.CollationUTF8MB4Binary, 2
-	case classify(t) != classString:
-		return GetState(ctx).Collation, coercibilityNumeric
-	case sqltypes.IsBinary(t.Type()), t.Type() == sqltypes.Geometry:
-		return catalog.CollationBinary, min(coercibility, coercibilityLiteral)
-	case collation == sql.Collation_binary && coercibility >= coercibilityLiteral, !catalog.Collation(collation).IsSupported():
-		return GetState(ctx).Collation, coercibilityLiteral
+// GetTextType returns the type of a string of unknown length. Equal arguments give the same pointer.
+func GetTextType(collation catalog.Collation, coercibility sqlvalue.Coercibility) *sqlvalue.Type {
+	key := uint32(collation)<<8 | uint32(coercibility)
+	cached, isCached := textTypes.Load(key)
+	if !isCached {
+		cached, _ = textTypes.LoadOrStore(key, sqlvalue.NewString(collation, coercibility, sqlvalue.MaxVarCharSize/4))
 	}
-	return catalog.Collation(collation), coercibility
+	return cached.(*sqlvalue.Type)
 }
 
-// resolveCollation returns the collation in which the expressions are compared, or error 1267.
-func resolveCollation(ctx *sql.Context, operation string, expressions ...sql.Expression) (catalog.Collation, error) {
-	collation, coercibility := getCollation(ctx, expressions[0])
-	for _, e := range expressions[1:] {
-		other, otherCoercibility := getCollation(ctx, e)
-		switch {
-		case otherCoercibility < coercibility:
-			collation, coercibility = other, otherCoercibility
-		case otherCoercibility > coercibility, other == collation:
-		case rankCollation(other) > rankCollation(collation):
-			collation = other
-		case rankCollation(other) == rankCollation(collation) && coercibility < coercibilityLiteral:
-			level := []string{"EXPLICIT", "NONE", "IMPLICIT", "SYSCONST"}[coercibility]
-			return 0, sqlerror.New(1267, "Illegal mix of collations (%s,%s) and (%s,%s) for operation '%s'",
-				collation.Name(), level, other.Name(), level, operation)
+// NewValue pairs a datum with its type. It also takes the Go types that go-mysql-server and system variables use.
+func NewValue(datum any, t sql.Type) sqlvalue.Value {
+	return sqlvalue.Value{Type: GetType(t), Datum: normalizeDatum(datum)}
+}
+
+func normalizeDatum(datum any) sqlvalue.Datum {
+	switch native := datum.(type) {
+	case bool:
+		return sqlvalue.NewBoolean(native)
+	case int, int8, int16, int32:
+		return reflect.ValueOf(native).Int()
+	case uint, uint8, uint16, uint32:
+		return reflect.ValueOf(native).Uint()
+	case []byte:
+		return string(native)
+	default:
+		return datum
+	}
+}
+
+var wireTypes = map[catalog.Kind][2]querypb.Type{
+	sqlvalue.KindNull: {sqltypes.Null}, catalog.KindTinyInt: {sqltypes.Int8, sqltypes.Uint8}, catalog.KindSmallInt: {sqltypes.Int16, sqltypes.Uint16},
+	catalog.KindMediumInt: {sqltypes.Int24, sqltypes.Uint24}, catalog.KindInt: {sqltypes.Int32, sqltypes.Uint32}, catalog.KindBigInt: {sqltypes.Int64, sqltypes.Uint64},
+	catalog.KindFloat: {sqltypes.Float32}, catalog.KindDouble: {sqltypes.Float64}, catalog.KindDecimal: {sqltypes.Decimal}, catalog.KindBit: {sqltypes.Bit},
+	catalog.KindYear: {sqltypes.Year}, catalog.KindDate: {sqltypes.Date}, catalog.KindTime: {sqltypes.Time}, catalog.KindDateTime: {sqltypes.Datetime},
+	catalog.KindTimestamp: {sqltypes.Timestamp}, catalog.KindChar: {sqltypes.Char}, catalog.KindVarChar: {sqltypes.VarChar}, catalog.KindText: {sqltypes.Text},
+	catalog.KindBinary: {sqltypes.Binary}, catalog.KindVarBinary: {sqltypes.VarBinary}, catalog.KindBlob: {sqltypes.Blob}, catalog.KindEnum: {sqltypes.Enum},
+	catalog.KindSet: {sqltypes.Set}, catalog.KindJSON: {sqltypes.TypeJSON}, catalog.KindGeometry: {sqltypes.Geometry}, catalog.KindVector: {sqltypes.Blob},
+}
+
+func (t exactType) Type() querypb.Type {
+	if t.exact.Unsigned && t.exact.Kind.IsInteger() {
+		return wireTypes[t.exact.Kind][1]
+	}
+	return wireTypes[t.exact.Kind][0]
+}
+
+func (t exactType) Equals(other sql.Type) bool {
+	wrapped, isExact := other.(exactType)
+	if !isExact || t == wrapped {
+		return isExact
+	}
+	return reflect.DeepEqual(t.exact, wrapped.exact)
+}
+
+// Promote gives the type of a column of a recursive common table expression: that of its first query block.
+func (t exactType) Promote() sql.Type {
+	return exactType{t.exact.With(func(promoted *sqlvalue.Type) {
+		promoted.IsColumn, promoted.IsBitLiteral, promoted.IsBoolean = false, false, false
+	})}
+}
+
+func (t exactType) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
+	return sql.CollationID(t.exact.Collation), byte(t.exact.Coercibility)
+}
+
+func (t exactType) MaxTextResponseByteLength(*sql.Context) uint32 {
+	return uint32(t.exact.GetMaxSize())
+}
+func (exactType) ValueType() reflect.Type { return reflect.TypeFor[sqlvalue.Datum]() }
+func (exactType) Zero() any               { return nil }
+func (t exactType) String() string        { return GetColumnDefinition(t) }
+
+var errLibraryRules = sqlerror.NewUnsupported("this form of query, whose values would be compared or converted by other rules than MySQL's")
+
+func (exactType) Compare(context.Context, any, any) (int, error) { return 0, errLibraryRules }
+
+func (exactType) Convert(context.Context, any) (any, sql.ConvertInRange, error) {
+	return nil, sql.InRange, errLibraryRules
+}
+
+func (exactType) SQL(*sql.Context, []byte, any) (sqltypes.Value, error) {
+	return sqltypes.NULL, errLibraryRules
+}
+
+// GetColumnDefinition returns the data type that CREATE TABLE ... SELECT gives to a computed column of type t.
+func GetColumnDefinition(t sql.Type) string {
+	const maxIntLength, maxVarCharLength = 9, 512
+	exact := GetType(t)
+	column := catalog.Type{Kind: exact.Kind, Unsigned: exact.Unsigned && exact.Kind.IsNumeric()}
+	switch kind := exact.Kind; {
+	case kind == sqlvalue.KindNull:
+		return "varbinary(0)"
+	case kind == catalog.KindBigInt && exact.Length <= maxIntLength:
+		column.Kind = catalog.KindInt
+	case kind == catalog.KindDecimal:
+		column.Precision, column.Scale = exact.Precision, exact.Scale
+	case kind.IsTemporal():
+		column.Scale = exact.Scale
+	case kind == catalog.KindBit:
+		column.Length = exact.Length
+	case kind.HasLabels():
+		for _, label := range exact.Labels {
+			label, _ = sqlvalue.Transcode(label, catalog.CollationDefault, exact.Collation)
+			column.Labels = append(column.Labels, label)
+		}
+	case kind.IsString():
+		column.Length = exact.Length
+		if isLong := kind == catalog.KindText || kind == catalog.KindBlob; isLong || exact.Length > maxVarCharLength && !exact.IsColumn {
+			lengths := []int{catalog.BlobLength, catalog.MediumBlobLength, catalog.LongBlobLength}
+			index, _ := slices.BinarySearch(lengths, exact.GetMaxSize())
+			if column.Kind, column.Length = catalog.KindText, lengths[index]; kind.IsBinary() {
+				column.Kind = catalog.KindBlob
+			}
 		}
 	}
-	return collation, nil
-}
-
-// rankCollation orders collations of equal coercibility: binary strings win, then the larger Unicode character set,
-// then a _bin collation.
-func rankCollation(collation catalog.Collation) int {
-	rank := 2 * map[string]int{"binary": 4, "utf8mb4": 3, "utf8mb3": 2, "ascii": -1}[collation.CharsetName()]
-	if collation.Implementation().IsBinary() {
-		rank++
+	if column.Kind.IsText() || column.Kind.HasLabels() {
+		return fmt.Sprintf("%s COLLATE %s", column.String(), exact.Collation.Name())
 	}
-	return rank
+	return column.String()
 }

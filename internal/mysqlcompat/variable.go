@@ -1,22 +1,24 @@
 package mysqlcompat
 
 import (
-	"encoding/hex"
+	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Parameter reads State.Parameters[Index], so that one plan serves all values of its type.
 type Parameter struct {
-	predicate
+	operandList
 	Index     int
 	ValueType sql.Type
 }
@@ -36,73 +38,101 @@ func (p *Parameter) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 	return GetState(ctx).Parameters[p.Index], nil
 }
 
-// CollationCoercibility implements sql.CollationCoercible. A parameter is as coercible as a literal.
-func (p *Parameter) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	collation, coercibility := p.ValueType.CollationCoercibility(ctx)
-	return collation, max(coercibility, coercibilityLiteral)
-}
+// The types of parameters. A plan is reused while they stay ==, so equal types must be one pointer.
+var (
+	decimalParameterTypes = func() (byScale [sqlvalue.MaxScale + 1]*sqlvalue.Type) {
+		for scale := range byScale {
+			byScale[scale] = sqlvalue.NewDecimal(sqlvalue.MaxPrecision, scale)
+		}
+		return byScale
+	}()
+	dateTimeParameterTypes = [...]*sqlvalue.Type{sqlvalue.NewTemporal(catalog.KindDateTime, 0), sqlvalue.NewTemporal(catalog.KindDateTime, sqlvalue.MaxTemporalScale)}
+	timeParameterTypes     = [...]*sqlvalue.Type{sqlvalue.NewTemporal(catalog.KindTime, 0), sqlvalue.NewTemporal(catalog.KindTime, sqlvalue.MaxTemporalScale)}
+)
 
 // ConvertParameter returns the value and type of a parameter that a client sent. The value does not alias parameter.
-func ConvertParameter(ctx *sql.Context, parameter sqltypes.Value) (value any, t sql.Type, err error) {
-	text := parameter.Raw()
+func ConvertParameter(ctx *sql.Context, parameter sqltypes.Value) (datum any, _ sql.Type, err error) {
+	text, state := sqlvalue.ViewString(parameter.Raw()), GetState(ctx)
+	var t *sqlvalue.Type
 	switch wireType := parameter.Type(); {
 	case parameter.IsNull():
-		return nil, types.Null, nil
+		t = sqlvalue.TypeNull
 	case sqltypes.IsSigned(wireType):
-		value, err = strconv.ParseInt(string(text), 10, 64)
-		t = types.Int64
+		datum, err = strconv.ParseInt(text, 10, 64)
+		t = sqlvalue.TypeSigned
 	case sqltypes.IsUnsigned(wireType):
-		value, err = strconv.ParseUint(string(text), 10, 64)
-		t = types.Uint64
+		datum, err = strconv.ParseUint(text, 10, 64)
+		t = sqlvalue.TypeUnsigned
 	case sqltypes.IsFloat(wireType):
-		value, err = strconv.ParseFloat(string(text), 64)
-		t = types.Float64
+		datum, err = parseFiniteDouble(text)
+		t = sqlvalue.TypeDouble
 	case wireType == sqltypes.Decimal:
-		decimal, _ := parseNumberPrefix(string(text))
-		return decimal, GetDecimalType(decimal), nil
+		number, _ := sqlvalue.ParseDecimal(text)
+		datum, t = number, decimalParameterTypes[min(-number.Exponent(), sqlvalue.MaxScale)]
 	case sqltypes.IsBinary(wireType), wireType == sqltypes.Bit, wireType == sqltypes.Geometry:
-		return append([]byte{}, text...), types.LongBlob, nil
-	case wireType == sqltypes.Date, wireType == sqltypes.Datetime, wireType == sqltypes.Timestamp:
-		if input, ok := parseDateTime(string(text)); ok && input.IsValidDate() {
-			return input.ToTime(time.UTC), getDateTimeType(wireType == sqltypes.Date, input.Microsecond), nil
-		}
-		fallthrough
+		datum, t = strings.Clone(text), GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityLiteral)
 	default:
-		return string(text), getTextType(GetState(ctx).Collation), nil
+		converted, _ := sqlvalue.Transcode(strings.Clone(text), state.Collation, catalog.CollationDefault)
+		v := convertTemporalParameter(state, wireType, sqlvalue.Value{Type: GetTextType(state.Collation, sqlvalue.CoercibilityLiteral), Datum: converted})
+		datum, t = v.Datum, v.Type
 	}
 	if err != nil {
-		return nil, nil, sqlerror.New(1210, "Incorrect arguments to mysqld_stmt_execute: 0x%.64s is not a %s", hex.EncodeToString(text), t)
+		return nil, nil, sqlerror.New(1210, "Incorrect arguments to mysqld_stmt_execute: 0x%.64X is not a %s", text, parameter.Type())
 	}
-	return value, t, nil
+	return datum, exactType{t}, nil
 }
 
-func getDateTimeType(isDate bool, microsecond int) sql.Type {
-	switch {
-	case isDate:
-		return types.Date
-	case microsecond == 0:
-		return types.Datetime
+func parseFiniteDouble(text string) (float64, error) {
+	number, err := strconv.ParseFloat(text, 64)
+	if math.IsNaN(number) || math.IsInf(number, 0) {
+		return 0, strconv.ErrRange
 	}
-	return types.DatetimeMaxPrecision
+	return number, err
 }
 
-// GetDecimalType returns the widest type with the scale of decimal.
-func GetDecimalType(decimal *apd.Decimal) sql.Type {
-	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(max(-decimal.Exponent, 0), types.DecimalTypeMaxScale)))
+// convertTemporalParameter returns text unless it is a valid value of a temporal wireType.
+func convertTemporalParameter(state *State, wireType querypb.Type, text sqlvalue.Value) sqlvalue.Value {
+	if !slices.Contains([]querypb.Type{sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp, sqltypes.Time}, wireType) {
+		return text
+	}
+	switch parsed, isValid := state.ParseTemporal(text, wireType == sqltypes.Time, sqlvalue.DateRules{}); {
+	case !isValid:
+		return text
+	case !parsed.HasDate:
+		return sqlvalue.Value{Type: timeParameterTypes[min(parsed.Duration.Abs()%time.Second, 1)], Datum: parsed.Duration}
+	case wireType == sqltypes.Date:
+		return sqlvalue.Value{Type: sqlvalue.TypeDate, Datum: sqlvalue.NewDateTime(sqlvalue.GetDate(parsed.Fields))}
+	default:
+		return sqlvalue.Value{Type: dateTimeParameterTypes[min(parsed.Microsecond, 1)], Datum: sqlvalue.NewDateTime(parsed.Fields)}
+	}
 }
 
-var defaultTextType sql.Type = types.CreateLongText(sql.CollationID(catalog.CollationDefault))
-
-func getTextType(collation catalog.Collation) sql.Type {
-	if collation == catalog.CollationDefault {
-		return defaultTextType
+// ToParameter is the inverse of ConvertParameter. Any value other than a number or binary string becomes text.
+func ToParameter(ctx *sql.Context, datum any, t sql.Type) (parameter sqltypes.Value, err error) {
+	if datum == nil {
+		return sqltypes.NULL, nil
 	}
-	return types.CreateLongText(sql.CollationID(collation))
+	state, v, wireType := GetState(ctx), NewValue(datum, t), sqltypes.VarChar
+	switch class := v.Type.Class(); {
+	case class == sqlvalue.ClassInteger && v.Type.Unsigned:
+		wireType, v.Type = sqltypes.Uint64, sqlvalue.TypeUnsigned
+	case class == sqlvalue.ClassInteger:
+		wireType = sqltypes.Int64
+	case class == sqlvalue.ClassDouble:
+		wireType, v.Type = sqltypes.Float64, sqlvalue.TypeDouble
+	case class == sqlvalue.ClassDecimal:
+		// A variable keeps the digits that a division computes beyond those that it shows.
+		wireType, v.Type = sqltypes.Decimal, decimalParameterTypes[min(max(int(-v.Datum.(sqlvalue.Decimal).Exponent()), v.Type.Scale), sqlvalue.MaxScale)]
+	case v.Type.IsBinaryString():
+		wireType = sqltypes.VarBinary
+	}
+	parameter = sqltypes.MakeTrusted(wireType, sqlvalue.ViewBytes(state.ToUTF8(v)))
+	return parameter, state.Err()
 }
 
 // systemVariable reads a variable through the session. go-mysql-server reads global values from process-wide state.
 type systemVariable struct {
-	predicate
+	operandList
 	name      string
 	text      string
 	isGlobal  bool
@@ -111,24 +141,19 @@ type systemVariable struct {
 
 // GetVariableType returns the type in which a system variable is selected.
 func GetVariableType(definition sql.SystemVariable) sql.Type {
-	switch t := definition.GetType(); {
-	case classify(t) == classInteger && isUnsigned(t):
-		return types.Uint64
-	case classify(t) == classInteger:
-		return types.Int64
-	case classify(t) == classDouble:
-		return types.Float64
+	switch t := GetType(definition.GetType()); {
+	case t.IsBoolean:
+		return exactType{sqlvalue.TypeSigned}
+	case t.IsNumber():
+		return exactType{t}
+	default:
+		return exactType{GetTextType(catalog.CollationUTF8MB3General, sqlvalue.CoercibilitySystem)}
 	}
-	return getTextType(catalog.CollationUTF8MB3General)
 }
 
 func (v *systemVariable) Type(*sql.Context) sql.Type { return v.valueType }
 func (v *systemVariable) String() string             { return v.text }
 func (*systemVariable) IsNonDeterministic() bool     { return true }
-
-func (*systemVariable) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
-	return sql.CollationID(catalog.CollationUTF8MB3General), coercibilityLiteral - 1
-}
 
 func (v *systemVariable) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 	return v, nil
@@ -136,15 +161,12 @@ func (v *systemVariable) WithChildren(*sql.Context, ...sql.Expression) (sql.Expr
 
 func (v *systemVariable) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 	value, err := ctx.Session.(Session).ReadVariable(ctx, v.name, v.isGlobal)
-	if number, ok := asInteger(value); ok && v.valueType == types.Int64 {
-		return int64(number.bits), err
-	}
-	return value, err
+	return normalizeDatum(value), err
 }
 
 // Function is a function whose result depends on the session or the cluster, so it is evaluated for each row.
 type Function struct {
-	predicate
+	operandList
 	name       string
 	resultType sql.Type
 	evaluate   func(ctx *sql.Context, arguments []any, argumentTypes []sql.Type) (any, error)
@@ -157,7 +179,7 @@ func NewFunction(name string, minimumCount, maximumCount int, resultType sql.Typ
 		if len(arguments) < minimumCount || len(arguments) > maximumCount {
 			return nil, sqlerror.New(1582, "Incorrect parameter count in the call to native function '%s'", name)
 		}
-		return &Function{predicate: predicate{arguments}, name: name, resultType: resultType, evaluate: evaluate}, nil
+		return &Function{operandList: operandList{arguments}, name: name, resultType: resultType, evaluate: evaluate}, nil
 	}}
 }
 
@@ -167,21 +189,7 @@ func (f *Function) Type(*sql.Context) sql.Type { return f.resultType }
 // IsNonDeterministic implements sql.NonDeterministicExpression.
 func (*Function) IsNonDeterministic() bool { return true }
 
-// CollationCoercibility implements sql.CollationCoercible.
-func (f *Function) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return f.resultType.CollationCoercibility(ctx)
-}
-
-func (f *Function) String() string {
-	text := f.name + "("
-	for i, operand := range f.operands {
-		if i > 0 {
-			text += ", "
-		}
-		text += operand.String()
-	}
-	return text + ")"
-}
+func (f *Function) String() string { return f.formatCall(f.name) }
 
 // WithChildren implements sql.Expression.
 func (f *Function) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -199,27 +207,6 @@ func (f *Function) Eval(ctx *sql.Context, row sql.Row) (result any, err error) {
 		}
 		argumentTypes[i] = operand.Type(ctx)
 	}
-	return f.evaluate(ctx, arguments, argumentTypes)
-}
-
-// ToParameter is the inverse of ConvertParameter. Any value other than a number or binary string becomes text.
-func ToParameter(ctx *sql.Context, value any, t sql.Type) (sqltypes.Value, error) {
-	wireType := sqltypes.VarChar
-	switch {
-	case value == nil:
-		return sqltypes.NULL, nil
-	case classify(t) == classInteger:
-		if wireType = sqltypes.Int64; isUnsigned(t) {
-			wireType = sqltypes.Uint64
-		}
-		return sqltypes.MakeTrusted(wireType, toInteger(nil, value, t).appendText(nil)), nil
-	case classify(t) == classDouble:
-		wireType, value = sqltypes.Float64, toDouble(nil, value, t)
-	case classify(t) == classDecimal:
-		wireType = sqltypes.Decimal
-	case isBinaryType(t):
-		wireType = sqltypes.VarBinary
-	}
-	text, err := appendText(ctx, []byte{}, value, t)
-	return sqltypes.MakeTrusted(wireType, text), err
+	result, err = f.evaluate(ctx, arguments, argumentTypes)
+	return normalizeDatum(result), err
 }

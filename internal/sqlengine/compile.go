@@ -105,7 +105,7 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 		session.variables["time_zone"] = settings.TimeZone.String()
 	}
 	session.refreshSettings()
-	session.values.Location, session.settings.fixedTime = cmp.Or(settings.TimeZone, session.values.Location), settings.Time
+	session.values.TimeZone, session.settings.fixedTime = cmp.Or(settings.TimeZone, session.values.TimeZone), settings.Time
 	sqlContext := session.NewContext(ctx)
 	var compiled *dml.RowExpression
 	err := session.runRecovering(func() (err error) {
@@ -115,16 +115,16 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 	if err != nil {
 		return nil, mysqlcompat.ConvertError(err)
 	}
-	destination := mysqlcompat.Destination{Table: table.Name, Column: target, Strict: session.values.Mode.Strict}
+	destination := mysqlcompat.Destination{Column: target, Strict: session.values.Mode.Strict}
 	return func(row rowcodec.Row) (cell rowcodec.Value, err error) {
 		destination.RowNumber++
-		session.diagnostics = diagnostics{escalates: destination.Strict}
+		session.diagnostics, session.values.IsStrict = diagnostics{}, destination.Strict
 		err = session.runRecovering(func() error {
 			value, t, err := compiled.Evaluate(sqlContext, row)
 			if err == nil {
 				cell, err = mysqlcompat.Store(sqlContext, destination, value, t)
 			}
-			return cmp.Or(err, session.diagnostics.escalated)
+			return err
 		})
 		if err != nil {
 			return nil, mysqlcompat.ConvertError(err)

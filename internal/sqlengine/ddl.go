@@ -24,7 +24,7 @@ func (s *Session) newDDLSession(ctx *sql.Context) ddl.Session {
 	return ddl.Session{
 		Database: s.database, SQLMode: s.settings.sqlMode, Collation: s.values.Collation, ServerCollation: serverCollation,
 		DisableForeignKeyChecks: !s.settings.writes.ForeignKeyChecks, LegacyTimestampDefaults: s.getNumber("explicit_defaults_for_timestamp") == 0,
-		TimeZone: s.values.Location, Time: ctx.QueryTime(), User: s.account.User, Host: s.account.Host,
+		TimeZone: s.values.TimeZone, Time: ctx.QueryTime(), User: s.account.User, Host: s.account.Host,
 		AutoIncrementIncrement: s.settings.writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.writes.AutoIncrementOffset,
 	}
 }

@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,18 +14,36 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
 const maxLockNameLength = 64
 
-var stockFunctions = sync.OnceValue(function.NewRegistry)
+// isNativeFunction reports whether MySQL has a built-in function of that name, whether or not it is implemented here.
+func isNativeFunction(name string) bool {
+	_, isListed := libraryFunctions()[name]
+	return isListed || strings.HasPrefix(name, "st_") || strings.HasPrefix(name, "mbr") || slices.Contains(otherNativeFunctions, name)
+}
 
-// newFunctions returns the functions that depend on the session or the cluster, and those that replace an unsafe stock one.
+// libraryFunctions serves only as a list of names. None of go-mysql-server's functions runs.
+var libraryFunctions = sync.OnceValue(function.NewRegistry)
+
+var otherNativeFunctions = strings.Fields(`aes_decrypt aes_encrypt benchmark current_role export_set extractvalue format_bytes format_pico_time
+	get_format grouping inet6_aton inet6_ntoa json_schema_valid json_schema_validation_report json_storage_free json_storage_size make_set
+	master_pos_wait period_add period_diff ps_current_thread_id ps_thread_id roles_graphml soundex source_pos_wait statement_digest
+	statement_digest_text updatexml uuid_short validate_password_strength`)
+
+// newFunctions adds the functions that depend on the session or the cluster to those of package mysqlcompat.
 func newFunctions() map[string]sql.Function {
 	functions := map[string]sql.Function{}
+	for _, exact := range mysqlcompat.ListFunctions() {
+		functions[exact.FunctionName()] = exact
+	}
 	// Each function gets its arguments as text, and returns NULL if one of them is NULL.
 	define := func(names string, minimumCount, maximumCount int, resultType sql.Type, evaluate func(*sql.Context, *Session, []string) (any, error)) {
 		for name := range strings.FieldsSeq(names) {
@@ -43,7 +62,23 @@ func newFunctions() map[string]sql.Function {
 				})
 		}
 	}
-	text := types.CreateLongText(sql.Collation_utf8mb3_general_ci)
+	text := mysqlcompat.WrapType(mysqlcompat.GetTextType(catalog.CollationUTF8MB3General, sqlvalue.CoercibilitySystem))
+	define("database schema", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
+		if s.database == "" {
+			return nil, nil
+		}
+		return s.database, nil
+	})
+	define("connection_id", 0, 0, types.Uint64, func(_ *sql.Context, s *Session, _ []string) (any, error) { return s.ID(), nil })
+	define("row_count", 0, 0, types.Int64, func(_ *sql.Context, s *Session, _ []string) (any, error) { return s.lastQuery.RowCount.Load(), nil })
+	define("found_rows", 0, 0, types.Int64, func(_ *sql.Context, s *Session, _ []string) (any, error) { return s.lastQuery.FoundRows.Load(), nil })
+	define("sleep", 1, 1, types.Int64, func(ctx *sql.Context, _ *Session, arguments []string) (any, error) {
+		if parseTimeout(arguments[0]) < 0 {
+			return nil, sqlerror.New(1210, "Incorrect arguments to sleep.")
+		}
+		return false, poll.Sleep(ctx, parseTimeout(arguments[0]))
+	})
+	functions["last_insert_id"] = mysqlcompat.NewFunction("last_insert_id", 0, 1, types.Uint64, accessLastInsertID)
 	define("version", 0, 0, text, func(*sql.Context, *Session, []string) (any, error) { return ServerVersion, nil })
 	define("current_user", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
 		return s.account.User + "@" + s.account.Host, nil
@@ -63,27 +98,20 @@ func newFunctions() map[string]sql.Function {
 		owner, err := findNamedLockOwner(ctx, s, arguments)
 		return owner == nil, err
 	})
-	define("gtid_subset", 2, 2, types.Int64, func(_ *sql.Context, _ *Session, arguments []string) (any, error) {
-		sets, err := parseGTIDSets(arguments)
-		return err == nil && sets[1].ContainsSet(sets[0]), err
-	})
-	define("gtid_subtract", 2, 2, text, func(_ *sql.Context, _ *Session, arguments []string) (any, error) {
-		sets, err := parseGTIDSets(arguments)
-		if err != nil {
-			return nil, err
-		}
-		return sets[0].Subtract(sets[1]).String(), nil
-	})
 	define("wait_for_executed_gtid_set", 1, 2, types.Int64, waitForGTIDSet)
-	// The load reads JSON in its stored form, which text cannot represent exactly.
-	functions["transload_json_binary"] = mysqlcompat.NewFunction("transload_json_binary", 1, 1, types.LongBlob,
-		func(ctx *sql.Context, arguments []any, _ []sql.Type) (any, error) {
-			if document, ok := arguments[0].(sql.JSONWrapper); ok {
-				return mysqlcompat.EncodeJSON(ctx, document)
-			}
-			return nil, nil
-		})
 	return functions
+}
+
+// accessLastInsertID first sets the id if it has an argument.
+func accessLastInsertID(ctx *sql.Context, arguments []any, argumentTypes []sql.Type) (any, error) {
+	s := getSession(ctx)
+	if len(arguments) == 1 {
+		s.lastQuery.LastInsertId.Store(int64(s.values.ToInteger(mysqlcompat.NewValue(arguments[0], argumentTypes[0])).Bits))
+		if s.stateVersion++; arguments[0] == nil {
+			return nil, nil
+		}
+	}
+	return uint64(s.lastQuery.LastInsertId.Load()), s.values.Err()
 }
 
 func normalizeLockName(name string) (string, error) {
@@ -130,21 +158,11 @@ func releaseNamedLock(ctx *sql.Context, s *Session, arguments []string) (any, er
 	return false, nil
 }
 
-func parseGTIDSets(texts []string) (sets []gtid.Set, err error) {
-	sets = make([]gtid.Set, len(texts))
-	for i, text := range texts {
-		if sets[i], err = gtid.Parse(text); err != nil {
-			return nil, sqlerror.New(1772, "Malformed GTID set specification '%.200s'.", text)
-		}
-	}
-	return sets, nil
-}
-
 // waitForGTIDSet returns 0 once this node has applied the set, and 1 after the timeout.
 func waitForGTIDSet(ctx *sql.Context, s *Session, arguments []string) (any, error) {
-	sets, err := parseGTIDSets(arguments[:1])
+	set, err := gtid.Parse(arguments[0])
 	if err != nil {
-		return nil, err
+		return nil, sqlerror.New(1772, "Malformed GTID set specification '%.200s'.", arguments[0])
 	}
 	wait := context.Context(ctx)
 	if len(arguments) > 1 && parseTimeout(arguments[1]) > 0 {
@@ -153,7 +171,7 @@ func waitForGTIDSet(ctx *sql.Context, s *Session, arguments []string) (any, erro
 		defer cancel()
 	}
 	machine := s.engine.config.Pipeline.Machine()
-	for state := machine.State(); !state.ExecutedGTIDSet().ContainsSet(sets[0]); {
+	for state := machine.State(); !state.ExecutedGTIDSet().ContainsSet(set); {
 		if state, err = machine.WaitForChange(wait, state.AppliedIndex); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			return true, nil
 		} else if err != nil {

@@ -108,7 +108,8 @@ func (l *listing) formatDefault(column *catalog.Column) any {
 	case column.Type.Kind.IsBinary() && len(value.Value) > 0:
 		return fmt.Sprintf("0x%X", value.Value)
 	}
-	state := mysqlcompat.State{Location: l.values.Location, ResultCollation: catalog.CollationDefault}
+	state := mysqlcompat.State{ResultCollation: catalog.CollationDefault}
+	state.TimeZone = l.values.TimeZone
 	text, _ := state.AppendResultCell(nil, &column.Type, column.Default.Value) // The catalog holds only valid cells.
 	return string(text)
 }

@@ -118,7 +118,10 @@ func (i *interpreter) runBlock(ctx *sql.Context, block *syntax.Block) error {
 
 func (i *interpreter) isTrue(ctx *sql.Context, condition *syntax.Query) (bool, error) {
 	value, err := i.session.evaluate(ctx, i.frame, condition)
-	return mysqlcompat.IsTrue(ctx, value.Value), err
+	if err != nil {
+		return false, err
+	}
+	return mysqlcompat.IsTrue(ctx, value.Value, value.Typ)
 }
 
 func (i *interpreter) runConditional(ctx *sql.Context, conditional *syntax.Conditional) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 	"github.com/transload/transload/internal/sqlengine/access"
@@ -55,7 +56,7 @@ func wrapWriterError(err error) error {
 	return nil
 }
 
-func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resultColumns, row sql.Row, isFirst bool) (err error) {
+func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row sql.Row, isFirst bool) (err error) {
 	text, values := s.output.text[:0], s.output.values[:0]
 	if text == nil {
 		text = []byte{}
@@ -63,15 +64,15 @@ func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resul
 	for i, field := range columns.fields {
 		start, value := len(text), row[i]
 		var cell rowcodec.Value
-		stored := columns.origins[i].Type()
+		var stored *catalog.Type
 		// A stored cell is formatted directly, without becoming a Go value.
 		if columns.direct != nil && columns.direct[i].Table != nil {
 			value, cell, stored = nil, s.scans.DirectRow[columns.direct[i].Position], columns.direct[i].Type()
-			if cell != nil && field.Type == sqltypes.Float32 && writer.IsBinary() {
-				value, cell = float32(rowcodec.DecodeFloat(cell)), nil
+			if cell != nil && sqltypes.IsFloat(field.Type) && writer.IsBinary() {
+				value, cell = rowcodec.DecodeFloat(cell), nil
 			}
 		}
-		switch number, isFloat := value.(float32); {
+		switch number, isFloat := value.(float64); {
 		case cell != nil && s.values.IsSentUnchanged(stored):
 			values = append(values, sqltypes.MakeTrusted(field.Type, cell))
 			continue
@@ -81,9 +82,9 @@ func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resul
 			values = append(values, sqltypes.NULL)
 			continue
 		case isFloat && writer.IsBinary():
-			text = scalar.AppendDouble(text, float64(number))
+			text = scalar.AppendDouble(text, number)
 		default:
-			text, err = mysqlcompat.AppendResultValue(ctx, text, value, columns.schema[i].Type, stored)
+			text, err = s.values.AppendResultValue(text, value, columns.schema[i].Type)
 		}
 		if err != nil {
 			return err
@@ -107,15 +108,20 @@ func (s *Session) writeRow(ctx *sql.Context, writer ResultWriter, columns *resul
 // an integer, one that ends with = is case-sensitive text, and any other one is text that ignores case.
 func parseColumnList(databaseName, tableName, names string) sql.Schema {
 	var schema sql.Schema
+	caseSensitive, caseInsensitive := catalog.Collation(sql.Collation_utf8mb3_bin), catalog.CollationUTF8MB3General
+	if tableName == "" {
+		// A listing may hold definitions with any character.
+		caseSensitive, caseInsensitive = catalog.CollationUTF8MB4Binary, catalog.CollationDefault
+	}
 	for name := range strings.SplitSeq(names, ",") {
 		column := &sql.Column{Name: strings.Trim(name, "#= \n\t"), Nullable: true, Source: tableName, DatabaseSource: databaseName}
 		switch name[len(name)-1] {
 		case '#':
-			column.Type = types.Uint64
+			column.Type = mysqlcompat.WrapType(sqlvalue.TypeUnsigned)
 		case '=':
-			column.Type = types.MustCreateString(sqltypes.VarChar, catalog.BlobLength/4, sql.Collation_utf8mb3_bin)
+			column.Type = mysqlcompat.WrapType(mysqlcompat.GetTextType(caseSensitive, sqlvalue.CoercibilityImplicit))
 		default:
-			column.Type = types.MustCreateString(sqltypes.VarChar, catalog.BlobLength/4, sql.Collation_utf8mb3_general_ci)
+			column.Type = mysqlcompat.WrapType(mysqlcompat.GetTextType(caseInsensitive, sqlvalue.CoercibilityImplicit))
 		}
 		schema = append(schema, column)
 	}
@@ -131,7 +137,7 @@ func (s *Session) sendListing(ctx *sql.Context, f *frame, names string, rows ...
 	columns := s.newResultColumns(ctx, schema, schema, make([]access.Origin, len(schema)))
 	err := wrapWriterError(f.writer.WriteFields(columns.fields))
 	for i := 0; i < len(rows) && err == nil; i++ {
-		err = s.writeRow(ctx, f.writer, &columns, rows[i], false)
+		err = s.writeRow(f.writer, &columns, rows[i], false)
 	}
 	s.lastQuery.RowCount.Store(-1)
 	return err

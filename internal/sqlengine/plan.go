@@ -37,12 +37,13 @@ type binding struct {
 // planKey holds everything other than parameter types that a plan depends on.
 type planKey struct {
 	// catalog is nil for a plan without tables or stored functions.
-	catalog   *catalog.Catalog
-	access    *accounts.Access
-	database  string
-	sqlMode   string
-	collation catalog.Collation
-	results   catalog.Collation
+	catalog                *catalog.Catalog
+	access                 *accounts.Access
+	database               string
+	sqlMode                string
+	collation              catalog.Collation
+	results                catalog.Collation
+	divisionScaleIncrement int
 }
 
 // queryPlan is the executable form of a syntax.Query.
@@ -99,7 +100,8 @@ func (s *Session) getPlan(ctx *sql.Context, f *frame, query *syntax.Query) (*que
 }
 
 func (s *Session) getPlanKey(ctx *sql.Context, usesCatalog bool) (key planKey, err error) {
-	key = planKey{database: s.database, sqlMode: s.settings.sqlMode, collation: s.values.Collation, results: s.values.ResultCollation}
+	key = planKey{database: s.database, sqlMode: s.settings.sqlMode, collation: s.values.Collation, results: s.values.ResultCollation,
+		divisionScaleIncrement: s.values.DivisionScaleIncrement}
 	if usesCatalog {
 		if key.catalog, err = s.getCatalog(ctx); err == nil {
 			key.access, err = s.getAccess()
@@ -131,6 +133,7 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sql.Ty
 		values[len(parameters)+i], err = s.values.Decode(&variable.column.Type, *variable.cell)
 	}
 	s.values.Parameters = values
+	s.values.ClearCache()
 	return err
 }
 
@@ -162,7 +165,11 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 	binder := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil)
 	binder.SetBindingsWithExpr(bindings)
 	defer func() { s.binding.viewCount = 0 }()
-	return binder.BindOnly(tree, target.query.Text, nil)
+	bound, flags, err := binder.BindOnly(tree, target.query.Text, nil)
+	if err == nil {
+		bound, err = mysqlcompat.UnifyTypes(ctx, bound)
+	}
+	return bound, flags, err
 }
 
 func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {

@@ -91,8 +91,7 @@ func (i *invocation) findRowVariable(row rowcodec.Row, name string, isReadOnly b
 		return nil
 	}
 	column := &i.table.Columns[position]
-	valueType, _ := mysqlcompat.ConvertType(&column.Type) // The statement that fired the trigger has converted the same type.
-	return &variable{column: column, valueType: valueType, cell: &row[position], isReadOnly: isReadOnly}
+	return &variable{column: column, valueType: mysqlcompat.ConvertType(&column.Type), cell: &row[position], isReadOnly: isReadOnly}
 }
 
 func (s *Session) newVariable(p *program, name, typeText string) (_ *variable, err error) {
@@ -103,8 +102,7 @@ func (s *Session) newVariable(p *program, name, typeText string) (_ *variable, e
 		}
 		p.types[typeText] = columnType
 	}
-	valueType, err := mysqlcompat.ConvertType(&columnType)
-	return &variable{column: &catalog.Column{Name: name, Type: columnType}, valueType: valueType, cell: new(rowcodec.Value)}, err
+	return &variable{column: &catalog.Column{Name: name, Type: columnType}, valueType: mysqlcompat.ConvertType(&columnType), cell: new(rowcodec.Value)}, nil
 }
 
 func (s *Session) getProgram(schema *catalog.Catalog, object *catalog.Object) (*program, error) {

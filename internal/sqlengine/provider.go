@@ -42,8 +42,10 @@ func (p provider) Function(ctx *sql.Context, databaseName, name string) (sql.Fun
 		if function, ok := p.engine.functions[name]; ok {
 			return function, true
 		}
-		if _, ok := stockFunctions()[name]; ok {
-			return nil, false
+		if isNativeFunction(name) {
+			return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+				return nil, sqlerror.NewUnsupported("the function %s", name)
+			}}, true
 		}
 	}
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {

@@ -25,14 +25,14 @@ var errResultSetNotAllowed = sqlerror.New(1415, "Not allowed to return a result 
 // runPlan plans query and passes the plan to run, as one atomic statement.
 func (s *Session) runPlan(ctx *sql.Context, f *frame, query *syntax.Query, run func(*queryPlan) error) error {
 	// The statements of a trigger or stored function run in the middle of another one, whose state must survive them.
-	parameters, lock, writes, escalates := s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates
+	parameters, lock, writes, isStrict := s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict
 	directRow := s.scans.DirectRow
 	defer func() {
-		s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates = parameters, lock, writes, escalates
+		s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = parameters, lock, writes, isStrict
 		s.scans.DirectRow = directRow
 	}()
 	return s.runAtomically(ctx, query.Writes || query.Locks, func() error {
-		s.scans.DefaultLock, s.scans.Writes, s.diagnostics.escalates = txn.LockNone, writes || query.Writes, false
+		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		planned, err := s.getPlan(ctx, f, query)
 		if err != nil {
 			return err
@@ -77,13 +77,9 @@ func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error)
 	writer := dml.Writer{Settings: s.settings.writes, Host: writeHost{s}, Builder: s.engine.analyzer.ExecBuilder,
 		Transaction: s.transaction, Catalog: s.statement.catalog}
 	writer.CountsFoundRows = s.options.Client.Capabilities&mysql.CapabilityClientFoundRows != 0
-	s.diagnostics.escalates, s.diagnostics.escalated = s.values.Mode.Strict && !planned.write.IgnoresErrors(), nil
+	s.values.IsStrict = s.values.Mode.Strict && !planned.write.IgnoresErrors()
 	previousID := s.lastQuery.LastInsertId.Load()
 	outcome, err := planned.write.Execute(ctx, &writer)
-	if escalated := s.diagnostics.escalated; escalated != nil && s.transaction.IsActive() {
-		s.diagnostics.escalated = nil
-		return Result{}, escalated
-	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -173,7 +169,7 @@ func (s *Session) sendRows(ctx *sql.Context, f *frame, query *syntax.Query) erro
 			}
 			rowCount++
 			s.statement.hasOutput = true
-			return s.writeRow(ctx, f.writer, columns, row, rowCount == 1)
+			return s.writeRow(f.writer, columns, row, rowCount == 1)
 		})
 	})
 	if err != nil {

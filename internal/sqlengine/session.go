@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,9 +11,9 @@ import (
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlengine/syntax"
-	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -76,9 +75,6 @@ type Session struct {
 type diagnostics struct {
 	Warnings []*sql.Warning
 	Count    int
-	// escalates makes the warnings of expressions fail the statement, as strict mode does in a write.
-	escalates bool
-	escalated error
 }
 
 // NewSession returns a session that must be closed.
@@ -90,7 +86,7 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 	s.SetViewRegistry(sql.NewViewRegistry())
 	s.lastQuery.LastInsertUUID.Store("")
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
-	s.values.Memory.Pool = &e.memory
+	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.template = *sql.NewContext(context.Background(), sql.WithSession(s), sql.WithProcessList(options.Processes))
 	s.variables = readSettings(s.NewContext(context.Background()), e.config.Pipeline.Machine().State())
 	s.refreshSettings()
@@ -111,6 +107,7 @@ func (s *Session) NewContext(ctx context.Context) *sql.Context {
 	} else {
 		created.SetQueryTime(s.settings.fixedTime)
 	}
+	s.values.Now, s.values.RowNumber = created.QueryTime(), 1
 	return created
 }
 
@@ -157,18 +154,22 @@ func (s *Session) ClientCharacterSet() string { return s.settings.clientCharacte
 
 // Warn implements sql.Session.
 func (s *Session) Warn(warning *sql.Warning) {
-	const divisionByZero = 1365
 	d := &s.diagnostics
-	if warning.Code == divisionByZero && !s.values.Mode.ErrorForDivisionByZero || warning.Level == "Note" && !s.settings.recordsNotes {
+	if warning.Level == "Note" && !s.settings.recordsNotes {
 		return
-	}
-	if d.escalates && d.escalated == nil && warning.Level == "Warning" && slices.Contains([]int{divisionByZero, sqlerror.IncorrectValue, 1411}, warning.Code) {
-		d.escalated = sqlerror.New(uint16(warning.Code), "%s", warning.Message)
 	}
 	if d.Count++; len(d.Warnings) < maxWarnings {
 		d.Warnings = append(d.Warnings, warning)
 	}
 	s.stateVersion++
+}
+
+func (s *Session) reportWarning(warning sqlvalue.Warning) {
+	level := "Warning"
+	if warning.IsNote {
+		level = "Note"
+	}
+	s.Warn(&sql.Warning{Level: level, Code: int(warning.Number), Message: warning.Message})
 }
 
 // WarningCount returns the number of warnings of the last statement.

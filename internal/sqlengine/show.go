@@ -172,7 +172,7 @@ func (s *Session) describeDefinition(ctx *sql.Context, show *syntax.ShowCreate) 
 			return "", nil, sqlerror.New(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
 		}
 		next, err := s.getNextAutoIncrement(table)
-		return "Table,Create Table", sql.Row{table.Name, ddl.FormatCreateTableIn(table, next, s.values.Location)}, err
+		return "Table,Create Table", sql.Row{table.Name, ddl.FormatCreateTableIn(table, next, s.values.TimeZone)}, err
 	}
 	object := l.schema.Object(choose(isRelation, catalog.ObjectView, kind), name.Database, show.Object.Name)
 	switch {

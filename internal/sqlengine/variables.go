@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 	_ "time/tzdata" // Named time zones must not depend on the host.
 
@@ -17,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/dml"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
@@ -86,8 +86,10 @@ func (s *Session) refreshSettings() {
 	if seconds, _ := s.getVariable("timestamp").(float64); seconds != 0 {
 		s.settings.fixedTime = time.UnixMicro(int64(math.Round(seconds * 1e6)))
 	}
-	s.values.Mode = mysqlcompat.ParseSQLMode(sqlMode)
-	s.values.Location, _ = loadTimeZone(s.getText("time_zone"))
+	s.values.Mode = sqlvalue.ParseMode(sqlMode)
+	s.values.TimeZone, _ = sqlvalue.ParseTimeZone(s.getText("time_zone"))
+	s.values.DivisionScaleIncrement, s.values.DefaultWeekFormat = int(s.getNumber("div_precision_increment")), int(s.getNumber("default_week_format"))
+	s.values.GroupConcatMaxLength, s.values.MaxPacketSize = int(min(s.getNumber("group_concat_max_len"), math.MaxInt32)), int(s.getNumber("max_allowed_packet"))
 	s.values.Collation, _ = catalog.LookupCollation(s.getText("collation_connection"))
 	if s.values.ResultCollation = catalog.CollationBinary; s.getText("character_set_results") != "" {
 		s.values.ResultCollation, _ = catalog.LookupDefaultCollation(s.getText("character_set_results"))
@@ -95,35 +97,11 @@ func (s *Session) refreshSettings() {
 	s.stateVersion++
 }
 
-// timeZones caches named zones, which time.LoadLocation parses at each call.
-var timeZones sync.Map
-
-// loadTimeZone maps SYSTEM to UTC, so that all nodes agree whatever their hosts use.
-func loadTimeZone(name string) (*time.Location, bool) {
-	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {
-		return time.UTC, true
-	}
-	if offset, err := sql.MySQLOffsetToDuration(name); err == nil {
-		return time.FixedZone(name, int(offset.Seconds())), offset > -14*time.Hour && offset <= 14*time.Hour
-	}
-	if cached, ok := timeZones.Load(name); ok {
-		return cached.(*time.Location), true
-	}
-	location, err := time.LoadLocation(name)
-	if err != nil || name == "" || name == "Local" {
-		return time.UTC, false
-	}
-	timeZones.Store(name, location)
-	return location, true
-}
-
 // GetSessionVariable implements sql.Session. It serves go-mysql-server's functions, whereas @@name is ReadVariable.
 func (s *Session) GetSessionVariable(_ *sql.Context, name string) (any, error) {
 	switch name = strings.ToLower(name); {
 	case variableDefinitions()[name] == nil:
 		return nil, sql.ErrUnknownSystemVariable.New(name)
-	case name == "time_zone" && s.values.Location == time.UTC:
-		return "+00:00", nil
 	}
 	return s.getVariable(name), nil
 }
@@ -256,7 +234,7 @@ func normalizeVariable(ctx *sql.Context, definition *sql.MysqlSystemVariable, va
 	case name == "sql_mode":
 		return normalizeSQLMode(text)
 	case name == "time_zone":
-		if _, ok := loadTimeZone(text); !ok {
+		if _, ok := sqlvalue.ParseTimeZone(text); !ok {
 			return nil, sqlerror.New(1298, "Unknown or incorrect time zone: '%s'", text)
 		}
 		return text, nil

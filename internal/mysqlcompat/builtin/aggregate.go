@@ -140,7 +140,9 @@ func (s *doubleSum) GetResult(c *sqlvalue.Context) datum {
 
 // bindExtremeAggregate compares ENUM and SET as text, unlike ORDER BY.
 func bindExtremeAggregate(b *binder, sign int) *Aggregate {
-	resultType := b.types[0].With(func(t *sqlvalue.Type) { t.IsColumn, t.IsBitLiteral, t.ZeroFill = false, false, false })
+	resultType := b.types[0].With(func(t *sqlvalue.Type) {
+		t.IsColumn, t.IsBitLiteral, t.ZeroFill, t.ShowsOwnScale = false, false, false, false
+	})
 	if resultType.Kind.HasLabels() {
 		resultType = b.mergeTypes(resultType)
 	}

@@ -15,17 +15,9 @@ var castDefinitions = map[string]definition{
 	"cast as signed":   {1, 1, func(*binder) *Function { return bindIntegerCast(sqlvalue.TypeSigned) }},
 	"cast as unsigned": {1, 1, func(*binder) *Function { return bindIntegerCast(sqlvalue.TypeUnsigned) }},
 	"cast as decimal":  {3, 3, bindDecimalCast},
-	"cast as double": {1, 1, func(*binder) *Function {
-		return newStrict(sqlvalue.TypeDouble, func(c *Call) datum { return c.getDouble(0) })
-	}},
-	"cast as float": {1, 1, func(*binder) *Function {
-		return newStrict(sqlvalue.TypeDouble.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindFloat }), func(c *Call) datum {
-			if number := c.getDouble(0); math.Abs(number) <= math.MaxFloat32 {
-				return float64(float32(number))
-			}
-			return c.failOutOfRange("DOUBLE")
-		})
-	}},
+	"cast as double":   {1, 1, func(*binder) *Function { return bindFloatCast(false) }},
+	"cast as float":    {1, 1, func(*binder) *Function { return bindFloatCast(true) }},
+	"cast as real":     {1, 1, func(b *binder) *Function { return bindFloatCast(b.Mode.RealAsFloat) }},
 	"cast as char":     {3, 3, func(b *binder) *Function { return bindStringCast(b, b.getKnownLength(1, -1), b.getCharacterSet(2)) }},
 	"convert using":    {2, 2, func(b *binder) *Function { return bindStringCast(b, -1, b.getCharacterSet(1)) }},
 	"collate":          {2, 2, bindCollate},
@@ -57,7 +49,7 @@ func defineTypeProperty(getProperty func(*sqlvalue.Type) string) definition {
 }
 
 func bindIntegerCast(resultType *sqlvalue.Type) *Function {
-	return newStrict(resultType, func(c *Call) datum {
+	return newCast(resultType, func(c *Call) datum {
 		v := c.get(0)
 		number := c.ToInteger(v)
 		switch source := v.Datum.(type) {
@@ -79,6 +71,18 @@ func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 	})
 }
 
+func bindFloatCast(isSingle bool) *Function {
+	if !isSingle {
+		return newCast(sqlvalue.TypeDouble, func(c *Call) datum { return c.getDouble(0) })
+	}
+	return newCast(sqlvalue.TypeDouble.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindFloat }), func(c *Call) datum {
+		if number := c.getDouble(0); math.Abs(number) <= math.MaxFloat32 {
+			return float64(float32(number))
+		}
+		return c.failOutOfRange("DOUBLE")
+	})
+}
+
 func bindDecimalCast(b *binder) *Function {
 	const defaultPrecision = 10
 	precision, scale := b.getKnownLength(1, 0), b.getKnownLength(2, 0)
@@ -92,7 +96,7 @@ func bindDecimalCast(b *binder) *Function {
 	case scale > sqlvalue.MaxScale:
 		b.Fail(1425, "Too big scale %d specified for column 'CAST'. Maximum is %d.", scale, sqlvalue.MaxScale)
 	}
-	return newStrict(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
+	return newCast(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
 		number := c.getDecimal(0).Round(int32(scale))
 		if sqlvalue.FitsDecimal(number, precision-scale) {
 			return number
@@ -128,7 +132,7 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 			resultLength = b.types[0].GetMaxSize()
 		}
 	}
-	return newStrict(sqlvalue.NewString(collation, sqlvalue.CoercibilityImplicit, resultLength), func(c *Call) datum {
+	return newCast(sqlvalue.NewString(collation, sqlvalue.CoercibilityImplicit, resultLength), func(c *Call) datum {
 		original, from := c.GetText(c.get(0))
 		if from == catalog.CollationBinary && sqlvalue.IsWide(collation) {
 			return c.Refuse("converting a binary string to %s", collation.CharsetName())
@@ -168,7 +172,7 @@ func bindCollate(b *binder) *Function {
 		b.Fail(1253, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, t.Collation.CharsetName())
 	}
 	rule := sqlvalue.TextRule{Collation: collation, Coercibility: sqlvalue.CoercibilityExplicit, IsASCII: t.IsASCII}
-	return newStrict(rule.NewString(t.Length), func(c *Call) datum { return c.getText(0) })
+	return newCast(rule.NewString(t.Length), func(c *Call) datum { return c.getText(0) })
 }
 
 // getScale returns an argument that is a count of fractional digits of a second.
@@ -192,7 +196,7 @@ func (b *binder) getTemporalScale(index int, prefersTime bool) int {
 }
 
 func bindDateCast(*binder) *Function {
-	return newStrict(sqlvalue.TypeDate, func(c *Call) datum {
+	return newCast(sqlvalue.TypeDate, func(c *Call) datum {
 		if temporal, isValid := c.ToDateTime(c.get(0), c.GetDateRules()); isValid {
 			return sqlvalue.NewDateTime(sqlvalue.GetDate(temporal.Fields))
 		}
@@ -201,7 +205,7 @@ func bindDateCast(*binder) *Function {
 }
 
 func bindDateTimeCast(scale int) *Function {
-	return newStrict(sqlvalue.NewTemporal(catalog.KindDateTime, scale), func(c *Call) datum {
+	return newCast(sqlvalue.NewTemporal(catalog.KindDateTime, scale), func(c *Call) datum {
 		temporal, isValid := c.ToDateTime(c.get(0), c.GetDateRules())
 		if !isValid {
 			return nil
@@ -214,7 +218,7 @@ func bindDateTimeCast(scale int) *Function {
 }
 
 func bindTimeCast(scale int) *Function {
-	return newStrict(sqlvalue.NewTemporal(catalog.KindTime, scale), func(c *Call) datum {
+	return newCast(sqlvalue.NewTemporal(catalog.KindTime, scale), func(c *Call) datum {
 		if duration, isValid := c.ToTime(c.get(0)); isValid {
 			return c.RoundTime(duration, scale)
 		}
@@ -224,7 +228,7 @@ func bindTimeCast(scale int) *Function {
 
 func bindJSONCast(b *binder) *Function {
 	b.name = "cast_as_json"
-	return newStrict(sqlvalue.TypeJSON, func(c *Call) datum {
+	return newCast(sqlvalue.TypeJSON, func(c *Call) datum {
 		if v := c.get(0); v.Type.Class() != sqlvalue.ClassString {
 			return sqlvalue.NewJSON(c.ToJSONNode(v))
 		}

@@ -53,6 +53,22 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 // GetGeneralComparison returns the comparison of operands that are not constant.
 func (m *Comparator) GetGeneralComparison() *sqlvalue.Comparison { return &m.general }
 
+// TriesColumnType reports whether the comparison depends on the value of the constant.
+func (m *Comparator) TriesColumnType() bool { return m.column != nil }
+
+// HasKeys reports whether operands are equal exactly if their keys under the general comparison are.
+func (m *Comparator) HasKeys() bool { return m.column == nil && m.general.IsExact() }
+
+// Compare orders two operands that are not NULL.
+func (m *Comparator) Compare(c *sqlvalue.Context, left, right sqlvalue.Value) int {
+	if m.constantIndex == 0 {
+		order, _ := m.Prepare(c, left).Compare(c, right)
+		return -order
+	}
+	order, _ := m.Prepare(c, right).Compare(c, left)
+	return order
+}
+
 // Prepare converts the operand that is constant, or else the right one. The result says how to convert the other.
 func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 	if m.column != nil && !v.IsNull() {

@@ -20,8 +20,8 @@ var comparisonDefinitions = map[string]definition{
 	"between":  {3, 3, bindBetween},
 	"in":       {2, anyCount, bindIn},
 	"like":     {2, 3, bindLike},
-	"greatest": {2, anyCount, func(b *binder) *Function { return bindExtreme(b, 1) }},
-	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, -1) }},
+	"greatest": {2, anyCount, func(b *binder) *Function { return bindExtreme(b, true) }},
+	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, false) }},
 	"strcmp": {2, 2, func(b *binder) *Function {
 		collation := b.mergeCollations(true, b.types...).Collation
 		return newStrict(sqlvalue.NewInteger(1, false), func(c *Call) datum {
@@ -30,14 +30,10 @@ var comparisonDefinitions = map[string]definition{
 	}},
 }
 
-func newPredicate(comparators []*Comparator, evaluate func(*Call) datum) *Function {
-	return &Function{Type: sqlvalue.TypeBoolean, comparators: comparators, evaluate: evaluate}
-}
-
 func defineComparison(accepts func(order int) bool) definition {
 	return definition{2, 2, func(b *binder) *Function {
 		comparator := b.newComparator(0, 1)
-		function := newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+		function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 			if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
 				return sqlvalue.NewBoolean(accepts(order))
 			}
@@ -50,7 +46,7 @@ func defineComparison(accepts func(order int) bool) definition {
 
 func bindNullSafeEqual(b *binder) *Function {
 	comparator := b.newComparator(0, 1)
-	function := newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+	function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
 			return sqlvalue.NewBoolean(order == 0)
 		}
@@ -76,7 +72,7 @@ func bindBetween(b *binder) *Function {
 		comparators[0] = &Comparator{general: joint, constantIndex: 1}
 		comparators[1] = comparators[0]
 	}
-	return newPredicate(comparators, func(c *Call) datum {
+	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		lowerOrder, isLowerKnown := comparators[0].compareArguments(c, 0, 1)
 		upperOrder, isUpperKnown := comparators[1].compareArguments(c, 0, 2)
 		if isOutside := lowerOrder < 0 || upperOrder > 0; isOutside || isLowerKnown && isUpperKnown {
@@ -103,7 +99,7 @@ func bindIn(b *binder) *Function {
 	comparators := b.newListComparators(indexes)
 	isConstant := len(indexes) >= minSortedCount && !b.arguments[0].IsConstant &&
 		!slices.ContainsFunc(b.arguments[1:], func(argument Argument) bool { return !argument.IsConstant })
-	return newPredicate(comparators, func(c *Call) datum {
+	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		left := c.get(0)
 		if left.IsNull() {
 			return nil
@@ -150,22 +146,12 @@ func sortConstants(c *Call, comparators []*Comparator) *constantList {
 	return list
 }
 
-// GetLikeEscape returns the escape character of a LIKE without an ESCAPE clause, or -1 if there is none.
-func GetLikeEscape(mode sqlvalue.Mode) rune {
-	if mode.NoBackslashEscapes {
-		return -1
-	}
-	return '\\'
-}
-
 func bindLike(b *binder) *Function {
-	rule := b.mergeCollations(true, b.types[:2]...)
-	collation := rule.Collation
+	collation := b.mergeCollations(true, b.types[:2]...).Collation
 	if len(b.arguments) == 3 && !b.arguments[2].IsConstant {
 		b.Fail(1210, "Incorrect arguments to ESCAPE")
 	}
-	comparator := &Comparator{general: sqlvalue.Comparison{Type: rule.NewString(0)}, constantIndex: 1}
-	return newPredicate([]*Comparator{comparator}, func(c *Call) datum {
+	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		if c.get(0).IsNull() || c.get(1).IsNull() {
 			return nil
 		}
@@ -178,7 +164,10 @@ func bindLike(b *binder) *Function {
 
 func (c *Call) getEscape(collation catalog.Collation) rune {
 	if c.count() < 3 || c.get(2).IsNull() {
-		return GetLikeEscape(c.Mode)
+		if c.Mode.NoBackslashEscapes {
+			return -1
+		}
+		return '\\'
 	}
 	text := c.ToString(c.get(2), collation)
 	escape, size, _ := collation.Charset().DecodeRune(sqlvalue.ViewBytes(text))
@@ -193,8 +182,8 @@ func (c *Call) getEscape(collation catalog.Collation) rune {
 	return escape
 }
 
-// bindExtreme binds GREATEST if sign is 1, and LEAST if it is -1.
-func bindExtreme(b *binder, sign int) *Function {
+// bindExtreme binds GREATEST, which prefers the last of equal values, or LEAST, which prefers the first.
+func bindExtreme(b *binder, isGreatest bool) *Function {
 	b.refuseJSON()
 	resultType := b.mergeTypes(b.types...)
 	comparedType := resultType
@@ -220,7 +209,7 @@ func bindExtreme(b *binder, sign int) *Function {
 					return c.Refuse("%s of a date and a string of another form", b.name)
 				}
 			}
-			if candidate := c.Coerce(v, comparedType); i == 0 || c.Compare(comparedType, candidate, best)*sign > 0 {
+			if candidate := c.Coerce(v, comparedType); i == 0 || (c.Compare(comparedType, candidate, best) >= 0) == isGreatest {
 				best = candidate
 			}
 		}

@@ -18,13 +18,14 @@ var controlDefinitions = map[string]definition{
 	"truth": {1, 1, func(*binder) *Function {
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0)) })
 	}},
-	"isnull":   defineTest(func(c *Call) bool { return c.get(0).IsNull() }),
-	"is true":  defineTest(func(c *Call) bool { return c.isTrue(0) }),
-	"is false": defineTest(func(c *Call) bool { return !c.get(0).IsNull() && !c.isTrue(0) }),
-	"coalesce": {1, anyCount, bindCoalesce},
-	"ifnull":   {2, 2, bindCoalesce},
-	"nullif":   {2, 2, bindNullIf},
-	"if":       {3, 3, func(b *binder) *Function { return bindCase(b, 0) }},
+	"isnull":    defineTest(func(c *Call) bool { return c.get(0).IsNull() }),
+	"is true":   defineTest(func(c *Call) bool { return c.isTrue(0) }),
+	"is false":  defineTest(func(c *Call) bool { return !c.get(0).IsNull() && !c.isTrue(0) }),
+	"any_value": {1, 1, bindCoalesce},
+	"coalesce":  {1, anyCount, bindCoalesce},
+	"ifnull":    {2, 2, bindCoalesce},
+	"nullif":    {2, 2, bindNullIf},
+	"if":        {3, 3, func(b *binder) *Function { return bindCase(b, 0) }},
 	// The arguments are condition, result, ..., else; "case of" starts with the value that is compared.
 	"case":    {3, anyCount, func(b *binder) *Function { return bindCase(b, 0) }},
 	"case of": {4, anyCount, func(b *binder) *Function { return bindCase(b, 1) }},
@@ -41,7 +42,7 @@ func (c *Call) isTrue(index int) bool {
 
 // defineJunction defines the operator whose result is decisive if one operand is.
 func defineJunction(decisive bool) definition {
-	return definition{2, 2, func(*binder) *Function {
+	return definition{2, anyCount, func(*binder) *Function {
 		return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 			result := sqlvalue.NewBoolean(!decisive)
 			for i := range c.count() {
@@ -78,8 +79,8 @@ func bindNullIf(b *binder) *Function {
 	comparator, resultType := b.newComparator(0, 1), b.mergeTypes(b.types[0])
 	if t := b.types[0]; t.Kind.IsTemporal() {
 		resultType = b.newASCIIType(t.Length)
-	} else if t.Kind == catalog.KindYear {
-		resultType = sqlvalue.TypeYear
+	} else if t.Kind == catalog.KindYear || b.types[1].Kind == catalog.KindYear {
+		return b.refuse("NULLIF of a YEAR")
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
@@ -111,12 +112,26 @@ func bindCase(b *binder, firstIndex int) *Function {
 		}
 	}
 	resultType := b.mergeTypes(append(resultTypes, b.types[elseIndex])...)
+	if resultType.Kind == catalog.KindDecimal {
+		resultType.ShowsOwnScale = true
+	}
 	return newLazy(resultType, func(c *Call) datum {
 		for branch, index := range conditionIndexes {
 			if matches(c, branch) {
-				return c.Coerce(c.get(index+1), resultType)
+				return c.getBranchResult(index + 1)
 			}
 		}
-		return c.Coerce(c.get(elseIndex), resultType)
+		return c.getBranchResult(elseIndex)
 	})
+}
+
+// getBranchResult gives a DECIMAL the fractional digits that its branch shows.
+func (c *Call) getBranchResult(index int) datum {
+	v, resultType := c.get(index), c.function.Type
+	result := c.Coerce(v, resultType)
+	if number, isDecimal := result.(sqlvalue.Decimal); isDecimal && !v.Type.ShowsOwnScale &&
+		(v.Type.Scale < resultType.Scale || int(-number.Exponent()) < v.Type.Scale) {
+		return number.Round(int32(v.Type.Scale))
+	}
+	return result
 }

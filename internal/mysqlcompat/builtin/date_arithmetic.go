@@ -231,6 +231,9 @@ func (c *Call) addTime(base sqlvalue.Temporal, sign time.Duration) (sum sqlvalue
 }
 
 func bindTimeAddition(b *binder, sign time.Duration) *Function {
+	if b.types[1].Class() == sqlvalue.ClassDateTime {
+		return b.refuse("%s with a date as its second argument", b.name)
+	}
 	t, scale := b.types[0], b.getTemporalScale(1, true)
 	resultType := b.newASCIIType(maxDateTimeLength)
 	if t.Class() == sqlvalue.ClassDateTime {

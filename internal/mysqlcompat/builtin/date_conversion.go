@@ -52,7 +52,7 @@ func getUniversalTime(c *Call) time.Time { return c.Now.UTC() }
 func defineClock(kind catalog.Kind, getTime func(*Call) time.Time) definition {
 	return definition{0, 1, func(b *binder) *Function {
 		resultType := sqlvalue.NewTemporal(kind, b.getScale(0))
-		function := newLazy(resultType, func(c *Call) datum {
+		return newLazy(resultType, func(c *Call) datum {
 			switch now := scalar.NewDateTime(getTime(c).Truncate(rowcodec.GetScaleUnit(resultType.Scale))); kind {
 			case catalog.KindDate:
 				return sqlvalue.NewDateTime(sqlvalue.GetDate(now))
@@ -62,8 +62,6 @@ func defineClock(kind catalog.Kind, getTime func(*Call) time.Time) definition {
 				return sqlvalue.NewDateTime(now)
 			}
 		})
-		function.DependsOnSession = true
-		return function
 	}}
 }
 
@@ -78,7 +76,7 @@ func getInstant(f fields, zone *time.Location) (instant time.Time, isInRange boo
 
 func bindUnixTimestamp(b *binder) *Function {
 	if len(b.arguments) == 0 {
-		return &Function{Type: sqlvalue.TypeSigned, DependsOnSession: true, evaluate: func(c *Call) datum { return c.Now.Unix() }}
+		return newLazy(sqlvalue.TypeSigned, func(c *Call) datum { return c.Now.Unix() })
 	}
 	resultType, scale := sqlvalue.TypeSigned, b.getTemporalScale(0, false)
 	if scale > 0 {

@@ -24,8 +24,10 @@ type Argument struct {
 	Type *sqlvalue.Type
 	// IsConstant says that the argument has one value during a statement, as a parameter has.
 	IsConstant bool
-	// Known is that value if it is the same in every execution, and otherwise nil.
+	// Known is that value if it is known before execution, and otherwise nil. It only decides types.
 	Known *sqlvalue.Value
+	// IsComputed marks a constant that is worth evaluating only once.
+	IsComputed bool
 }
 
 // Function is an operator or function that is bound to its arguments. It is immutable.
@@ -33,25 +35,30 @@ type Function struct {
 	Type *sqlvalue.Type
 	// IsVolatile says that equal arguments may give different results, as with RAND.
 	IsVolatile bool
-	// DependsOnSession says that the result depends on the statement's time.
-	DependsOnSession bool
 
-	arguments []Argument
-	// propagatesNull makes the result NULL, without a call of evaluate, if an argument is NULL.
-	propagatesNull bool
+	arguments  []Argument
+	isConstant bool
+	// The result is NULL, without a call of evaluate, if one of the first strictCount arguments is NULL.
+	strictCount int
 	// rejectsInvalidDates makes it an error to compare a date with a constant that is not one.
 	rejectsInvalidDates bool
-	// comparators compare the first argument with each later one, in a predicate.
-	comparators []*Comparator
-	evaluate    func(*Call) datum
+	evaluate            func(*Call) datum
 }
 
-// GetComparator returns how a comparison, BETWEEN or IN compares its first argument with the one at index.
-func (f *Function) GetComparator(index int) *Comparator { return f.comparators[index-1] }
+// IsConstant reports whether the function has one value during a statement.
+func (f *Function) IsConstant() bool { return f.isConstant }
+
+// Arguments returns what the function was bound to.
+func (f *Function) Arguments() []Argument { return f.arguments }
 
 // newStrict returns a function that is NULL if any argument is.
 func newStrict(resultType *sqlvalue.Type, evaluate func(*Call) datum) *Function {
-	return &Function{Type: resultType, propagatesNull: true, evaluate: evaluate}
+	return &Function{Type: resultType, strictCount: anyCount, evaluate: evaluate}
+}
+
+// newCast returns a function that is NULL if its first argument is. The others only describe its type.
+func newCast(resultType *sqlvalue.Type, evaluate func(*Call) datum) *Function {
+	return &Function{Type: resultType, strictCount: 1, evaluate: evaluate}
 }
 
 // newLazy returns a function that evaluates only the arguments that it asks for.
@@ -96,6 +103,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 		return nil, err
 	}
 	function.arguments = arguments
+	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	return function, nil
 }
 
@@ -213,7 +221,7 @@ func (c *Call) Evaluate(environment *Environment, function *Function, operands O
 	c.Environment, c.function, c.operands = environment, function, operands
 	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
 	clear(c.values)
-	for i := 0; function.propagatesNull && i < len(c.values); i++ {
+	for i := range min(function.strictCount, len(c.values)) {
 		if c.get(i).IsNull() {
 			return nil
 		}
@@ -233,7 +241,11 @@ func (c *Call) get(index int) value {
 
 func (c *Call) evaluateArgument(index int) value {
 	result := value{Type: c.function.arguments[index].Type}
-	if !c.HasFailed() {
+	switch {
+	case c.HasFailed():
+	case c.function.arguments[index].IsComputed && !c.function.IsConstant():
+		result.Datum = deriveKeyed(c, index, variantValue, func() datum { return c.operands.EvaluateOperand(index) })
+	default:
 		result.Datum = c.operands.EvaluateOperand(index)
 	}
 	return result
@@ -270,9 +282,15 @@ func (c *Call) failOutOfRange(typeName string) datum {
 	return c.Fail(1690, "%s value is out of range in '%s'", typeName, c.operands)
 }
 
+// The variants of deriveKeyed that are not the index of another argument.
+const (
+	variantOnly = -1 - iota
+	variantValue
+)
+
 // deriveOnce returns derive's result, which is kept for the statement if the argument is constant.
 func deriveOnce[T any](c *Call, index int, derive func() T) T {
-	return deriveKeyed(c, index, -1, derive)
+	return deriveKeyed(c, index, variantOnly, derive)
 }
 
 // deriveKeyed is deriveOnce for an argument from which several results, told apart by variant, are derived.

@@ -137,7 +137,10 @@ func bindField(b *binder) *Function {
 			types[i] = t.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindVarChar })
 		}
 	}
-	comparison, err := b.NewComparison(b.name, append(types, types[0])...)
+	if !slices.ContainsFunc(types, (*sqlvalue.Type).IsNumber) {
+		types = types[:1] // Strings compare in the collation of the first.
+	}
+	comparison, err := b.NewComparison(b.name, append(types, types[0], types[0])...)
 	b.FailWith(err)
 	return newLazy(sqlvalue.NewInteger(2, false), func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))

@@ -21,6 +21,9 @@ func ViewBytes(text string) []byte {
 	return unsafe.Slice(unsafe.StringData(text), len(text))
 }
 
+// ViewString returns data as a string without a copy. It is valid only while data is unchanged.
+func ViewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
 // IsASCII reports whether every byte of text is below 0x80.
 func IsASCII(text string) bool {
 	for i := range len(text) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlerror"
@@ -45,30 +46,48 @@ func CompareIntegers(a, b Integer) int {
 	}
 }
 
-// AppendKey appends a key for GROUP BY, DISTINCT and hash joins. Two data of one type have the same
-// key exactly if they are equal or both NULL. No key is a prefix of another.
+// AppendKey appends a key for sorting, grouping and hashing. The keys of two data of one type compare
+// bytewise as the data do in ORDER BY. No key is a prefix of another.
 func (c *Context) AppendKey(dst []byte, v Value) []byte {
 	if v.IsNull() {
 		return append(dst, 0)
 	}
-	dst = append(dst, 1)
 	switch datum := v.Datum.(type) {
 	case string:
-		return appendStringKey(dst, datum, v.Type.Collation)
-	case int64, uint64:
-		integer := c.ToInteger(v)
-		return append(binary.BigEndian.AppendUint64(dst, integer.Bits), byte(NewBoolean(integer.IsNegative()).(int64)))
+		return appendStringKey(append(dst, 1), datum, v.Type.Collation)
+	case int64:
+		return appendSignedKey(dst, datum)
+	case uint64:
+		return binary.BigEndian.AppendUint64(append(dst, 2), datum)
 	case float64:
-		return binary.BigEndian.AppendUint64(dst, math.Float64bits(datum+0)) // adding 0 turns -0 into 0
+		// Adding 0 turns -0 into 0. The bits of negative numbers descend.
+		bits := int64(math.Float64bits(datum + 0))
+		return appendSignedKey(dst, bits^(bits>>63&math.MaxInt64))
 	case DateTime:
-		return binary.BigEndian.AppendUint64(dst, uint64(datum))
+		return appendSignedKey(dst, int64(datum))
 	case Time:
-		return binary.BigEndian.AppendUint64(dst, uint64(datum))
+		return appendSignedKey(dst, int64(datum))
 	case *JSON:
-		return c.appendJSONKey(dst, datum.GetRoot(c))
+		return c.appendJSONKey(append(dst, 1), datum.GetRoot(c))
 	default:
-		return appendSizedBytes(dst, []byte(c.ToDecimal(v).Round(int32(v.Type.Scale)).String()))
+		return appendDecimalKey(dst, c.ToDecimal(v).Round(int32(v.Type.Scale)).String())
 	}
+}
+
+func appendSignedKey(dst []byte, number int64) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, byte(2+number>>63)), uint64(number))
+}
+
+// appendDecimalKey takes a number without an exponent and without trailing zeros after its point.
+func appendDecimalKey(dst []byte, text string) []byte {
+	digits, isNegative := strings.CutPrefix(text, "-")
+	start := len(dst)
+	dst = binary.BigEndian.AppendUint16(append(dst, 0x80), uint16(countDigits(digits)))
+	dst = append(append(dst, digits...), 0)
+	for i := start; isNegative && i < len(dst); i++ {
+		dst[i] = ^dst[i]
+	}
+	return dst
 }
 
 // Comparison is the type to which MySQL converts both operands of a comparison operator.

@@ -12,11 +12,11 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// Mode holds the parts of sql_mode that change values.
+// Mode holds the parts of sql_mode that change results.
 type Mode struct {
 	Strict, NoZeroDate, NoZeroInDate, AllowInvalidDates, ErrorForDivisionByZero bool
 	NoUnsignedSubtraction, TimeTruncateFractional, PadCharToFullLength          bool
-	NoBackslashEscapes, RealAsFloat                                             bool
+	NoBackslashEscapes, RealAsFloat, NoAutoValueOnZero, OnlyFullGroupBy         bool
 }
 
 // DefaultSQLMode is MySQL's default value of sql_mode.
@@ -38,6 +38,8 @@ func ParseMode(text string) Mode {
 		TimeTruncateFractional: hasAny("TIME_TRUNCATE_FRACTIONAL"),
 		PadCharToFullLength:    hasAny("PAD_CHAR_TO_FULL_LENGTH"),
 		NoBackslashEscapes:     hasAny("NO_BACKSLASH_ESCAPES"),
+		NoAutoValueOnZero:      hasAny("NO_AUTO_VALUE_ON_ZERO"),
+		OnlyFullGroupBy:        hasAny("ONLY_FULL_GROUP_BY", "ANSI"),
 		RealAsFloat:            hasAny("REAL_AS_FLOAT", "ANSI"),
 	}
 }
@@ -64,9 +66,6 @@ func NewDefaultSettings() Settings {
 	}
 }
 
-// maxWarningCount is the default of max_error_count.
-const maxWarningCount = 1024
-
 // Warning is one row of SHOW WARNINGS.
 type Warning struct {
 	IsNote  bool
@@ -79,22 +78,16 @@ type Context struct {
 	Settings
 	// Now is the time at which the statement started.
 	Now time.Time
-	// IsStrict turns warnings about data into errors. BeginStatement sets it.
+	// IsStrict turns warnings about data into errors. It is set, in strict mode, for INSERT, REPLACE,
+	// UPDATE, DELETE and LOAD DATA without IGNORE, and for DDL.
 	IsStrict bool
 	// RowNumber is the row that warnings name, counted from 1.
 	RowNumber int
+	// ReportWarning receives warnings and notes. It may be nil.
+	ReportWarning func(Warning)
 
-	// Warnings holds the first warnings and notes, and WarningCount counts all.
-	Warnings     []Warning
-	WarningCount int
-
-	err error
-}
-
-// BeginStatement resets c. changesData is true for INSERT, REPLACE, UPDATE, DELETE and LOAD DATA
-// without IGNORE, and for DDL: in strict mode, those fail where other statements warn.
-func (c *Context) BeginStatement(now time.Time, changesData bool) {
-	*c = Context{Settings: c.Settings, Now: now.Truncate(time.Microsecond), IsStrict: changesData && c.Mode.Strict, RowNumber: 1}
+	hasWarned bool
+	err       error
 }
 
 // HasFailed reports whether an error is pending.
@@ -148,8 +141,8 @@ func (c *Context) Note(number uint16, format string, arguments ...any) {
 }
 
 func (c *Context) addWarning(isNote bool, number uint16, format string, arguments []any) {
-	if c.WarningCount++; len(c.Warnings) < maxWarningCount {
-		c.Warnings = append(c.Warnings, Warning{isNote, number, fmt.Sprintf(format, arguments...)})
+	if c.hasWarned = true; c.ReportWarning != nil {
+		c.ReportWarning(Warning{isNote, number, fmt.Sprintf(format, arguments...)})
 	}
 }
 
@@ -157,7 +150,7 @@ func (c *Context) addWarning(isNote bool, number uint16, format string, argument
 func (c *Context) Try(convert func(*Context)) (isClean bool) {
 	trial := Context{Settings: c.Settings, Now: c.Now}
 	convert(&trial)
-	return trial.err == nil && trial.WarningCount == 0
+	return trial.err == nil && !trial.hasWarned
 }
 
 // WarnTruncated records MySQL's warning for text that is not wholly a value of the named type.

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/rowcodec/binaryjson"
@@ -68,6 +70,9 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 		fieldType := map[catalog.Kind]byte{catalog.KindDate: binaryjson.FieldTypeDate, catalog.KindTimestamp: binaryjson.FieldTypeTimestamp}[t.Kind]
 		return newOpaque(cmp.Or(fieldType, binaryjson.FieldTypeDateTime), binary.LittleEndian.AppendUint64(nil, uint64(datum)))
 	case Time:
+		if datum.Abs() >= 32*time.Hour {
+			c.Refuse("a TIME of 32 hours or more in JSON, which MySQL prints as another time")
+		}
 		return newOpaque(binaryjson.FieldTypeTime, binary.LittleEndian.AppendUint64(nil, uint64(scalar.PackTime(datum))))
 	}
 	switch {
@@ -236,27 +241,24 @@ func getExactDecimal(c *Context, v Value) (number Decimal) {
 	return number
 }
 
-// appendJSONKey appends bytes that are equal exactly if the values are.
+// appendJSONKey orders scalars as CompareJSON does. As in MySQL's ORDER BY, arrays and objects go by size first.
 func (c *Context) appendJSONKey(dst []byte, node *binaryjson.Node) []byte {
 	dst = append(dst, jsonTypeRanks[GetJSONType(node)])
-	content := node.Bytes
-	switch number := c.GetJSONScalar(node); {
+	scalarValue := c.GetJSONScalar(node)
+	switch {
 	case node.Kind == binaryjson.KindArray || node.Kind == binaryjson.KindObject:
-		dst = binary.AppendUvarint(dst, uint64(len(node.Children)))
+		dst = binary.BigEndian.AppendUint32(dst, uint32(len(node.Children)))
 		for i := range node.Children {
-			dst = c.appendJSONKey(appendSizedBytes(dst, node.Children[i].Key), &node.Children[i])
+			dst = c.appendJSONKey(appendStringKey(dst, string(node.Children[i].Key), catalog.CollationBinary), &node.Children[i])
 		}
 		return dst
-	case number.Type.IsNumber():
-		if content = []byte(getExactDecimal(c, number).String()); !FitsDecimal(getExactDecimal(c, number), MaxPrecision-1) {
-			content = c.AppendText(nil, number)
-		}
-	case node.Kind <= binaryjson.KindFalse:
-		content = []byte{byte(node.Kind)}
+	case node.Kind == binaryjson.KindDouble:
+		return appendDecimalKey(dst, strconv.FormatFloat(scalarValue.Datum.(float64)+0, 'f', -1, 64))
+	case scalarValue.Type.IsNumber():
+		return appendDecimalKey(dst, c.ToDecimal(scalarValue).String())
+	case scalarValue.Type.Kind.IsTemporal():
+		return c.AppendKey(dst, scalarValue)
+	default:
+		return appendStringKey(append(dst, ^byte(node.Kind), node.FieldType), string(node.Bytes), catalog.CollationBinary)
 	}
-	return appendSizedBytes(dst, content)
-}
-
-func appendSizedBytes(dst, content []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(content))), content...)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // MergeTypes returns the type that holds the values of all types, as for CASE, COALESCE and UNION.
@@ -31,6 +32,9 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	case isEvery(func(t *Type) bool { return t.Kind.IsTemporal() }):
 		return NewTemporal(catalog.KindDateTime, scale), nil
 	}
+	if !isEvery(func(t *Type) bool { return t.Kind != catalog.KindBit }) {
+		return nil, sqlerror.NewUnsupported("%s of a BIT and a value that is not a number", operation)
+	}
 	rule, err := MergeCollations(s.Collation, operation, false, types...)
 	if err != nil {
 		return nil, err
@@ -54,7 +58,7 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 		integerDigits, isBoolean = max(integerDigits, t.GetIntegerDigits()), isBoolean && t.IsBoolean
 		hasDouble, hasFloat = hasDouble || t.Kind == catalog.KindDouble, hasFloat || t.Kind == catalog.KindFloat
 		hasDecimal, hasSigned, hasUnsigned = hasDecimal || t.Kind == catalog.KindDecimal, hasSigned || !t.Unsigned, hasUnsigned || t.Unsigned
-		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit
+		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.Kind == catalog.KindBigInt || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit
 		switch {
 		case t.Kind == catalog.KindBit:
 			kind, hasUnsignedBigInt = catalog.KindBigInt, true

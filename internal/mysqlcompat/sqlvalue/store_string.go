@@ -129,7 +129,7 @@ func (s storer) convertSet(v Value) (members uint64) {
 		return members & all
 	}
 	text, hasUnknown := s.getLabelText(v), false
-	if strings.TrimRight(text, " ") == "" {
+	if text == "" {
 		return 0
 	}
 	for label := range strings.SplitSeq(text, ",") {

@@ -2,6 +2,7 @@ package sqlvalue
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -28,11 +29,35 @@ func (s storer) warnTemporal(v Value, cause problem) {
 	}
 }
 
+// noteTemporal reports that the column has no room for the date or the time of v.
+func (s storer) noteTemporal(v Value) {
+	if s.Mode.Strict {
+		s.Note(sqlerror.IncorrectValue, "Incorrect %s value: '%.128s' for column '%s' at row %d", s.getTemporalName(), s.ToUTF8(v), s.column.Name, s.RowNumber)
+	} else {
+		s.noteDataTruncated()
+	}
+}
+
+// adviseDeprecatedForm warns of valid text that has other delimiters than the standard ones.
+func (s storer) adviseDeprecatedForm(v Value, hasDate bool) {
+	text, _ := v.Datum.(string)
+	if strings.TrimSpace(text) != text || hasDate && strings.Contains(text, "  ") {
+		s.Advise(4096, "A delimiter in datetime value '%.128s' at row %d is superfluous and is deprecated. Please remove.", text, s.RowNumber)
+	} else if date, _, _ := strings.Cut(text, " "); hasDate && len(date) <= len("YYYY-MM-DD") && strings.ContainsAny(date, "/.:_,") {
+		s.Advise(4095, "A delimiter in datetime value '%.128s' at row %d is deprecated. Prefer the standard '-'.", text, s.RowNumber)
+	}
+}
+
 func (s storer) convertTime(v Value) Time {
 	parsed := s.readTemporal(v, true, DateRules{AllowInvalidDates: true})
 	s.warnTemporal(v, parsed.problem)
+	if parsed.isValid {
+		s.adviseDeprecatedForm(v, parsed.HasDate)
+	}
 	if parsed.HasDate {
-		parsed.Duration = GetTimeOfDay(parsed.Fields)
+		if parsed.Duration = GetTimeOfDay(parsed.Fields); parsed.problem == problemNone && !v.Type.Kind.IsTemporal() {
+			s.noteTemporal(v)
+		}
 	}
 	return min(max(s.RoundTime(parsed.Duration, s.column.Type.Scale), -scalar.MaxTime), scalar.MaxTime)
 }
@@ -48,6 +73,7 @@ func (s storer) convertDateTime(v Value) Fields {
 		s.warnTemporal(v, parsed.problem)
 		return Fields{}
 	}
+	s.adviseDeprecatedForm(v, true)
 	s.addToday(&parsed.Temporal)
 	fields, isValid := s.RoundDateTime(parsed.Fields, t.Scale)
 	if !isValid {
@@ -56,11 +82,7 @@ func (s storer) convertDateTime(v Value) Fields {
 	}
 	switch {
 	case t.Kind == catalog.KindDate && parsed.problem == problemNone && fields != GetDate(fields):
-		if s.Mode.Strict {
-			s.Note(sqlerror.IncorrectValue, "Incorrect date value: '%.128s' for column '%s' at row %d", s.ToUTF8(v), s.column.Name, s.RowNumber)
-		} else {
-			s.noteDataTruncated()
-		}
+		s.noteTemporal(v)
 	case t.Kind == catalog.KindTimestamp && !fields.IsZero():
 		instant, isSkipped := ConvertToInstant(fields, s.TimeZone)
 		if instant.Unix() < 1 || instant.Unix() > math.MaxInt32 {

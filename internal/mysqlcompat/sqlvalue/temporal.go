@@ -2,7 +2,9 @@ package sqlvalue
 
 import (
 	"math"
+	"path"
 	"strings"
+	"sync"
 	"time"
 	_ "time/tzdata" // Every node must convert named time zones alike, whatever its host has installed.
 
@@ -14,16 +16,26 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// ParseTimeZone parses a value of time_zone. SYSTEM is UTC on every node.
+// namedZones caches what time.LoadLocation parses at each call.
+var namedZones sync.Map
+
+// ParseTimeZone parses a value of time_zone. SYSTEM is UTC, so that all nodes agree whatever their hosts use.
 func ParseTimeZone(name string) (zone *time.Location, isValid bool) {
-	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") {
+	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {
 		return time.UTC, true
 	}
 	if countSign(name) > 0 {
 		return ParseZoneOffset(name, false)
 	}
+	if cached, isCached := namedZones.Load(name); isCached {
+		return cached.(*time.Location), true
+	}
 	zone, err := time.LoadLocation(name)
-	return zone, err == nil && name != "" && name != "Local"
+	if err != nil || name == "" || name == "Local" || name != path.Clean(name) {
+		return time.UTC, false
+	}
+	namedZones.Store(name, zone)
+	return zone, true
 }
 
 // ConvertToInstant interprets a calendar date in zone as MySQL does: a repeated local time is its

@@ -247,7 +247,10 @@ func parseTime(text string) (result parsedTemporal) {
 		microseconds = s.readFraction(&result)
 	}
 	hasExponent := len(s.rest) > 1 && s.rest[0]|0x20 == 'e' && s.hasDigitAt(1+countSign(s.rest[1:]))
-	if hasExponent || len(s.rest) == startLength {
+	if hasExponent { // MySQL rejects this without a warning.
+		return parsedTemporal{}
+	}
+	if len(s.rest) == startLength {
 		return parsedTemporal{problem: problemTruncated}
 	}
 	if result.setDuration(isNegative, fields[0], fields[1], fields[2], microseconds); result.isValid && strings.TrimLeft(s.rest, whiteSpace) != "" {

@@ -32,7 +32,11 @@ func (c *Context) AppendText(dst []byte, v Value) []byte {
 			dst = scalar.AppendDouble(dst, datum)
 		}
 	case Decimal:
-		dst = append(dst, datum.StringFixed(int32(min(t.Scale, MaxScale)))...)
+		scale := int32(min(t.Scale, MaxScale))
+		if t.ShowsOwnScale {
+			scale = min(scale, max(-datum.Exponent(), 0))
+		}
+		dst = append(dst, datum.StringFixed(scale)...)
 	case DateTime:
 		if t.Kind == catalog.KindDate {
 			return datum.Fields().AppendDateText(dst)

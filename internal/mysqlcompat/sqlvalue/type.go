@@ -75,6 +75,8 @@ type Type struct {
 	ZeroFill bool
 	// IsBoolean marks a truth value, which becomes true or false in JSON.
 	IsBoolean bool
+	// ShowsOwnScale marks a DECIMAL from CASE or IF, whose text has only as many fractional digits as the chosen branch.
+	ShowsOwnScale bool
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
 }

@@ -7,6 +7,7 @@ package sqlvalue
 
 import (
 	"time"
+	"unsafe"
 
 	"vitess.io/vitess/go/mysql/decimal"
 
@@ -83,6 +84,22 @@ func (j *JSON) AppendBinary(c *Context, dst []byte) []byte {
 	encoded, err := binaryjson.Append(dst, j.GetRoot(c))
 	c.failJSON(err)
 	return encoded
+}
+
+// Size returns the approximate memory that the document retains.
+func (j *JSON) Size() int {
+	if j.root == nil {
+		return len(j.encoded)
+	}
+	return len(j.encoded) + getTreeSize(j.root)
+}
+
+func getTreeSize(node *binaryjson.Node) int {
+	size := int(unsafe.Sizeof(*node)) + len(node.Key) + len(node.Bytes)
+	for i := range node.Children {
+		size += getTreeSize(&node.Children[i])
+	}
+	return size
 }
 
 // NewBoolean returns 1 or 0.

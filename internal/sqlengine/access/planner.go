@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -230,19 +229,19 @@ func chooseExtremum(ctx *sql.Context, group *plan.GroupBy) (sql.Node, error) {
 	if !ok || len(group.GroupByExprs) > 0 || len(group.SelectDeps) != 1 {
 		return nil, nil
 	}
-	_, isMinimum := group.SelectDeps[0].(*aggregation.Min)
-	if _, isMaximum := group.SelectDeps[0].(*aggregation.Max); !isMinimum && !isMaximum {
+	aggregate, ok := group.SelectDeps[0].(*mysqlcompat.Aggregate)
+	if !ok || aggregate.Name != "min" && aggregate.Name != "max" {
 		return nil, nil
 	}
 	column := group.SelectDeps[0].Children()[0]
 	id, ok := getColumnID(column)
 	// MIN and MAX compare an ENUM or SET by its text, not in index order.
-	if !ok || types.IsEnum(column.Type(ctx)) || types.IsSet(column.Type(ctx)) {
+	if !ok || mysqlcompat.GetType(column.Type(ctx)).Kind.HasLabels() {
 		return nil, nil
 	}
 	one := expression.NewLiteral(int64(1), types.Int64)
 	child, isOrdered, err := choosePaths(ctx, reference.toNode(), request{
-		order: []orderColumn{{id: id, isDescending: !isMinimum}}, counts: []sql.Expression{one},
+		order: []orderColumn{{id: id, isDescending: aggregate.Name == "max"}}, counts: []sql.Expression{one},
 	})
 	if err != nil {
 		return nil, err

@@ -15,9 +15,6 @@ import (
 // likePrefix is the operator of a term whose operand is a LIKE pattern.
 const likePrefix mysqlcompat.Operator = "LIKE"
 
-// volatileFunctions can return another value each time they are evaluated within a statement.
-var volatileFunctions = []string{"rand", "uuid", "uuid_short", "sleep", "sysdate", "random_bytes", "last_insert_id"}
-
 // term compares a column with an operand that does not depend on the table's row.
 type term struct {
 	column     int
@@ -101,14 +98,16 @@ func (r *restriction) addCondition(ctx *sql.Context, target *conjunction, condit
 		alternatives := expression.SplitDisjunction(condition)
 		r.addDisjunction(target, len(alternatives), func(branch *conjunction, i int) { r.addCondition(ctx, branch, alternatives[i]) })
 	case *expression.Between:
-		r.addComparison(ctx, target, mysqlcompat.GreaterOrEqual, condition.Val, condition.Lower)
-		r.addComparison(ctx, target, mysqlcompat.LessOrEqual, condition.Val, condition.Upper)
+		if mysqlcompat.ComparesPairwise(ctx, condition.Val, condition.Lower, condition.Upper) {
+			r.addComparison(ctx, target, mysqlcompat.GreaterOrEqual, condition.Val, condition.Lower)
+			r.addComparison(ctx, target, mysqlcompat.LessOrEqual, condition.Val, condition.Upper)
+		}
 	case *expression.IsNull:
 		r.addComparison(ctx, target, mysqlcompat.NullSafeEqual, condition.Child, expression.NewLiteral(nil, types.Null))
 	case *expression.InTuple:
 		r.addList(ctx, target, condition.Left(), condition.Right().(expression.Tuple))
 	case *expression.Like:
-		if condition.Escape == nil && types.IsText(condition.LeftChild.Type(ctx)) && types.IsText(condition.RightChild.Type(ctx)) {
+		if condition.Escape == nil && mysqlcompat.GetType(condition.LeftChild.Type(ctx)).Kind.IsString() && mysqlcompat.GetType(condition.RightChild.Type(ctx)).Kind.IsString() {
 			r.addTerm(ctx, target, likePrefix, condition.LeftChild, condition.RightChild)
 		}
 	}
@@ -135,6 +134,9 @@ func (r *restriction) addList(ctx *sql.Context, target *conjunction, value sql.E
 		r.addDisjunction(target, len(elements), func(branch *conjunction, i int) {
 			r.addComparison(ctx, branch, mysqlcompat.Equal, value, elements[i])
 		})
+		return
+	}
+	if !mysqlcompat.GetType(value.Type(ctx)).IsNumber() && !mysqlcompat.ComparesPairwise(ctx, append([]sql.Expression{value}, elements...)...) {
 		return
 	}
 	operandCount := len(r.operands)
@@ -199,10 +201,8 @@ func (r *restriction) checkOperand(ctx *sql.Context, e sql.Expression) bool {
 		case *plan.Subquery:
 			r.isCorrelated = true
 			return e.IsNonDeterministic()
-		case *mysqlcompat.Function:
-			return true
-		case sql.FunctionExpression:
-			return slices.Contains(volatileFunctions, e.FunctionName())
+		case sql.NonDeterministicExpression:
+			return e.IsNonDeterministic()
 		}
 		return false
 	})

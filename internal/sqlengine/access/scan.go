@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/txn"
 )
@@ -178,7 +179,7 @@ func (s *scanIterator) match(ctx *sql.Context, encoded []byte) (_ bool, err erro
 		return false, err
 	}
 	result, err := s.filter.Eval(ctx, s.row)
-	return mysqlcompat.IsTrue(ctx, result), err
+	return result == sqlvalue.NewBoolean(true), err
 }
 
 func (s *scanIterator) recheck(ctx *sql.Context, equality *term) (bool, error) {

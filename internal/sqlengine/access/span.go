@@ -115,10 +115,10 @@ func (b *spanBuilder) buildTerm(t *term, parent span) (span, error) {
 		return span{}, nil
 	}
 	columnType := &b.table.Columns[t.column].Type
-	bound, ok, err := t.comparator.FindBound(b.ctx, nil, columnType, value)
+	bound, ok := t.comparator.FindBound(b.ctx, nil, columnType, value)
 	switch {
-	case err != nil || !ok:
-		return parent, err
+	case !ok:
+		return parent, nil
 	case t.operator == likePrefix:
 		return b.buildLikeSpan(columnType.Collation, bound.Cell, parent, newPoint), nil
 	case t.isEquality() && bound.Order != 0:

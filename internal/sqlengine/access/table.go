@@ -78,15 +78,11 @@ var (
 )
 
 // NewSchema returns the columns of a table.
-func NewSchema(definition *catalog.Table) (sql.Schema, error) {
+func NewSchema(definition *catalog.Table) sql.Schema {
 	schema := make(sql.Schema, len(definition.Columns))
 	for i := range definition.Columns {
 		column := &definition.Columns[i]
-		columnType, err := mysqlcompat.ConvertType(&column.Type)
-		if err != nil {
-			return nil, err
-		}
-		schema[i] = &sql.Column{Name: column.Name, Type: columnType, Nullable: column.Nullable, HiddenSystem: column.Invisible,
+		schema[i] = &sql.Column{Name: column.Name, Type: mysqlcompat.ConvertType(&column.Type), Nullable: column.Nullable, HiddenSystem: column.Invisible,
 			Source: definition.Name, DatabaseSource: definition.Database}
 	}
 	if !definition.HasRowID() {
@@ -94,15 +90,12 @@ func NewSchema(definition *catalog.Table) (sql.Schema, error) {
 			schema[part.Column].PrimaryKey = true
 		}
 	}
-	return schema, nil
+	return schema
 }
 
 // NewTable returns a reference to a table.
 func (p *Planner) NewTable(definition *catalog.Table, options mysqlcompat.TableOptions) (*Table, error) {
-	schema, err := NewSchema(definition)
-	if err != nil {
-		return nil, err
-	}
+	schema := NewSchema(definition)
 	for _, name := range slices.Concat(options.OnlyIndexes, options.IgnoredIndexes) {
 		if !slices.ContainsFunc(definition.ListUserIndexes(), func(index *catalog.Index) bool { return strings.EqualFold(index.Name, name) }) {
 			return nil, sqlerror.New(1176, "Key '%s' doesn't exist in table '%s'", name, definition.Name)

@@ -77,11 +77,20 @@ func NewRules(table *catalog.Table, compile func(text string) (*RowExpression, e
 	return rules, err
 }
 
+// test evaluates a condition.
+func (e *RowExpression) test(ctx *sql.Context, row rowcodec.Row) (isTrue, isNull bool, err error) {
+	value, t, err := e.Evaluate(ctx, row)
+	if err == nil {
+		isTrue, err = mysqlcompat.IsTrue(ctx, value, t)
+	}
+	return isTrue, value == nil, err
+}
+
 func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
 	if r.hasPartition != nil {
-		if value, _, err := r.hasPartition.Evaluate(ctx, row); err != nil {
+		if isTrue, _, err := r.hasPartition.test(ctx, row); err != nil {
 			return err
-		} else if !mysqlcompat.IsTrue(ctx, value) {
+		} else if !isTrue {
 			return sqlerror.New(noPartition, "Table has no partition for some existing values")
 		}
 	}
@@ -89,11 +98,11 @@ func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
 		if check == nil {
 			continue
 		}
-		value, _, err := check.Evaluate(ctx, row)
+		isTrue, isNull, err := check.test(ctx, row)
 		if err != nil {
 			return err
 		}
-		if value != nil && !mysqlcompat.IsTrue(ctx, value) {
+		if !isTrue && !isNull {
 			return sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", r.table.Checks[i].Name)
 		}
 	}

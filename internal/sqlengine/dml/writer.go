@@ -67,7 +67,7 @@ func (w *Writer) isStrict(ctx *sql.Context) bool {
 }
 
 func (w *Writer) store(ctx *sql.Context, table *catalog.Table, position int, value any, t sql.Type) (rowcodec.Value, error) {
-	destination := mysqlcompat.Destination{Table: table.Name, Column: &table.Columns[position], RowNumber: w.rowNumber, Strict: w.isStrict(ctx)}
+	destination := mysqlcompat.Destination{Column: &table.Columns[position], RowNumber: w.rowNumber, Strict: w.isStrict(ctx)}
 	return mysqlcompat.Store(ctx, destination, value, t)
 }
 
@@ -191,7 +191,8 @@ func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, noPartition}
 
 func describeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
-	state := mysqlcompat.State{Location: mysqlcompat.GetState(ctx).Location, ResultCollation: catalog.CollationDefault}
+	state := mysqlcompat.State{ResultCollation: catalog.CollationDefault}
+	state.TimeZone = mysqlcompat.GetState(ctx).TimeZone
 	values := make([]string, len(duplicate.Index.Parts))
 	for i, part := range duplicate.Index.Parts {
 		columnType, cell := &duplicate.Table.Columns[part.Column].Type, duplicate.Row[part.Column]

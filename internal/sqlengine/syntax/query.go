@@ -24,7 +24,7 @@ var (
 	timeoutHintPattern    = regexp.MustCompile(`(?is)^/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
 
 	// unsupportedWords occur in valid MySQL statements that the parser rejects.
-	unsupportedWords = []string{"rollup", "sounds", "member", "any", "some", "xml", "weight_string", "returning", "at", "array", "nulls"}
+	unsupportedWords = []string{"rollup", "sounds", "member", "xml", "weight_string", "returning", "at", "array", "nulls"}
 
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
 )
@@ -88,8 +88,11 @@ func (c *cursor) parseQuery() *Query {
 	if query.DiscardsRows = c.accept("do"); query.DiscardsRows {
 		text.replace(c.previous, c.previous, "SELECT")
 	}
+	var markers markerWriter
 	for !c.isAtStatementEnd() {
-		switch first := c.advance(); {
+		previous := c.previous
+		first := c.advance()
+		switch markers.visit(c, &text, previous, first); {
 		case first.Kind == TokenString && c.lexer.mode.NoBackslashEscapes:
 			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
 		case first.Is("?"):
@@ -177,9 +180,8 @@ func (c *cursor) parseExpressionText(text string) *Query {
 
 func (q *Query) convertParserError(err error) error {
 	lexer := NewLexer(q.Text, q.Mode)
-	for previous, token := (Token{}), lexer.Next(); token.Kind != TokenEnd; previous, token = token, lexer.Next() {
-		isQuantifier := token.Is("all") && (previous.Is("=") || previous.Is("<") || previous.Is(">"))
-		if isQuantifier || token.Is(":") || slices.ContainsFunc(unsupportedWords, token.Is) {
+	for token := lexer.Next(); token.Kind != TokenEnd; token = lexer.Next() {
+		if token.Is(":") || slices.ContainsFunc(unsupportedWords, token.Is) {
 			return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[token.Offset:])
 		}
 	}

@@ -1,0 +1,228 @@
+package mysqlcompat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// UnifyTypes gives the columns of each set operation in a bound plan MySQL's types. The binder offers no way to choose
+// them, so this replaces its conversions, and then corrects every expression above that it typed by them.
+func UnifyTypes(ctx *sql.Context, bound sql.Node) (sql.Node, error) {
+	changed := map[sql.ColumnId]sql.Type{}
+	return PlanRewriter{
+		Expression: func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+			if field, isField := e.(*expression.GetField); isField && changed[field.Id()] != nil {
+				return newField(field, field.Id(), changed[field.Id()]), nil
+			}
+			return e, nil
+		},
+		Node: func(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
+			switch typed := node.(type) {
+			case *plan.SetOp:
+				node, err = unifySetOperation(ctx, typed)
+			case *plan.RecursiveCte:
+				node, err = unifyRecursion(ctx, typed)
+			default:
+				if len(changed) == 0 {
+					return node, nil
+				}
+			}
+			if err == nil {
+				recordTypes(ctx, node, changed)
+			}
+			return node, err
+		},
+	}.RewritePlan(ctx, bound)
+}
+
+func newField(model *expression.GetField, id sql.ColumnId, t sql.Type) sql.Expression {
+	return expression.NewGetFieldWithTable(int(id), int(model.TableId()), t, model.Database(), model.Table(), model.Name(), true)
+}
+
+// recordTypes notes the types of the columns that node defines.
+func recordTypes(ctx *sql.Context, node sql.Node, types map[sql.ColumnId]sql.Type) {
+	switch node := node.(type) {
+	case *plan.SetOp, *plan.SubqueryAlias:
+		schema, index := node.Schema(ctx), 0
+		for _, id := range listColumnIDs(node) {
+			if index < len(schema) {
+				types[id] = schema[index].Type
+			}
+			index++
+		}
+	case sql.Projector:
+		for _, e := range node.ProjectedExprs() {
+			if identified, hasID := e.(sql.IdExpression); hasID && identified.Id() != 0 {
+				types[identified.Id()] = e.Type(ctx)
+			}
+		}
+	}
+}
+
+// listColumnIDs returns the ids of the result columns of a query, or 0 for a column without one.
+func listColumnIDs(node sql.Node) (ids []sql.ColumnId) {
+	switch node := node.(type) {
+	case *plan.Project:
+		for _, e := range node.Projections {
+			var id sql.ColumnId
+			if identified, hasID := e.(sql.IdExpression); hasID {
+				id = identified.Id()
+			}
+			ids = append(ids, id)
+		}
+	case *plan.SubqueryAlias:
+		node.Columns().ForEach(func(id sql.ColumnId) { ids = append(ids, id) })
+	default:
+		return listColumnIDs(node.Children()[0])
+	}
+	return ids
+}
+
+// removeConversions returns the branches of a set operation without the projections that the binder put on both.
+func removeConversions(ctx *sql.Context, branches []sql.Node) []sql.Node {
+	isConversion := func(branch sql.Node) bool {
+		project, isProject := branch.(*plan.Project)
+		return isProject && slices.ContainsFunc(project.Projections, func(e sql.Expression) bool {
+			return transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
+				_, isConvert := e.(*expression.Convert)
+				return isConvert
+			})
+		})
+	}
+	if !slices.ContainsFunc(branches, isConversion) {
+		return branches
+	}
+	return []sql.Node{branches[0].Children()[0], branches[1].Children()[0]}
+}
+
+func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error) {
+	branches := removeConversions(ctx, operation.Children())
+	left, right := branches[0].Schema(ctx), branches[1].Schema(ctx)
+	merged := make([]*sqlvalue.Type, len(left))
+	for i := range merged {
+		var err error
+		if merged[i], err = GetState(ctx).MergeTypes("UNION", GetType(left[i].Type), GetType(right[i].Type)); err != nil {
+			return nil, err
+		}
+		if isPadded(GetType(left[i].Type), GetType(right[i].Type)) || isPadded(GetType(right[i].Type), GetType(left[i].Type)) {
+			return nil, sqlerror.NewUnsupported("a set operation on a BINARY column and a value of another fixed length")
+		}
+		if merged[i].Coercibility == sqlvalue.CoercibilityNone {
+			return nil, sqlerror.New(1271, "Illegal mix of collations for operation 'UNION'")
+		}
+	}
+	unified, err := operation.WithChildren(ctx, newCoercion(branches[0], merged, false), newCoercion(branches[1], merged, false))
+	if err != nil {
+		return nil, err
+	}
+	types := map[sql.ColumnId]sql.Type{}
+	recordTypes(ctx, unified, types)
+	unified, _, err = transform.OneNodeExpressions(ctx, unified, func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if field, isField := e.(*expression.GetField); isField && types[field.Id()] != nil {
+			return newField(field, field.Id(), types[field.Id()]), transform.NewTree, nil
+		}
+		return e, transform.SameTree, nil
+	})
+	return unified, err
+}
+
+// isPadded reports whether MySQL would pad the values of both types to one length.
+func isPadded(a, b *sqlvalue.Type) bool {
+	isVariable := slices.Contains([]catalog.Kind{sqlvalue.KindNull, catalog.KindVarChar, catalog.KindVarBinary, catalog.KindText, catalog.KindBlob}, b.Kind)
+	return a.Kind == catalog.KindBinary && !isVariable && (b.Kind != a.Kind || b.Length != a.Length)
+}
+
+// unifyRecursion stores the rows of the recursive part in the types of the first part, as MySQL does.
+func unifyRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, error) {
+	var targets []*sqlvalue.Type
+	for _, column := range recursion.Schema(ctx) {
+		targets = append(targets, GetType(column.Type))
+	}
+	if len(recursion.Right().Schema(ctx)) != len(targets) {
+		return nil, sqlerror.New(1222, "The used SELECT statements have a different number of columns")
+	}
+	return recursion.WithChildren(ctx, recursion.Left(), newCoercion(recursion.Right(), targets, true))
+}
+
+// coercion converts the columns of its child. The analyzer does not know the node, so it keeps it and its column ids.
+type coercion struct {
+	plan.UnaryNode
+	targets []*sqlvalue.Type
+	// mayNotFit says that the targets do not derive from the child's types.
+	mayNotFit bool
+}
+
+func newCoercion(child sql.Node, targets []*sqlvalue.Type, mayNotFit bool) sql.Node {
+	return &coercion{plan.UnaryNode{Child: child}, targets, mayNotFit}
+}
+
+func (c *coercion) String() string   { return c.Child.String() }
+func (c *coercion) IsReadOnly() bool { return c.Child.IsReadOnly() }
+
+func (c *coercion) WithChildren(_ *sql.Context, children ...sql.Node) (sql.Node, error) {
+	return newCoercion(children[0], c.targets, c.mayNotFit), nil
+}
+
+func (c *coercion) Schema(ctx *sql.Context) sql.Schema {
+	schema := c.Child.Schema(ctx).Copy()
+	for i, column := range schema {
+		column.Type = exactType{c.targets[i]}
+	}
+	return schema
+}
+
+type coercionIterator struct {
+	sql.RowIter
+	node    *coercion
+	sources sql.Schema
+}
+
+func (i *coercionIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := i.RowIter.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, row := GetState(ctx), slices.Clone(row)
+	own := row[len(row)-len(i.sources):]
+	for column, target := range i.node.targets {
+		v := NewValue(own[column], i.sources[column].Type)
+		if i.node.mayNotFit && !v.IsNull() {
+			checkRecursiveValue(state, i.sources[column].Name, v, target)
+		}
+		if own[column] = state.Coerce(v, target); target.Kind == catalog.KindDecimal && !v.IsNull() {
+			own[column] = own[column].(sqlvalue.Decimal).Round(int32(target.Scale))
+		}
+	}
+	return row, state.Err()
+}
+
+// checkRecursiveValue refuses a value that MySQL would change or reject to fit it in the column of a recursion.
+func checkRecursiveValue(state *State, name string, v sqlvalue.Value, target *sqlvalue.Type) {
+	fits := v.Type.Class() == target.Class() && v.Type.Scale <= target.Scale && (v.Type.Kind == catalog.KindDate || target.Kind != catalog.KindDate)
+	switch target.Class() {
+	case sqlvalue.ClassString:
+		text := state.ToString(v, target.Collation)
+		if fits = sqlvalue.CountCharacters(text, target.Collation) <= target.Length; !fits && state.Mode.Strict {
+			state.Fail(sqlerror.DataTooLong, "Data too long for column '%s' at row 1", name)
+		}
+	case sqlvalue.ClassInteger:
+		if fits = v.Type.IsNumber(); fits {
+			_, fits = sqlvalue.RoundToInteger(state.ToDecimal(v), target.Unsigned)
+		}
+	case sqlvalue.ClassDecimal:
+		fits = v.Type.IsNumber() && sqlvalue.FitsDecimal(state.ToDecimal(v), target.GetIntegerDigits())
+	case sqlvalue.ClassDouble:
+		fits = v.Type.IsNumber()
+	}
+	if !fits {
+		state.Refuse("a value in the recursive part of a common table expression that does not fit the type of its column '%s'", name)
+	}
+}

@@ -1,0 +1,283 @@
+package mysqlcompat
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+
+	"github.com/transload/transload/internal/mysqlcompat/builtin"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// windowFunctionNames are the window functions that are not aggregates.
+var windowFunctionNames = []string{
+	"row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead", "first_value", "last_value", "nth_value",
+}
+
+func init() {
+	// The library's list lacks some of MySQL's functions.
+	names := slices.Concat(windowFunctionNames, builtin.ListAggregateNames())
+	planbuilder.IsWindowFunc = func(_ *sql.Context, name string) (bool, error) { return slices.Contains(names, name), nil }
+}
+
+func getWindowFunctionType(ctx *sql.Context, name string, arguments []builtin.Argument) (*sqlvalue.Type, error) {
+	counts, hasArguments := map[string][2]int{"ntile": {1, 1}, "lag": {1, 3}, "lead": {1, 3}, "first_value": {1, 1}, "last_value": {1, 1}, "nth_value": {2, 2}}[name]
+	switch {
+	case len(arguments) < counts[0] || len(arguments) > counts[1]:
+		return nil, sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; %s has %d arguments", name, len(arguments))
+	case name == "percent_rank" || name == "cume_dist":
+		return sqlvalue.TypeDouble, nil
+	case !hasArguments || name == "ntile":
+		return sqlvalue.TypeUnsigned, nil
+	case len(arguments) == 3:
+		return GetState(ctx).MergeTypes(name, arguments[0].Type, arguments[2].Type)
+	default:
+		return GetState(ctx).MergeTypes(name, arguments[0].Type)
+	}
+}
+
+// windowRow is an input row with its place in one window.
+type windowRow struct {
+	input, output sql.Row
+	// key is the partition's key, whose length is partitionSize, and then the key of the window's order.
+	key           []byte
+	partitionSize int
+	arguments     []sqlvalue.Value
+	isCounted     bool
+	// The row's peers are those from peerStart up to peerEnd in its partition.
+	peerStart, peerEnd int
+}
+
+// buildWindow returns the rows in the order of the last window, as MySQL does.
+func buildWindow(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Window, outer sql.Row) (sql.RowIter, error) {
+	var rows []*windowRow
+	err := VisitNode(ctx, builder, node.Child, outer, func(row sql.Row) error {
+		rows = append(rows, &windowRow{input: row, output: make(sql.Row, len(node.SelectExprs))})
+		return GetState(ctx).Memory.Reserve(3 * EstimateRowSize(row))
+	})
+	for column, e := range node.SelectExprs {
+		if function, isFunction := e.(*Aggregate); isFunction && err == nil {
+			err = function.computeWindow(ctx, rows, column)
+			continue
+		}
+		for i := 0; i < len(rows) && err == nil; i++ {
+			rows[i].output[column], err = e.Eval(ctx, rows[i].input)
+		}
+	}
+	outputs := make([]sql.Row, len(rows))
+	for i, row := range rows {
+		outputs[i] = row.output
+	}
+	return sql.RowsToRowIter(outputs...), err
+}
+
+// computeWindow sorts rows and stores the function's results in one column of their output.
+func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column int) (err error) {
+	if a.window == nil {
+		return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; %s needs an OVER clause", a.Name)
+	}
+	partitionEncoder, orderEncoder := newKeyEncoder(ctx, a.window.PartitionBy), newSortKeyEncoder(ctx, a.window.OrderBy)
+	for _, row := range rows {
+		if row.key, err = partitionEncoder.appendKey(ctx, row.key[:0], row.input); err != nil {
+			return err
+		}
+		row.partitionSize = len(row.key)
+		if row.key, err = orderEncoder.appendKey(ctx, row.key, row.input); err != nil {
+			return err
+		}
+		if row.arguments, row.isCounted, err = a.evaluateArguments(ctx, nil, row.input); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b *windowRow) int { return bytes.Compare(a.key, b.key) })
+	state := GetState(ctx)
+	for len(rows) > 0 && !state.HasFailed() {
+		size := sort.Search(len(rows), func(i int) bool { return !bytes.HasPrefix(rows[i].key, rows[0].key[:rows[0].partitionSize]) })
+		current := partition{ctx: ctx, State: state, Aggregate: a, rows: rows[:size]}
+		current.findPeers()
+		for i := 0; i < size && !state.HasFailed(); i++ {
+			rows[i].output[column] = current.compute(i)
+			state.FailWith(ctx.Err())
+		}
+		rows = rows[size:]
+	}
+	return state.Err()
+}
+
+// partition computes one function for the sorted rows of one partition, in order.
+type partition struct {
+	*State
+	*Aggregate
+	ctx  *sql.Context
+	rows []*windowRow
+	// peerGroupCount counts the groups of peers so far.
+	peerGroupCount uint64
+	// accumulator holds the rows from frameStart up to frameEnd.
+	accumulator          builtin.Accumulator
+	frameStart, frameEnd int
+}
+
+func (p *partition) findPeers() {
+	for start, end := 0, 0; start < len(p.rows); start = end {
+		for end < len(p.rows) && bytes.Equal(p.rows[end].key, p.rows[start].key) {
+			end++
+		}
+		for _, row := range p.rows[start:end] {
+			row.peerStart, row.peerEnd = start, end
+		}
+	}
+}
+
+// getCount returns an argument that must be an integer of at least minimum.
+func (p *partition) getCount(v sqlvalue.Value, minimum uint64) int {
+	count, isValid := ToUnsigned(v.Datum)
+	if !isValid || count < minimum {
+		p.Fail(1210, "Incorrect arguments to %s", p.Name)
+	}
+	return int(min(max(count, minimum), 1<<40))
+}
+
+func (p *partition) compute(index int) sqlvalue.Datum {
+	row, size := p.rows[index], len(p.rows)
+	switch p.Name {
+	case "row_number":
+		return uint64(index + 1)
+	case "rank":
+		return uint64(row.peerStart + 1)
+	case "dense_rank":
+		if row.peerStart == index {
+			p.peerGroupCount++
+		}
+		return p.peerGroupCount
+	case "percent_rank":
+		return float64(row.peerStart) / float64(max(size-1, 1))
+	case "cume_dist":
+		return float64(row.peerEnd) / float64(size)
+	case "ntile":
+		// The first size%count buckets have one more row.
+		count := p.getCount(row.arguments[0], 1)
+		bucketSize, largeCount := size/count, size%count
+		if index < largeCount*(bucketSize+1) {
+			return uint64(index/(bucketSize+1) + 1)
+		}
+		return uint64((index-largeCount)/bucketSize + 1)
+	case "lag", "lead":
+		offset := 1
+		if len(row.arguments) > 1 {
+			offset = p.getCount(row.arguments[1], 0)
+		}
+		if p.Name == "lag" {
+			offset = -offset
+		}
+		if target := index + offset; len(row.arguments) < 3 || target >= 0 && target < size {
+			return p.getValueAt(target, 0, size)
+		}
+		return p.Coerce(row.arguments[2], p.resultType)
+	}
+	switch start, end := p.findFrame(index); p.Name {
+	case "first_value":
+		return p.getValueAt(start, start, end)
+	case "last_value":
+		return p.getValueAt(end-1, start, end)
+	case "nth_value":
+		return p.getValueAt(start+p.getCount(row.arguments[1], 1)-1, start, end)
+	default:
+		return p.accumulate(start, end)
+	}
+}
+
+func (p *partition) getValueAt(index, start, end int) sqlvalue.Datum {
+	if index < start || index >= end {
+		return nil
+	}
+	return p.Coerce(p.rows[index].arguments[0], p.resultType)
+}
+
+// accumulate extends the previous frame if it has the same start.
+func (p *partition) accumulate(start, end int) sqlvalue.Datum {
+	if p.accumulator == nil || start != p.frameStart || end < p.frameEnd {
+		p.accumulator, p.frameStart, p.frameEnd = p.function.NewAccumulator(), start, start
+	}
+	for ; p.frameEnd < end; p.frameEnd++ {
+		if row := p.rows[p.frameEnd]; row.isCounted {
+			p.accumulator.Add(&p.Context, row.arguments)
+		}
+	}
+	return p.accumulator.GetResult(&p.Context)
+}
+
+// findFrame returns the half-open range of the rows in the frame of the row at index.
+func (p *partition) findFrame(index int) (start, end int) {
+	frame := p.window.Frame
+	if frame == nil {
+		return 0, p.rows[index].peerEnd
+	}
+	if end = len(p.rows); !frame.UnboundedFollowing() {
+		end = p.findBoundary(index, frame.EndNPreceding(), frame.EndNFollowing(), true)
+	}
+	if !frame.UnboundedPreceding() {
+		start = p.findBoundary(index, frame.StartNPreceding(), frame.StartNFollowing(), false)
+	}
+	return start, end
+}
+
+// findBoundary returns the first row of a frame, or the one after its last. Without an offset, the boundary is the current row.
+func (p *partition) findBoundary(index int, preceding, following sql.Expression, isEnd bool) int {
+	var offset int
+	for sign, distance := range map[int]sql.Expression{-1: preceding, 1: following} {
+		if distance != nil {
+			count, err := EvaluateCount(p.ctx, distance)
+			p.FailWith(err)
+			offset = sign * int(min(count, 1<<60))
+		}
+	}
+	if !strings.HasPrefix(p.window.Frame.String(), "RANGE") {
+		if isEnd {
+			offset++
+		}
+		return min(max(index+offset, 0), len(p.rows))
+	}
+	row := p.rows[index]
+	var current sqlvalue.Value
+	if preceding != nil || following != nil {
+		current = p.getOrderValue(row)
+	}
+	switch {
+	case !current.IsNull():
+	case isEnd:
+		return row.peerEnd
+	default:
+		return row.peerStart
+	}
+	direction := 1
+	if p.window.OrderBy[0].Order == sql.Descending {
+		direction = -1
+	}
+	shift, limit := sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: int64(offset * direction)}, sqlvalue.Datum(nil)
+	if current.Type.Class() == sqlvalue.ClassDouble {
+		limit = p.ToDouble(current) + p.ToDouble(shift)
+	} else {
+		limit = p.ToDecimal(current).Add(p.ToDecimal(shift))
+	}
+	return sort.Search(len(p.rows), func(i int) bool {
+		order := -p.Compare(current.Type, limit, p.getOrderValue(p.rows[i]).Datum) * direction
+		return order > 0 || order == 0 && !isEnd
+	})
+}
+
+// getOrderValue returns what a RANGE frame measures its offsets in.
+func (p *partition) getOrderValue(row *windowRow) sqlvalue.Value {
+	if len(p.window.OrderBy) != 1 || !GetType(p.window.OrderBy[0].Expr.Type(p.ctx)).IsNumber() {
+		p.Refuse("a RANGE frame with an offset, unless the window is ordered by one number")
+		return sqlvalue.Value{}
+	}
+	datum, err := p.window.OrderBy[0].Expr.Eval(p.ctx, row.input)
+	p.FailWith(err)
+	return NewValue(datum, p.window.OrderBy[0].Expr.Type(p.ctx))
+}

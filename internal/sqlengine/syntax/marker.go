@@ -1,0 +1,71 @@
+package syntax
+
+import (
+	"encoding/hex"
+	"regexp"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// go-mysql-server's parser lacks ANY and ALL, and drops the keyword of DATE '...'. It receives calls of functions with
+// these names instead, whose one argument is the subquery or the string.
+const (
+	AnyMarker = "!any"
+	AllMarker = "!all"
+)
+
+// TemporalMarkers maps the marker of each temporal literal to its type.
+var TemporalMarkers = map[string]catalog.Kind{"!date": catalog.KindDate, "!time": catalog.KindTime, "!timestamp": catalog.KindDateTime}
+
+// A marker keeps the keyword that it replaces in a comment, because a result column is named after the original text.
+const markerEnd = "/*$*/)"
+
+var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|" + regexp.QuoteMeta(markerEnd))
+
+func formatMarkerStart(marker string, keyword Token) string {
+	return "`" + marker + "`(/*" + hex.EncodeToString([]byte(keyword.Text)) + "*/"
+}
+
+// RemoveMarkers returns the original of a part of Query.Text.
+func RemoveMarkers(text string) string {
+	if !strings.Contains(text, markerEnd) {
+		return text
+	}
+	return markerPattern.ReplaceAllStringFunc(text, func(marker string) string {
+		keyword, _ := hex.DecodeString(markerPattern.FindStringSubmatch(marker)[1])
+		return string(keyword)
+	})
+}
+
+// markerWriter inserts the markers of one query.
+type markerWriter struct {
+	depth int
+	// openDepths holds the depth of parentheses at which each open marker of a subquery ends.
+	openDepths []int
+}
+
+// visit is called with each token of the query once c has passed it. previous is the token before it.
+func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token Token) {
+	switch {
+	case token.Is("("):
+		m.depth++
+	case token.Is(")"):
+		if m.depth--; len(m.openDepths) > 0 && m.openDepths[len(m.openDepths)-1] == m.depth {
+			m.openDepths = m.openDepths[:len(m.openDepths)-1]
+			text.replace(token, token, ")"+markerEnd)
+		}
+	case token.Kind != TokenWord:
+	case c.token.Kind == TokenString && (token.Is("date") || token.Is("time") || token.Is("timestamp")):
+		text.replace(token, token, formatMarkerStart("!"+strings.ToLower(token.Text), token))
+		literal := c.advance()
+		text.replace(literal, literal, literal.Text+markerEnd)
+	case c.token.Is("(") && (token.Is("any") || token.Is("some") || token.Is("all")) && strings.ContainsAny(previous.Text, "<=>") && len(previous.Text) <= 2:
+		marker := AnyMarker
+		if token.Is("all") {
+			marker = AllMarker
+		}
+		text.replace(token, token, formatMarkerStart(marker, token))
+		m.openDepths = append(m.openDepths, m.depth)
+	}
+}
