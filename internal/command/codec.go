@@ -84,6 +84,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(s.Collation))
 		dst = binary.AppendUvarint(dst, uint64(s.ServerCollation))
 		dst = binary.AppendUvarint(dst, selectFlag(s.DisableForeignKeyChecks, 1))
+		dst = binary.AppendUvarint(dst, selectFlag(s.LegacyTimestampDefaults, 1))
+		dst = binary.AppendUvarint(dst, uint64(s.AutoIncrementIncrement))
+		dst = binary.AppendUvarint(dst, uint64(s.AutoIncrementOffset))
 	}
 	if t.Gate != nil {
 		dst = binary.AppendUvarint(dst, uint64(t.Gate.Mode))
@@ -242,7 +245,8 @@ func (d *Decoder) readHeader(t *Transaction) {
 			SQL: string(d.readBytes()), Database: string(d.readBytes()),
 			SQLMode: string(d.readBytes()), TimeZone: string(d.readBytes()),
 			Collation: catalog.Collation(d.readNumber()), ServerCollation: catalog.Collation(d.readNumber()),
-			DisableForeignKeyChecks: d.readNumber() != 0,
+			DisableForeignKeyChecks: d.readNumber() != 0, LegacyTimestampDefaults: d.readNumber() != 0,
+			AutoIncrementIncrement: uint16(d.readNumber()), AutoIncrementOffset: uint16(d.readNumber()),
 		}
 	}
 	if flags&hasGate != 0 {

@@ -27,6 +27,7 @@ func newFullTransaction(t testing.TB) *command.Transaction {
 		Statement: &command.Statement{
 			SQL: "DROP TABLE t", Database: "d", SQLMode: "ANSI", TimeZone: "+01:00",
 			Collation: 8, ServerCollation: 255, DisableForeignKeyChecks: true,
+			LegacyTimestampDefaults: true, AutoIncrementIncrement: 5, AutoIncrementOffset: 3,
 		},
 		Rows: []command.RowChange{
 			{TableID: 1, Key: []byte("a"), Before: []byte("old"), KeyChanged: true},

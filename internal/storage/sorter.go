@@ -136,7 +136,7 @@ func (s *Sorter) Flush() error {
 			break
 		}
 		err := s.writeRun(inputs[0].mergeCount+1, func(visit func(key, value []byte) error) error {
-			return visitRuns(inputs, visit)
+			return visitRuns(inputs, nil, nil, visit)
 		})
 		if err != nil {
 			return err
@@ -174,7 +174,7 @@ func (s *Sorter) writeRun(mergeCount int, visitAll func(visit func(key, value []
 	return nil
 }
 
-func visitRuns(runs []sorterRun, visit func(key, value []byte) error) error {
+func visitRuns(runs []sorterRun, lower, upper []byte, visit func(key, value []byte) error) error {
 	if len(runs) == 0 {
 		return nil
 	}
@@ -189,7 +189,7 @@ func visitRuns(runs []sorterRun, visit func(key, value []byte) error) error {
 		}
 		files = append(files, []sstable.ReadableFile{file})
 	}
-	iterator, err := pebble.NewExternalIter(getFormatOptions(), nil, files)
+	iterator, err := pebble.NewExternalIter(getFormatOptions(), &pebble.IterOptions{LowerBound: lower, UpperBound: upper}, files)
 	if err != nil {
 		return err
 	}
@@ -205,8 +205,28 @@ func visitRuns(runs []sorterRun, visit func(key, value []byte) error) error {
 // MergeSorters passes the final change of each key to output, in ascending key order. If several
 // sorters changed a key, the last of them wins.
 func MergeSorters(ctx context.Context, output Writer, sorters ...*Sorter) error {
+	if len(sorters) == 1 && len(sorters[0].runs) == 0 {
+		return sorters[0].visitBuffer(newMergeVisitor(ctx, output))
+	}
+	return MergeSorterRange(ctx, output, nil, nil, sorters...)
+}
+
+// MergeSorterRange is MergeSorters for the keys of [lower, upper). A nil bound is unlimited. Calls may
+// run concurrently if every sorter is flushed.
+func MergeSorterRange(ctx context.Context, output Writer, lower, upper []byte, sorters ...*Sorter) error {
+	var runs []sorterRun
+	for _, sorter := range sorters {
+		if err := sorter.Flush(); err != nil {
+			return err
+		}
+		runs = append(runs, sorter.runs...)
+	}
+	return visitRuns(runs, lower, upper, newMergeVisitor(ctx, output))
+}
+
+func newMergeVisitor(ctx context.Context, output Writer) func(key, value []byte) error {
 	keyCount := 0
-	visit := func(key, value []byte) error {
+	return func(key, value []byte) error {
 		if keyCount++; keyCount%1024 == 0 && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -215,17 +235,6 @@ func MergeSorters(ctx context.Context, output Writer, sorters ...*Sorter) error 
 		}
 		return output.Set(key, value[1:])
 	}
-	if len(sorters) == 1 && len(sorters[0].runs) == 0 {
-		return sorters[0].visitBuffer(visit)
-	}
-	var runs []sorterRun
-	for _, sorter := range sorters {
-		if err := sorter.Flush(); err != nil {
-			return err
-		}
-		runs = append(runs, sorter.runs...)
-	}
-	return visitRuns(runs, visit)
 }
 
 // Close releases the buffer and removes the temporary files.
