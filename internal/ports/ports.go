@@ -1,7 +1,7 @@
 // Package ports reserves loopback ports for servers that run as child processes.
 //
 // A server that is killed must find its port free when it restarts. Reserved ports therefore lie
-// below the ephemeral range, and a lock file keeps other Transload processes away from them.
+// below the usual ephemeral ranges, and a lock file keeps other Transload processes away from them.
 package ports
 
 import (
@@ -25,10 +25,10 @@ type Reservation struct {
 }
 
 // ReserveBlock reserves BlockSize consecutive ports.
-func ReserveBlock() (*Reservation, error) { return reserve(5000, 21000, BlockSize) }
+func ReserveBlock() (*Reservation, error) { return reserve(5000, 15000, BlockSize) }
 
 // ReserveOne reserves a single port.
-func ReserveOne() (*Reservation, error) { return reserve(30000, 32700, 1) }
+func ReserveOne() (*Reservation, error) { return reserve(15000, 16384, 1) }
 
 // Release makes the ports available to other reservations.
 func (r *Reservation) Release() { _ = r.lockFile.Close() }
