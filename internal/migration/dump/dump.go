@@ -50,6 +50,9 @@ func Open(ctx context.Context, path string) (*Dump, error) {
 	if err := header.runFile(ctx, headerHandler{}); err != nil && !errors.Is(err, errHeaderEnd) {
 		return nil, err
 	}
+	if header.gtidSet == nil && header.stringKind == CellNull {
+		return nil, fmt.Errorf("%s lacks the header of mysqldump: it is empty, has CR line endings, or was made with --compact; %w", path, ErrNoGTIDSet)
+	}
 	if header.gtidSet == nil {
 		return nil, fmt.Errorf("%s: %w, so the stream cannot continue it; dump with mysqldump --single-transaction "+
 			"--source-data=2 --set-gtid-purged=ON", path, ErrNoGTIDSet)

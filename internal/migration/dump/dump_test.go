@@ -95,6 +95,7 @@ func TestMysqldumpFormsGiveTheSameContent(t *testing.T) {
 		"gzip":            compress(t, testDump),
 		"CRLF":            strings.ReplaceAll(testDump, "\n", "\r\n"),
 		"byte order mark": "\ufeff" + testDump,
+		"trailing spaces": strings.Replace(testDump, "shop\n", "shop  \n", 1),
 		"no last newline": strings.TrimSpace(testDump),
 		"commented GTIDs": testHeader + commentedPosition + testBody + testFooter,
 		"long comment":    testHeader + "-- " + strings.Repeat("x", initialBufferBytes) + "\n" + testPosition + testBody + testFooter,
@@ -135,6 +136,7 @@ func TestUnusableDumpsAreRefusedWithTheCause(t *testing.T) {
 		"line 12, row 2":         replace("-2.5e3", "NOW()"),
 		"mysqldump or mydumper":  replace("UNLOCK TABLES", "UPDATE t SET a = 1"),
 		"end of the statement":   replace("'a''b')", "'a''b') ON DUPLICATE KEY UPDATE id = 1"),
+		"CR line endings":        strings.ReplaceAll(testDump, "\n", "\r"),
 		"UTF-16":                 "\xff\xfe-\x00-\x00",
 	} {
 		_, _, err := readDump(t.Context(), writeFile(t, t.TempDir(), "dump.sql", content))

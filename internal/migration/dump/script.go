@@ -35,7 +35,7 @@ type Handler interface {
 var (
 	versionCommentPattern = regexp.MustCompile(`/\*!\d*|\*/`)
 	gtidPurgedPattern     = regexp.MustCompile(`(?is)^(?:/\*\s*)?SET\s+@@GLOBAL\.GTID_PURGED\s*=\s*(?:/\*!\d+\s*'\+'\s*\*/)?\s*'\+?([^']*)'`)
-	headerDatabasePattern = regexp.MustCompile(`^-- Host: .*\sDatabase: (.*?)\r?$`)
+	headerDatabasePattern = regexp.MustCompile(`^-- Host: .*\sDatabase: (.*?)\s*$`)
 	assignmentPattern     = regexp.MustCompile(`(?i)(?:^SET|,)\s*(?:SESSION\s+|@@SESSION\.|@@)?(NAMES|sql_mode|time_zone)(?:\s*=\s*|\s+)('[^']*'|[@\w]+)`)
 	ignoredPattern        = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
 )
