@@ -219,10 +219,16 @@ func (n *Node) planChange(current *view, request changeRequest) (*membership.Con
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)
 }
 
-// isRunning is stricter than reachability, so that a restarted node waits less.
-func (n *Node) isRunning(id uint64) bool {
-	last, _ := n.loadReport(id)
-	return time.Since(last.receiveTime) < n.config.ElectionTimeout
+// isRunning is stricter than reachability. Until a lost disk is replaced the
+// cluster tolerates fewer faults, so a restarted node must not have to wait.
+func (n *Node) isRunning(id uint64) (isRunning bool) {
+	if running := n.replica.Load(); running != nil {
+		last, _ := n.loadReport(id)
+		_ = running.runInLoop(n.ctx, func() { // Without a loop the proposal fails anyway.
+			isRunning = running.incomingLinkCounts[id] > 0 && time.Since(last.receiveTime) < n.config.ElectionTimeout
+		})
+	}
+	return isRunning
 }
 
 func (n *Node) checkReachableQuorum(configuration *membership.Configuration) error {

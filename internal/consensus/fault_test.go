@@ -152,6 +152,31 @@ func (c *testCluster) startReaders() (stop func() (readCount int64)) {
 	return stop
 }
 
+// waitUntilWhole waits until every node is a voter that has caught up. While two
+// lost disks are not replaced, a third node that reboots cannot rule out being a
+// third loss, and waits by design. The test then acts as the operator.
+func (c *testCluster) waitUntilWhole() {
+	c.t.Helper()
+	listByRole := func(role Role) []*testNode {
+		return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.node().Status().Role != role })
+	}
+	c.waitUntil("every node is a voter that has caught up", func() bool {
+		for _, node := range listByRole(RoleRecovering) {
+			if len(listByRole(RoleJoining)) == 2 && strings.Contains(node.node().Status().WaitingFor, "3 other voters to answer (2 did)") && node.node().Status().Role == RoleRecovering {
+				node.kill()
+				node.config.TrustDisk = true
+				c.startNodes(node)
+				node.config.TrustDisk = false
+			}
+		}
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+			require.NoError(c.t, node.node().Err())
+			// The read comes first: during it an old disk may turn into a learner.
+			return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
+		})
+	})
+}
+
 // injectFault applies one random fault, lets it last, and undoes it.
 func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs.MemFS) {
 	shuffled := slices.Clone(c.nodes)
@@ -193,13 +218,7 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 		cancel()
 	default:
 		// Disks are lost only from a whole cluster, so that they stay a minority.
-		c.waitUntil("every node is a voter that has caught up", func() bool {
-			return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-				require.NoError(c.t, node.node().Err())
-				// The read comes first: during it an old disk may turn into a learner.
-				return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
-			})
-		})
+		c.waitUntilWhole()
 		stopped = minority
 		for _, node := range stopped {
 			node.kill()
@@ -233,6 +252,7 @@ func TestRandomFaultsViolateNoGuarantee(t *testing.T) {
 				cluster.injectFault(random, oldDisks)
 			}
 			stopWriters()
+			cluster.waitUntilWhole()
 			cluster.requireConverged(cluster.nodes...)
 			require.Positive(t, stopReaders())
 			require.Greater(t, len(cluster.acknowledged), 20)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,4 +113,21 @@ func TestUnneededFilesAreDeleted(t *testing.T) {
 	cluster.compactBeyond(cluster.nodes[0].node().Status().LastIndex, cluster.nodes...)
 	waitForFileCount("the file of a compacted entry is deleted", 0)
 	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestLeaderSendsALargeFileOnce(t *testing.T) {
+	const fileSize, chunkSize = 4 << 20, 256 << 10
+	cluster := startTestCluster(t, 5, func(node *testNode) { node.config.ElectionTimeout *= 10 })
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	var sentChunkCount atomic.Int64
+	leader.setInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/files/") {
+			sentChunkCount.Add(1)
+		}
+		return nil
+	})
+	cluster.writeFiles(4, fileSize)
+	cluster.requireConverged(cluster.nodes...)
+	// A follower that applies the entry before its transfer has started may fetch from the leader.
+	require.Less(t, sentChunkCount.Load(), int64(2*4*fileSize/chunkSize))
 }

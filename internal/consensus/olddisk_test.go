@@ -30,6 +30,20 @@ func TestRebootedQuorumWaitsForAFourthNode(t *testing.T) {
 	cluster.requireConverged(cluster.nodes[:4]...)
 }
 
+func TestRebootDuringTheLossOfTwoDisksNeedsTheOverride(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	rebooted := cluster.nodes[2]
+	rebooted.cutPower(nil)
+	cluster.nodes[0].wipe()
+	cluster.nodes[1].wipe()
+	cluster.startNodes(cluster.nodes[:3]...)
+	rebooted.waitForReason("3 other voters to answer (2 did)")
+	rebooted.kill()
+	rebooted.config.TrustDisk = true
+	cluster.startNodes(rebooted)
+	cluster.requireConverged(cluster.nodes...)
+}
+
 // loseAcknowledgedWrites leaves the only copy of some acknowledged writes on
 // holder, which is down. forgetful had them and has its old disk back.
 func loseAcknowledgedWrites(cluster *testCluster) (holder, forgetful, uninformed *testNode) {
