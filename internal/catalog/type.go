@@ -5,6 +5,8 @@ import (
 	"math"
 	"reflect"
 	"strings"
+
+	"github.com/transload/transload/internal/rowcodec/scalar"
 )
 
 // Kind is the family of a column type. The values are stored; never renumber them.
@@ -120,7 +122,7 @@ func (t *Type) FixedSize() int {
 	case KindBigInt, KindDouble:
 		return 8
 	case KindDecimal:
-		return GetDecimalDigitsSize(t.Precision-t.Scale) + GetDecimalDigitsSize(t.Scale)
+		return scalar.GetDecimalSize(t.Precision, t.Scale)
 	case KindBit:
 		return (t.Length + 7) / 8
 	case KindTime:
@@ -145,9 +147,6 @@ func (t *Type) FixedSize() int {
 		return 0
 	}
 }
-
-// GetDecimalDigitsSize returns the bytes that digitCount digits take in MySQL's binary DECIMAL.
-func GetDecimalDigitsSize(digitCount int) int { return digitCount/9*4 + (digitCount%9+1)/2 }
 
 // MaxSize returns the byte count of the longest value of t.
 func (t *Type) MaxSize() int {

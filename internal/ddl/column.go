@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -91,7 +92,7 @@ func (b *tableBuilder) failCannotDrop(name string) {
 // retainColumns returns the old columns that are not dropped, in their old order.
 func (b *tableBuilder) retainColumns() []draftColumn {
 	var drafts []draftColumn
-	for position, column := range b.old.Columns {
+	for position, column := range cmp.Or(RoundFloatDefaults(b.old), b.old).Columns {
 		if containsName(b.change.DropColumns, column.Name) {
 			continue
 		}
@@ -125,7 +126,7 @@ func (b *tableBuilder) convertCharset(column *catalog.Column) {
 	b.resizeConvertedText(t, &from)
 	b.normalizeStringType(column.Name, t)
 	if t.Kind.HasLabels() && strings.ContainsFunc(strings.Join(t.Labels, ""), func(character rune) bool { return character > 0x7F }) &&
-		!(strings.HasPrefix(from.Collation.CharsetName(), "utf8") && t.Collation.CharsetName() == "utf8mb4") {
+		(!strings.HasPrefix(from.Collation.CharsetName(), "utf8") || t.Collation.CharsetName() != "utf8mb4") {
 		// MySQL reinterprets the bytes of the labels instead of converting them.
 		b.refuse("CONVERT TO CHARACTER SET for the non-ASCII labels of column %s", column.Name)
 	}

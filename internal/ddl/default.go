@@ -1,7 +1,9 @@
 package ddl
 
 import (
+	"bytes"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -117,4 +119,27 @@ func getLiteralValue(target *catalog.Type, literal *syntax.Literal) (*catalog.Ty
 		t.Kind = catalog.KindBlob
 	}
 	return t, []byte(text)
+}
+
+// RoundFloatDefaults returns the next version of table after MySQL has read its definition back, or nil
+// if that changes nothing. MySQL keeps a default as text, which has six digits for a FLOAT, and reads it
+// in ALTER TABLE (unless it only renames the table), CREATE TABLE ... LIKE and OPTIMIZE TABLE.
+func RoundFloatDefaults(table *catalog.Table) *catalog.Table {
+	var rounded *catalog.Table
+	for position, column := range table.Columns {
+		if column.Type.Kind != catalog.KindFloat || column.Default == nil || column.Default.Value == nil {
+			continue
+		}
+		text, _ := rowcodec.AppendText(nil, &column.Type, column.Default.Value)
+		value, err := rowcodec.ParseText(nil, &column.Type, text)
+		if err != nil || bytes.Equal(value, column.Default.Value) {
+			continue
+		}
+		if rounded == nil {
+			rounded = copyTable(table)
+			rounded.Columns = slices.Clone(table.Columns)
+		}
+		rounded.Columns[position].Default = &catalog.Default{Value: value}
+	}
+	return rounded
 }

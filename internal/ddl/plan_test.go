@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -128,4 +129,15 @@ func FuzzPlan(f *testing.F) {
 			require.NoError(t, err, definition)
 		}
 	})
+}
+
+func TestAlterTableRoundsFloatDefaults(t *testing.T) {
+	server := newPlanServer(t)
+	getDefault := func(name string) float32 {
+		return float32(rowcodec.DecodeFloat(server.catalog.Table("test", name).Columns[0].Default.Value))
+	}
+	executeAll(t, server, "CREATE TABLE t (f float DEFAULT 1.2345678)", "CREATE TABLE copy LIKE t", "TRUNCATE t", "ALTER TABLE t RENAME u")
+	require.Equal(t, []float32{1.2345678, 1.23457}, []float32{getDefault("u"), getDefault("copy")})
+	executeAll(t, server, "CREATE INDEX k ON u (f)")
+	require.Equal(t, float32(1.23457), getDefault("u"))
 }

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"cmp"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -44,7 +46,7 @@ func (p *planner) copyDefinition(name, sourceName Name) *catalog.Table {
 	if source == nil {
 		return nil
 	}
-	table := *source
+	table := *cmp.Or(RoundFloatDefaults(source), source)
 	table.ID, table.Database, table.Name, table.Version = p.allocateID(), name.Database, name.Name, 1
 	table.ForeignKeys, table.Checks = nil, slices.Clone(source.Checks)
 	for i := range table.Checks {
@@ -77,6 +79,12 @@ func (p *planner) planAlterTable() {
 	}
 	old := p.findTable(p.statement.Names[0])
 	if old == nil {
+		return
+	}
+	if to := change.RenameTo; to != nil && reflect.DeepEqual(change, &syntax.TableChange{RenameTo: to, Algorithm: change.Algorithm}) {
+		if *to != getTableName(old) {
+			p.renameTableOrView(getTableName(old), *to)
+		}
 		return
 	}
 	table := p.buildTable(old, change)

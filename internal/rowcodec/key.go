@@ -71,9 +71,6 @@ func AppendRowIDKey(dst []byte, table *catalog.Table, rowID uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendIndexID(dst, table.Primary.ID), rowID)
 }
 
-// DecodeRowID is the inverse of AppendRowIDKey.
-func DecodeRowID(key []byte) uint64 { return decodeBigEndian(key[IndexPrefixSize:]) }
-
 // AppendIndexPrefix appends the bytes that start the keys whose leading parts equal values. Each
 // value must have the type of its part's column. With all parts of Table.Primary it is the whole key.
 func AppendIndexPrefix(dst []byte, table *catalog.Table, index *catalog.Index, values ...Value) []byte {

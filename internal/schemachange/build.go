@@ -3,7 +3,6 @@ package schemachange
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
-	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/statemachine"
 	"github.com/transload/transload/internal/storage"
 )
@@ -73,13 +71,12 @@ func (e *execution) build(ctx context.Context, p plan, view *statemachine.View) 
 // and every other entry into the sorter of its index.
 type buildWorker struct {
 	*transformer
-	sorters    map[uint32]*storage.Sorter
-	key, value []byte
+	sorters map[uint32]*entrySorter
 }
 
 func (e *execution) buildIndexes(ctx context.Context, p plan, view *statemachine.View) (rowCount int64, err error) {
 	work := p.Work
-	spans, workerCount := []command.Span{getIndexSpan(work.Old.Primary)}, min(maxWorkerCount, runtime.GOMAXPROCS(0))
+	spans, workerCount := []command.Span{getIndexSpan(work.Old.Primary)}, getWorkerCount()
 	if !isSequential(work) {
 		if spans, err = splitSpan(e.epoch.Machine(), view, spans[0], workerCount*spansPerWorker); err != nil {
 			return 0, err
@@ -89,14 +86,14 @@ func (e *execution) buildIndexes(ctx context.Context, p plan, view *statemachine
 		return index.ID == work.New.Primary.ID && (work.KeepsPrimaryKeys || work.New.HasRowID())
 	})
 	workers := make([]*buildWorker, min(workerCount, len(spans)))
-	sorters := map[uint32][]*storage.Sorter{}
+	sorters, sorterBudget := map[uint32][]*entrySorter{}, e.MemoryBudget/len(workers)/max(len(sorted), 1)
 	for i := range workers {
-		workers[i] = &buildWorker{sorters: map[uint32]*storage.Sorter{}}
+		workers[i] = &buildWorker{sorters: map[uint32]*entrySorter{}}
 		if workers[i].transformer, err = e.newTransformer(ctx, p); err != nil {
 			return 0, err
 		}
 		for _, index := range sorted {
-			sorter := storage.NewSorter(filepath.Dir(e.epoch.NewFilePath()), e.MemoryBudget/len(workers)/len(sorted))
+			sorter := &entrySorter{Sorter: storage.NewSorter(filepath.Dir(e.epoch.NewFilePath()), sorterBudget)}
 			defer sorter.Close()
 			workers[i].sorters[index.ID], sorters[index.ID] = sorter, append(sorters[index.ID], sorter)
 		}
@@ -112,7 +109,7 @@ func (e *execution) buildIndexes(ctx context.Context, p plan, view *statemachine
 				})
 			}
 			for _, sorter := range worker.sorters {
-				if err == nil && len(workers) > 1 {
+				if err == nil {
 					err = sorter.Flush()
 				}
 			}
@@ -123,72 +120,36 @@ func (e *execution) buildIndexes(ctx context.Context, p plan, view *statemachine
 		return 0, err
 	}
 
-	group, groupContext = errgroup.WithContext(ctx)
-	group.SetLimit(workerCount)
 	for _, index := range sorted {
-		group.Go(func() error {
-			return e.ingest(groupContext, func(output storage.Writer) error {
-				return storage.MergeSorters(groupContext, &mergeWriter{Writer: output, isUnique: index.Unique}, sorters[index.ID]...)
-			})
-		})
+		err := e.mergeIndex(ctx, index, sorters[index.ID], sorterBudget)
+		if duplicate, isDuplicate := errors.AsType[*duplicateError](err); isDuplicate {
+			return 0, e.describeDuplicate(ctx, p, view, duplicate.prefix)
+		} else if err != nil {
+			return 0, err
+		}
 	}
-	err = group.Wait()
-	if duplicate, isDuplicate := errors.AsType[*duplicateError](err); isDuplicate {
-		return 0, e.describeDuplicate(ctx, p, view, duplicate.prefix)
-	}
-	return workers[0].rowCount, err
+	return workers[0].rowCount, nil
 }
+
+func getWorkerCount() int { return min(maxWorkerCount, runtime.GOMAXPROCS(0)) }
 
 func (w *buildWorker) transformSpan(ctx context.Context, view *statemachine.View, span command.Span, output storage.Writer) error {
 	var oldKey []byte
 	addEntry := func(e entry) error {
 		sorter := w.sorters[e.index.ID]
-		switch {
-		case sorter == nil:
+		if sorter == nil {
 			return output.Set(e.key, e.value)
-		case !e.index.Unique:
-			return sorter.Set(e.key, e.value)
 		}
 		prefix, err := w.getUniquePrefix(e)
 		if err != nil {
 			return err
 		}
-		// The old key keeps duplicates apart in the sorter.
-		w.key = append(append(w.key[:0], e.key...), oldKey[rowcodec.IndexPrefixSize:]...)
-		w.value = binary.AppendUvarint(binary.AppendUvarint(w.value[:0], uint64(len(prefix))), uint64(len(e.key)))
-		w.value = append(w.value, e.value...)
-		return sorter.Set(w.key, w.value)
+		return sorter.add(e, prefix, oldKey)
 	}
 	return visitSpan(ctx, view, span, func(key, value []byte) error {
 		oldKey = key
 		return w.visitEntries(key, value, addEntry)
 	})
-}
-
-// mergeWriter receives the sorted entries of one index. For a unique index, each value starts with the
-// lengths of the unique prefix (0 if the entry is exempt) and of the real key.
-type mergeWriter struct {
-	storage.Writer
-	isUnique       bool
-	previousPrefix []byte
-}
-
-// duplicateError carries the unique prefix that two entries share.
-type duplicateError struct{ prefix []byte }
-
-func (*duplicateError) Error() string { return "duplicate entry in a unique index" }
-
-func (w *mergeWriter) Set(key, value []byte) error {
-	if !w.isUnique {
-		return w.Writer.Set(key, value)
-	}
-	prefixLength, size := binary.Uvarint(value)
-	keyLength, secondSize := binary.Uvarint(value[size:])
-	if prefixLength > 0 && bytes.Equal(key[:prefixLength], w.previousPrefix) {
-		return &duplicateError{prefix: w.previousPrefix}
-	}
-	w.previousPrefix = append(w.previousPrefix[:0], key[:prefixLength]...)
-	return w.Writer.Set(key[:keyLength], value[size+secondSize:])
 }
 
 // describeDuplicate scans for a row with prefix, because a key cannot be decoded into its values.

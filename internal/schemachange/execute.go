@@ -262,6 +262,8 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 		transaction.Statement = &command.Statement{
 			SQL: p.BinlogSQL, Database: e.Session.Database, SQLMode: e.Session.SQLMode, TimeZone: e.formatTimeZone(p),
 			Collation: e.Session.Collation, ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
+			LegacyTimestampDefaults: e.Session.LegacyTimestampDefaults,
+			AutoIncrementIncrement:  uint16(e.Session.AutoIncrementIncrement), AutoIncrementOffset: uint16(e.Session.AutoIncrementOffset),
 		}
 		if transaction.CommitTime.IsZero() && p.UsesTime {
 			transaction.CommitTime = e.Session.Time
@@ -277,7 +279,7 @@ func (e *execution) formatTimeZone(p plan) string {
 	hasTimestamp := func(column catalog.Column) bool { return column.Type.Kind == catalog.KindTimestamp }
 	usesZone := slices.ContainsFunc(p.Change.PutTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.Columns, hasTimestamp) }) ||
 		(p.Work != nil && slices.ContainsFunc(p.Work.Old.Columns, hasTimestamp))
-	if start, end := now.ZoneBounds(); usesZone && !(start.IsZero() && end.IsZero()) {
+	if start, end := now.ZoneBounds(); usesZone && (!start.IsZero() || !end.IsZero()) {
 		return now.Location().String()
 	}
 	return now.Format("-07:00")

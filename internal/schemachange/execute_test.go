@@ -28,7 +28,8 @@ func TestParallelBuildSortsOnDisk(t *testing.T) {
 	lines := formatLines(40000, func(i int) string { return fmt.Sprintf("%d|%d|%x", i, i*7919%40000, generateBytes(i, 60)) })
 	h.insert("t", lines...)
 	require.NoError(t, h.Machine.Flush())
-	for _, sql := range []string{"ALTER TABLE t ADD UNIQUE (k), ADD KEY (c(9) DESC)", "ALTER TABLE t MODIFY k bigint", "ALTER TABLE t DROP PRIMARY KEY"} {
+	requireErrorNumber(t, sqlerror.DuplicateEntry, h.execute("ALTER TABLE t ADD UNIQUE (c(6))"))
+	for _, sql := range []string{"ALTER TABLE t ADD UNIQUE (k), ADD KEY (c(9) DESC)", "CREATE UNIQUE INDEX u ON t (c)", "ALTER TABLE t MODIFY k bigint", "ALTER TABLE t DROP PRIMARY KEY"} {
 		request := h.newRequest(sql)
 		request.MemoryBudget = 1 << 20
 		require.NoError(t, h.executeRequest(request))
