@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
 )
 
 // maxProgramDepth bounds stored programs that call or fire one another.
@@ -258,7 +259,7 @@ func (s *Session) executeCall(ctx *sql.Context, f *frame, command *syntax.Call) 
 	parameters := call.scope.variables
 	if err = s.runProgram(ctx, call, f.writer); errors.Is(err, commit.ErrNotLeader) {
 		// Earlier statements of the procedure may have committed, so the caller must not run it again elsewhere.
-		return Result{}, convertError(ctx, err)
+		return Result{}, txn.ErrOutcomeUnknown
 	}
 	for i := 0; i < len(p.Parameters) && err == nil; i++ {
 		if p.Parameters[i].Out {

@@ -60,7 +60,7 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 		if err != nil {
 			// The refusal depends on pending state, so it is valid only once that state has committed.
 			if epoch.Barrier(ctx) != nil {
-				return newNoLeaderError()
+				return errNoLeader
 			}
 			return err
 		}

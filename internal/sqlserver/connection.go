@@ -150,6 +150,10 @@ func (c *connection) readPacket(maxSize int) ([]byte, error) {
 
 // reply completes a response, with an error packet if err is not nil, and reports whether the connection stays open.
 func (c *connection) reply(err error) bool {
+	// An error that the end of the connection caused, such as an interruption at shutdown, says nothing of the outcome.
+	if err != nil && (c.ctx.Err() != nil || c.server.ctx.Err() != nil) {
+		return false
+	}
 	if err != nil && mysqlwire.WriteError(c.writer, toSQLError(err)) != nil {
 		return false
 	}

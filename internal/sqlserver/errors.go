@@ -3,11 +3,11 @@ package sqlserver
 import (
 	"context"
 	"errors"
-
-	"github.com/dolthub/vitess/go/mysql"
+	"fmt"
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
 )
 
 // fatalError is an error after which the connection closes.
@@ -28,24 +28,17 @@ func isNotExecuted(err error) bool {
 
 // toSQLError returns err as the client receives it.
 func toSQLError(err error) *sqlerror.Error {
-	if failure, ok := sqlerror.As(err); ok {
+	if failure, ok := sqlerror.As(txn.ConvertError(err)); ok {
 		return failure
 	}
-	if failure, ok := errors.AsType[*mysql.SQLError](err); ok {
-		return &sqlerror.Error{Number: uint16(failure.Num), SQLState: failure.State, Message: failure.Message}
-	}
-	switch {
-	case errors.Is(err, consensus.ErrNotLeader), errors.Is(err, consensus.ErrNoQuorum):
-		return newNoLeaderError()
-	case errors.Is(err, context.Canceled):
+	if errors.Is(err, context.Canceled) {
 		return sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
 	}
 	return sqlerror.New(sqlerror.UnknownError, "%v", err)
 }
 
-func newNoLeaderError() *sqlerror.Error {
-	return sqlerror.New(sqlerror.OptionPrevents, "No leader with a quorum is reachable from this node; the statement was not executed")
-}
+var errNoLeader = fmt.Errorf("%w: %w",
+	sqlerror.New(sqlerror.OptionPrevents, "No leader with a quorum is reachable from this node; the statement was not executed"), consensus.ErrNotLeader)
 
 func newRolledBackError() *sqlerror.Error {
 	return sqlerror.New(sqlerror.Deadlock, "The leader changed or became unreachable and the transaction was rolled back; try restarting transaction")

@@ -85,6 +85,9 @@ func (f *forwardedSession) serveRequest() error {
 	engine.SetCounters(received.counters)
 	var reply response
 	if reply.result, err = f.execute(&received); err != nil {
+		if f.link.ctx.Err() != nil || f.session.server.ctx.Err() != nil {
+			return errLinkClosed // The error may be only the interruption. The follower derives the outcome itself.
+		}
 		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
 	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks()}

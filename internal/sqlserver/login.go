@@ -230,7 +230,7 @@ func (c *connection) confirmBootstrapLogin(ctx context.Context, isAdmin bool) er
 	case len(set.List()) == 0 && isAdmin:
 		return nil
 	case len(set.List()) == 0:
-		return newNoLeaderError()
+		return errNoLeader
 	}
 	root := set.Lookup(accounts.Root)
 	if root == nil || root.Locked || root.RequiresTLS && c.tls == nil || !c.server.config.Accounts.VerifyPassword(root, c.server.config.BootstrapPassword) {

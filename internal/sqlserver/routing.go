@@ -79,7 +79,7 @@ func (c *connection) executeOnLeader(ctx context.Context, parsed *statement, dea
 	if leader, isKnown := c.server.config.Cluster.Leader(); !isKnown || c.remote == nil || c.remote.leaderID != leader.ID {
 		leader, leadership, err := c.server.waitForLeader(ctx, deadline)
 		if err != nil || leader.ID == c.server.config.Cluster.Self().ID || c.openRemoteSession(ctx, leader, leadership, deadline) != nil {
-			return result, false, consensus.ErrNotLeader
+			return result, false, errNoLeader
 		}
 	}
 	result, err = c.forward(ctx, parsed)
@@ -96,7 +96,7 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (sqlengine.
 	case err != nil:
 		return reply.result, err
 	case reply.isNotLeader && !before.isPinned && !reply.isPinned:
-		return reply.result, consensus.ErrNotLeader
+		return reply.result, errNoLeader
 	case reply.isFatal:
 		return reply.result, fatalError{new(reply.failure)}
 	case reply.failure.Number != 0:
@@ -121,7 +121,7 @@ func (c *connection) recoverFromClosedLink(parsed *statement, lost remoteState, 
 	case lost.isPinned, c.encoder.Started, c.localFile != nil:
 		return result, newRolledBackError()
 	}
-	return result, consensus.ErrNotLeader
+	return result, errNoLeader
 }
 
 // endsTransaction reports whether the statement commits an open transaction, explicitly or implicitly.

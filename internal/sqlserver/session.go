@@ -137,9 +137,9 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer sqlengi
 	case parsed.account != nil:
 		return result, s.executeAccountStatement(ctx, parsed.account)
 	}
-	if parsed.keyword.Is("BEGIN") || parsed.keyword.Is("START") {
-		// A transaction that began before this node's leadership does would fail at its first statement.
-		if _, err := s.server.config.Pipeline.Epoch(); err != nil && !s.engine.IsPinned() && s.needsLeader(parsed) {
+	// Without this check, BEGIN or CALL would start on a node whose leadership has not begun, and then fail.
+	if !s.engine.IsPinned() && s.needsLeader(parsed) {
+		if _, err := s.server.config.Pipeline.Epoch(); err != nil {
 			return result, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/statemachine"
@@ -72,7 +73,7 @@ func ConvertError(err error) error {
 		converted = ErrLeaderChanged
 	case errors.Is(err, commit.ErrTooLarge):
 		converted = ErrTooLarge
-	case errors.Is(err, commit.ErrNoQuorum), errors.Is(err, commit.ErrNotLeader):
+	case errors.Is(err, commit.ErrNoQuorum), errors.Is(err, commit.ErrNotLeader), errors.Is(err, consensus.ErrClosed), errors.Is(err, statemachine.ErrClosed):
 		converted = sqlerror.New(sqlerror.OptionPrevents, "The statement was not executed: %s", err)
 	case errors.As(err, &gate):
 		converted = sqlerror.New(sqlerror.OptionPrevents, "%s", describeGate(gate.Mode))
