@@ -18,9 +18,6 @@ import (
 	"github.com/transload/transload/internal/statemachine"
 )
 
-// throttleBurstSize is how many bytes a throttled load may read at once.
-const throttleBurstSize = 1 << 20
-
 var errStreamNotRunning = fmt.Errorf("the stream is not running: %w", source.ErrRetry)
 
 // copyState is what a term keeps about its load and stream.
@@ -36,6 +33,8 @@ func (c *copyState) setThrottle(bytesPerSecond int64) {
 	if bytesPerSecond == 0 {
 		c.throttle.SetLimit(rate.Inf)
 	} else {
+		// The burst is a tenth of a second's bytes.
+		c.throttle.SetBurst(int(max(bytesPerSecond/10, 1)))
 		c.throttle.SetLimit(rate.Limit(bytesPerSecond))
 	}
 }

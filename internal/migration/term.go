@@ -49,7 +49,7 @@ type term struct {
 func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {
 	t := &term{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.throttle = rate.NewLimiter(rate.Inf, throttleBurstSize)
+	t.throttle = rate.NewLimiter(rate.Inf, 1)
 	return t
 }
 

@@ -3,6 +3,9 @@
 package migration_test
 
 import (
+	"bytes"
+	"context"
+	"database/sql"
 	"flag"
 	"fmt"
 	"sync/atomic"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/randomdb"
 )
@@ -34,6 +38,11 @@ func runDifferentialMigration(t *testing.T, seed uint64) {
 	generator, err := randomdb.Create(t.Context(), clustertest.Connect(t, k.sourceEndpoint, database),
 		randomdb.Options{Seed: seed, TableCount: 8, KeyCount: 600, SchemaChangeInterval: 100})
 	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			k.logDefinitions()
+		}
+	})
 	var transactionCount atomic.Int64
 	var isStopped atomic.Bool
 	result := make(chan error, 1)
@@ -54,16 +63,19 @@ func runDifferentialMigration(t *testing.T, seed uint64) {
 		})
 	}
 
-	// The throttle keeps the load running through the crashes.
-	k.startMigration("--max-rate", "200KiB")
-	for range 2 {
-		k.waitForStatus(func(status migration.Status) bool {
-			return status.Load == nil || status.Load.CopiedRows > 0 || status.Failure != ""
-		})
-		waitForTransactions(300)
-		t.Logf("killing the leader in phase %s", k.Status().Migration.Phase)
-		k.KillLeader()
+	// Each leader dies after one chunk. Its successor is paused until the source has moved on.
+	k.armFailpoint("load-after-chunk", "")
+	k.startMigration("--max-rate", "100KiB")
+	for remainingCount := 2; remainingCount >= 0; remainingCount-- {
+		k.waitForFailpoint("load-after-chunk")
+		k.RunCLI("migrate", "pause")
+		require.Equal(t, migration.PhaseLoading, k.Status().Migration.Phase)
 		k.StartNodes()
+		waitForTransactions(200)
+		if remainingCount > 0 {
+			k.armFailpoint("load-after-chunk", "")
+		}
+		k.RunCLI("migrate", "resume")
 	}
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	k.RunCLI("migrate", "wait")
@@ -78,4 +90,14 @@ func runDifferentialMigration(t *testing.T, seed uint64) {
 	k.requireCaughtUp()
 	k.RunCLI("migrate", "verify")
 	t.Logf("%d transactions", readExecutedSet(t, k.source).Count())
+}
+
+// logDefinitions logs the DDL that the source has executed.
+func (k *takeover) logDefinitions() {
+	_ = sqlclient.VisitRows(context.Background(), k.source, "SHOW BINLOG EVENTS", func(values []sql.RawBytes) error {
+		if info := values[len(values)-1]; bytes.HasPrefix(info, []byte("use ")) {
+			k.t.Logf("%s", info)
+		}
+		return nil
+	})
 }

@@ -45,7 +45,7 @@ var streamScripts = []struct {
 		"CREATE TABLE grandchild (parent_id INT, line INT, FOREIGN KEY (parent_id, line) REFERENCES child (parent_id, line) ON DELETE CASCADE ON UPDATE CASCADE)",
 		"INSERT INTO parent VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0), (4, 'd', 0)",
 		"INSERT INTO child (parent_id, line, code) VALUES (1, 1, 'b'), (1, 2, 'c'), (2, 1, 'a'), (3, 1, 'c'), (4, 1, 'd')",
-		"INSERT INTO grandchild VALUES (1, 1), (1, 1), (2, 1), (3, 1), (4, 1)",
+		"INSERT INTO grandchild VALUES (2, 1), (2, 1), (3, 1), (4, 1)",
 		"UPDATE parent SET note = 1", "UPDATE parent SET id = 10 WHERE id = 1", "DELETE FROM parent WHERE id = 2",
 		"SET binlog_row_image = MINIMAL", "UPDATE parent SET code = 'z' WHERE id = 3",
 		"SET foreign_key_checks = 0", "DELETE FROM parent WHERE id = 4",
@@ -80,6 +80,11 @@ var streamScripts = []struct {
 		"ALTER TABLE evolving DROP COLUMN a", "INSERT INTO evolving VALUES (2, 'two')",
 		"ALTER TABLE evolving ADD COLUMN c DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6) FIRST, ADD INDEX (b)", "UPDATE evolving SET b = 'new'",
 		"CREATE TABLE selected AS SELECT * FROM evolving", "DELETE FROM selected LIMIT 1",
+	}},
+	{"MySQL rounds FLOAT defaults when it rebuilds a definition", []string{
+		"CREATE TABLE altered (id INT, value FLOAT DEFAULT 1.2345678)", "CREATE TABLE optimized (id INT, value FLOAT DEFAULT 1.2345678)",
+		"SET binlog_row_image = MINIMAL", "INSERT INTO altered (id) VALUES (1)", "ALTER TABLE altered ADD INDEX (id)",
+		"OPTIMIZE TABLE evolving, `shop`.`optimized`", "INSERT INTO altered (id) VALUES (2)", "INSERT INTO optimized (id) VALUES (1)",
 	}},
 	{"triggers are not fired again", []string{
 		"CREATE TABLE audited (id INT PRIMARY KEY)", "CREATE TABLE audit (id INT)",

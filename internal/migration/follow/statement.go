@@ -17,7 +17,7 @@ import (
 
 // inertStatements are the first words of the logged statements that change neither rows nor definitions.
 var inertStatements = [][]string{
-	{"FLUSH"}, {"ANALYZE"}, {"OPTIMIZE"}, {"REPAIR"}, {"ALTER", "INSTANCE"},
+	{"FLUSH"}, {"ANALYZE"}, {"REPAIR"}, {"ALTER", "INSTANCE"},
 	{"CREATE", "TABLESPACE"}, {"ALTER", "TABLESPACE"}, {"DROP", "TABLESPACE"},
 	{"CREATE", "UNDO", "TABLESPACE"}, {"ALTER", "UNDO", "TABLESPACE"}, {"DROP", "UNDO", "TABLESPACE"},
 }
@@ -41,13 +41,16 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 			return nil
 		}
 	}
-	accountSession := accounts.Session{
-		Account: accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, Database: statement.Database, Mode: mode,
-	}
 	text := statement.SQL
 	if collation := catalog.Collation(statement.ClientCollation); collation.IsSupported() {
 		converted, _ := rowcodec.Transcode(nil, catalog.CollationDefault, collation, []byte(text))
 		text = string(converted)
+	}
+	if cursor := sqllexer.NewCursor(text, mode); cursor.Accept("OPTIMIZE") && cursor.AcceptAny("TABLE", "TABLES") != "" {
+		return r.resolveOptimize(ctx, transaction, &cursor)
+	}
+	accountSession := accounts.Session{
+		Account: accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, Database: statement.Database, Mode: mode,
 	}
 	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
 		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
@@ -61,6 +64,33 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 		return nil
 	}
 	return r.executeDDL(ctx, transaction)
+}
+
+// resolveOptimize repeats the only lasting effect of OPTIMIZE TABLE, whose names follow the cursor.
+func (r *resolver) resolveOptimize(ctx context.Context, transaction *binlog.Transaction, cursor *sqllexer.Cursor) error {
+	if err := r.drain(ctx); err != nil {
+		return err
+	}
+	schema := r.epoch.State().Catalog
+	change := &catalog.Change{BaseVersion: schema.Version}
+	for isMore := true; isMore; isMore = cursor.Accept(",") {
+		database, name := transaction.Statement.Database, cursor.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier)
+		if cursor.Accept(".") {
+			database, name = name, cursor.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier)
+		}
+		if table := schema.Table(database, name); table != nil && r.options.includesDatabase(database) {
+			if rounded := ddl.RoundFloatDefaults(table); rounded != nil {
+				change.PutTables = append(change.PutTables, rounded)
+			}
+		}
+	}
+	if err := cursor.Err(); err != nil {
+		return err
+	}
+	return r.commitAlone(ctx, transaction, nil, func(committed *command.Transaction) error {
+		committed.Catalog = change
+		return r.epoch.Commit(ctx, committed)
+	})
 }
 
 // resolveAccountStatement skips a statement with a clause that is not supported. That loses nothing,
