@@ -95,18 +95,6 @@ func (c *Catalog) AllObjects() []*Object {
 	return slices.SortedFunc(maps.Values(c.objects), compareObjects)
 }
 
-// Objects returns the objects of one kind in one database, sorted by name.
-func (c *Catalog) Objects(kind ObjectKind, database string) []*Object {
-	var objects []*Object
-	for key, object := range c.objects {
-		if key.Kind == kind && key.Database == database {
-			objects = append(objects, object)
-		}
-	}
-	slices.SortFunc(objects, compareObjects)
-	return objects
-}
-
 // Triggers returns the triggers of table in firing order. The caller must not modify the slice.
 func (c *Catalog) Triggers(table *Table) []*Object {
 	return c.triggers[tableName{table.Database, table.Name}]

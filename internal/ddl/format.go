@@ -13,13 +13,8 @@ import (
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )
 
-// FormatCreateTable returns the text of SHOW CREATE TABLE in a session with time zone UTC.
+// FormatCreateTableIn returns the text of SHOW CREATE TABLE in a session whose time zone is zone.
 // nextAutoIncrement is the table's counter plus one.
-func FormatCreateTable(table *catalog.Table, nextAutoIncrement uint64) string {
-	return FormatCreateTableIn(table, nextAutoIncrement, time.UTC)
-}
-
-// FormatCreateTableIn is FormatCreateTable with the defaults of TIMESTAMP columns shown in zone.
 func FormatCreateTableIn(table *catalog.Table, nextAutoIncrement uint64, zone *time.Location) string {
 	return "CREATE TABLE " + catalog.QuoteIdentifier(table.Name) + formatDefinition(table, nextAutoIncrement, zone)
 }

@@ -3,6 +3,7 @@ package ddl_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,7 +125,7 @@ func FuzzPlan(f *testing.F) {
 		}
 		require.NotEqualValues(t, sqlerror.UnknownError, server.execute(t, second))
 		for _, table := range server.catalog.AllTables() {
-			definition := ddl.FormatCreateTable(table, 1)
+			definition := ddl.FormatCreateTableIn(table, 1, time.UTC)
 			_, err := ddl.Classify(ddl.Session{Origin: ddl.OriginDefinition, Database: "test"}, definition)
 			require.NoError(t, err, definition)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,7 +128,7 @@ func (s *planServer) listDefinitions(*testing.T) map[string]string {
 		definitions[database.Name] = ddl.FormatCreateDatabase(database)
 	}
 	for _, table := range s.catalog.AllTables() {
-		definitions[table.Database+"."+table.Name] = ddl.FormatCreateTable(table, s.counters[table.AutoIncrementCounterID]+1)
+		definitions[table.Database+"."+table.Name] = ddl.FormatCreateTableIn(table, s.counters[table.AutoIncrementCounterID]+1, time.UTC)
 	}
 	for _, object := range s.catalog.AllObjects() {
 		name := fmt.Sprintf("%s %s.%s", object.Kind, object.Database, object.Name)

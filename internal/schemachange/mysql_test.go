@@ -221,7 +221,7 @@ func splitDefinition(definition string) []string {
 func (p pair) requireEqualTables(context string) {
 	table := p.getTable("t")
 	expected := autoIncrementPattern.ReplaceAllString(p.oracle.showCreateTable(), "")
-	require.Equal(p.t, splitDefinition(expected), splitDefinition(ddl.FormatCreateTable(table, 0)), context)
+	require.Equal(p.t, splitDefinition(expected), splitDefinition(ddl.FormatCreateTableIn(table, 0, time.UTC)), context)
 	require.Equal(p.t, slices.Sorted(slices.Values(p.formatRows(table, p.oracle.readRows(table)))), slices.Sorted(slices.Values(p.readLines("t"))), context)
 }
 
