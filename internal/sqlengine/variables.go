@@ -93,6 +93,10 @@ func (s *Session) refreshSettings() {
 	s.values.Collation, _ = catalog.LookupCollation(s.getText("collation_connection"))
 	if s.values.ResultCollation = catalog.CollationBinary; s.getText("character_set_results") != "" {
 		s.values.ResultCollation, _ = catalog.LookupDefaultCollation(s.getText("character_set_results"))
+		// Result metadata names the collation of SET NAMES, which older drivers need to recognize.
+		if s.values.Collation.CharsetName() == s.values.ResultCollation.CharsetName() {
+			s.values.ResultCollation = s.values.Collation
+		}
 	}
 	s.stateVersion++
 }
