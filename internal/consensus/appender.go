@@ -147,6 +147,6 @@ func (a *appender) sendAcknowledgement(response *raftpb.Message) {
 	acknowledged, now := entryID{response.GetIndex(), response.GetTerm()}, time.Now()
 	if acknowledged != a.acknowledged || now.Sub(a.acknowledgeTime) > heartbeatInterval/2 {
 		a.acknowledged, a.acknowledgeTime = acknowledged, now
-		a.replica.sendMessage(response)
+		a.replica.sendUrgently(response.GetTo(), frame{message: response})
 	}
 }

@@ -211,7 +211,7 @@ func BenchmarkSyncRoofline(b *testing.B) {
 
 func BenchmarkReadIndex(b *testing.B) {
 	cluster := startBenchmarkCluster(b, false)
-	for _, clientCount := range []int{1, 50, 2000} {
+	for _, clientCount := range []int{1, 64, 2000} {
 		b.Run(fmt.Sprintf("clients=%d", clientCount), func(b *testing.B) {
 			followers := slices.DeleteFunc(slices.Clone(cluster.nodes), func(node *Node) bool { return node == cluster.leader })
 			nodes := append(followers, cluster.leader)

@@ -93,11 +93,16 @@ func (r *replica) broadcastSignal(outgoing signal) {
 	}
 }
 
+// sendUrgently writes a frame that a client is waiting for on the calling goroutine.
+func (r *replica) sendUrgently(to uint64, outgoing frame) {
+	if recipient := (*r.peers.Load())[to]; recipient != nil {
+		recipient.control.SendInline(outgoing)
+	}
+}
+
 func (n *Node) sendSignal(to uint64, outgoing signal) {
 	if running := n.replica.Load(); running != nil {
-		if recipient := (*running.peers.Load())[to]; recipient != nil {
-			recipient.control.Send(frame{signal: outgoing})
-		}
+		running.sendUrgently(to, frame{signal: outgoing})
 	}
 }
 
@@ -141,16 +146,16 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
 		if err != nil {
 			return err
 		}
-		buffer = nil
+		buffer = encoded
 		switch {
 		case incoming.message != nil:
+			buffer = nil // The message aliases it.
 			select {
 			case r.inbox <- incoming.message:
 			case <-r.ctx.Done():
 				return r.ctx.Err()
 			}
 		case incoming.signal.kind == frameReport:
-			buffer = encoded
 			r.node.reports.record(from, decodeReport(incoming.signal))
 		case incoming.signal.kind == frameStepDown:
 			_ = r.runInLoop(r.ctx, func() { // The next read fails if the replica has ended.
@@ -158,9 +163,10 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
 					r.handleLeaderLoss(from)
 				}
 			})
-		default:
-			buffer = encoded
-			r.node.reads.handleSignal(from, incoming.signal)
+		case incoming.signal.kind == frameReadProbe:
+			r.node.reads.answerProbe(from, incoming.signal)
+		case incoming.signal.kind == frameReadAnswer:
+			r.node.reads.recordAnswer(from, incoming.signal)
 		}
 	}
 }

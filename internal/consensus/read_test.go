@@ -25,7 +25,7 @@ func newReadHarness(state readState) *readHarness {
 	harness.readCoordinator = newReadCoordinator(time.Hour, func(to uint64, outgoing signal) {
 		harness.sent[to] = append(harness.sent[to], outgoing)
 	}, appliedIndex)
-	state.configuration = &membership.Configuration{Members: []Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6, Learner: true}}}
+	state.configuration = &membership.Configuration{Version: 3, Members: []Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6, Learner: true}}}
 	harness.publishState(state)
 	return harness
 }
@@ -48,53 +48,73 @@ func isReadDone(batch *readBatch) bool {
 	}
 }
 
-func TestDelayedConfirmationsDoNotConfirmALaterRead(t *testing.T) {
+func TestDelayedAnswersDoNotConfirmALaterRead(t *testing.T) {
 	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20, hasCommittedInTerm: true})
 	first, _ := leader.joinBatch()
-	firstRound := leader.takeLastSignal(t, 2, frameConfirmRequest)
+	firstProbe := leader.takeLastSignal(t, 2, frameReadProbe)
 	second, _ := leader.joinBatch()
 	for _, from := range []uint64{2, 2, 6} {
-		leader.handleSignal(from, signal{frameConfirmResponse, firstRound})
+		leader.recordAnswer(from, signal{frameReadAnswer, firstProbe})
 	}
 	require.False(t, isReadDone(first), "a repeated answer and a learner's answer make no quorum")
-	leader.handleSignal(3, signal{frameConfirmResponse, firstRound})
+	leader.recordAnswer(3, signal{frameReadAnswer, firstProbe})
 	require.True(t, isReadDone(first))
 
 	for _, from := range []uint64{4, 5} {
-		leader.handleSignal(from, signal{frameConfirmResponse, firstRound})
+		leader.recordAnswer(from, signal{frameReadAnswer, firstProbe})
 	}
 	require.False(t, isReadDone(second))
-	secondRound := leader.takeLastSignal(t, 2, frameConfirmRequest)
+	secondProbe := leader.takeLastSignal(t, 2, frameReadProbe)
 	for _, from := range []uint64{2, 3} {
-		leader.handleSignal(from, signal{frameConfirmResponse, secondRound})
+		leader.recordAnswer(from, signal{frameReadAnswer, secondProbe})
 	}
 	require.True(t, isReadDone(second))
 }
 
-func TestFollowerRequestCountsTowardsTheQuorumOnlyInTheSameTerm(t *testing.T) {
-	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20, hasCommittedInTerm: true})
-	leader.handleSignal(2, signal{frameReadRequest, [5]uint64{99, 8}})
-	require.Empty(t, leader.sent)
-	leader.handleSignal(2, signal{frameReadRequest, [5]uint64{99, 7}})
-	round := leader.takeLastSignal(t, 2, frameConfirmRequest)
-	leader.handleSignal(2, signal{frameConfirmResponse, round})
-	require.Empty(t, leader.sent[2])
-	leader.handleSignal(3, signal{frameConfirmResponse, round})
-	require.Equal(t, [5]uint64{99, 20}, leader.takeLastSignal(t, 2, frameReadResponse))
+func TestFollowerNeedsTheLeaderAndAQuorumInItsTermAndConfiguration(t *testing.T) {
+	type answer struct{ from, idOffset, term, commitIndex, version uint64 }
+	fromLeader, fromVoter := answer{1, 0, 7, 20, 3}, answer{3, 0, 7, 0, 0}
+	for name, test := range map[string]struct {
+		id       uint64
+		answers  []answer
+		expected bool
+	}{
+		"leader and voter":        {2, []answer{fromLeader, fromVoter}, true},
+		"leader alone":            {2, []answer{fromLeader}, false},
+		"no leader":               {2, []answer{fromVoter, {4, 0, 7, 0, 0}, {5, 0, 7, 0, 0}}, false},
+		"leader without a commit": {2, []answer{{1, 0, 7, 0, 0}, fromVoter}, false},
+		"other term":              {2, []answer{fromLeader, {3, 0, 6, 0, 0}}, false},
+		"other configuration":     {2, []answer{{1, 0, 7, 20, 5}, fromVoter}, false},
+		"id of another process":   {2, []answer{fromLeader, {3, 1000, 7, 0, 0}}, false},
+		"index not applied":       {2, []answer{{1, 0, 7, 21, 3}, fromVoter}, false},
+		"learner and two voters":  {6, []answer{fromLeader, fromVoter}, false},
+	} {
+		follower := newReadHarness(readState{id: test.id, leaderID: 1, term: 7, commitIndex: 20})
+		batch, _ := follower.joinBatch()
+		id := follower.takeLastSignal(t, 1, frameReadProbe)[0]
+		for _, given := range test.answers {
+			follower.recordAnswer(given.from, signal{frameReadAnswer, [5]uint64{id + given.idOffset, given.term, given.commitIndex, given.version}})
+		}
+		require.Equal(t, test.expected, isReadDone(batch), name)
+	}
 }
 
-func TestFollowerConfirmsOnlyTheLeaderOfItsTerm(t *testing.T) {
+func TestProbeOfAnotherTermGetsNoAnswer(t *testing.T) {
 	follower := newReadHarness(readState{id: 2, leaderID: 3, term: 8})
-	follower.handleSignal(1, signal{frameConfirmRequest, [5]uint64{1, 7}})
+	follower.answerProbe(1, signal{frameReadProbe, [5]uint64{1, 7}})
 	require.Empty(t, follower.sent)
 }
 
-func TestNewLeaderAnswersNoReadBeforeCommittingInItsTerm(t *testing.T) {
+func TestNewLeaderGivesNoReadIndexBeforeCommittingInItsTerm(t *testing.T) {
 	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20})
 	batch, _ := leader.joinBatch()
-	leader.handleSignal(2, signal{frameReadRequest, [5]uint64{99, 7}})
-	require.Empty(t, leader.sent)
+	probe := leader.takeLastSignal(t, 2, frameReadProbe)
+	for _, from := range []uint64{2, 3, 4, 5} {
+		leader.recordAnswer(from, signal{frameReadAnswer, probe})
+	}
 	require.False(t, isReadDone(batch))
+	leader.answerProbe(2, signal{frameReadProbe, [5]uint64{99, 7}})
+	require.Equal(t, [5]uint64{99, 7}, leader.takeLastSignal(t, 2, frameReadAnswer))
 }
 
 func TestReadWaitsUntilTheBacklogIsApplied(t *testing.T) {

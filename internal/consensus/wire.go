@@ -24,10 +24,8 @@ type frameKind byte
 const (
 	frameRaftMessage frameKind = iota + 1
 	frameReport
-	frameReadRequest
-	frameReadResponse
-	frameConfirmRequest
-	frameConfirmResponse
+	frameReadProbe
+	frameReadAnswer
 	// frameStepDown says that the leader of a term has lost its quorum.
 	frameStepDown
 )

@@ -4,7 +4,10 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/transload/transload/internal/poll"
 )
@@ -35,6 +38,28 @@ type Link[Message any] struct {
 
 	mutex sync.Mutex
 	queue []Message
+
+	// writeMutex is held while messages are encoded and written. It
+	// guards stream, which is nil while there is no connection, and buffer.
+	writeMutex sync.Mutex
+	stream     *linkStream
+	buffer     []byte
+}
+
+type linkStream struct {
+	IdleLimitedStream
+	socket syscall.RawConn
+	close  func()
+}
+
+// canWrite reports whether a small write returns at once.
+func (s *linkStream) canWrite() (isWritable bool) {
+	_ = s.socket.Control(func(descriptor uintptr) { // A closed socket is not writable.
+		descriptors := [1]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}
+		_, err := unix.Poll(descriptors[:], 0)
+		isWritable = err == nil && descriptors[0].Revents == unix.POLLOUT
+	})
+	return isWritable
 }
 
 // NewLink returns a link that sends once Run is called.
@@ -61,9 +86,34 @@ func (l *Link[Message]) Send(message Message) {
 	}
 }
 
+// SendInline is Send for a small message, which may overtake queued ones. If the
+// link is idle it writes on the calling goroutine, which saves a wake-up.
+func (l *Link[Message]) SendInline(message Message) {
+	if !l.writeMutex.TryLock() {
+		l.Send(message)
+		return
+	}
+	defer l.writeMutex.Unlock()
+	if l.stream == nil || !l.stream.canWrite() {
+		l.Send(message)
+		return
+	}
+	l.buffer = l.appendFrame(l.buffer, message)
+	l.flushBuffer()
+}
+
+// flushBuffer closes the stream after an error, which ends writeMessages.
+func (l *Link[Message]) flushBuffer() {
+	if _, err := l.stream.Write(l.buffer); err != nil {
+		l.stream.close()
+	}
+	if l.buffer = l.buffer[:0]; cap(l.buffer) > maximumBufferSize {
+		l.buffer = nil
+	}
+}
+
 // swapQueue returns the queued messages and reuses spare for the next ones.
 func (l *Link[Message]) swapQueue(spare []Message) []Message {
-	clear(spare)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queued := l.queue
@@ -85,9 +135,22 @@ func (l *Link[Message]) Run(ctx context.Context) {
 	}
 }
 
+func (l *Link[Message]) setStream(stream *linkStream) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.stream = stream
+}
+
 func (l *Link[Message]) writeMessages(ctx context.Context, stream net.Conn) {
-	defer CloseWhenDone(ctx, stream)()
-	limitRetransmission(unwrapConnection(stream))
+	closeStream := CloseWhenDone(ctx, stream)
+	defer closeStream()
+	socket, err := unwrapConnection(stream).(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	limitRetransmission(socket)
+	l.setStream(&linkStream{IdleLimitedStream{stream, linkWriteTimeout}, socket, closeStream})
+	defer l.setStream(nil)
 	// The peer writes nothing, so a read returns only when the stream has ended.
 	ended := make(chan struct{})
 	go func() {
@@ -95,29 +158,20 @@ func (l *Link[Message]) writeMessages(ctx context.Context, stream net.Conn) {
 		_, _ = stream.Read(make([]byte, 1))
 	}()
 
-	writer := IdleLimitedStream{Stream: stream, Timeout: linkWriteTimeout}
-	var messages []Message
-	var buffer []byte
-	for {
+	for messages := []Message(nil); ; clear(messages) {
 		select {
 		case <-l.wake:
 		case <-ended:
 			return
 		}
+		l.writeMutex.Lock()
 		messages = l.swapQueue(messages)
 		for index, message := range messages {
-			buffer = l.appendFrame(buffer, message)
-			if len(buffer) < linkWriteSize && index < len(messages)-1 {
-				continue
-			}
-			if _, err := writer.Write(buffer); err != nil {
-				return
-			}
-			if buffer = buffer[:0]; cap(buffer) > maximumBufferSize {
-				buffer = nil
+			if l.buffer = l.appendFrame(l.buffer, message); len(l.buffer) >= linkWriteSize || index == len(messages)-1 {
+				l.flushBuffer()
 			}
 		}
-		clear(messages)
+		l.writeMutex.Unlock()
 	}
 }
 

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,12 +10,8 @@ const retransmissionTimeoutMilliseconds = 3000
 
 // limitRetransmission ends a connection whose data stays unacknowledged. After a
 // long partition TCP's backoff would otherwise delay the first message by minutes.
-func limitRetransmission(connection net.Conn) {
-	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, retransmissionTimeoutMilliseconds)
-			})
-		}
-	}
+func limitRetransmission(socket syscall.RawConn) {
+	_ = socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, retransmissionTimeoutMilliseconds)
+	})
 }

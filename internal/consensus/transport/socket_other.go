@@ -2,8 +2,8 @@
 
 package transport
 
-import "net"
+import "syscall"
 
 // limitRetransmission needs TCP_USER_TIMEOUT. Without it, the write timeout ends
 // a broken connection once its send buffer is full.
-func limitRetransmission(net.Conn) {}
+func limitRetransmission(syscall.RawConn) {}

@@ -1,0 +1,141 @@
+package consensus
+
+import "github.com/transload/transload/internal/consensus/membership"
+
+// The leader's commit index is a valid read index if it was taken after the read
+// began, and a quorum was still in the leader's term at some time after the read
+// began: no later leader can have committed anything before then. The node that
+// serves the read collects this evidence itself, in one round trip, from the
+// leader and from as many other voters as a quorum needs. No clock is involved.
+//
+//	probe   batch id, term
+//	answer  batch id, term, and from the leader: commit index, configuration version
+
+// readState is the part of Raft's state that reads depend on. The Raft loop
+// publishes it before any message or entry that reflects it leaves the loop.
+type readState struct {
+	// id is zero while no replica runs.
+	id, term, leaderID, commitIndex uint64
+	// hasCommittedInTerm is true on a leader whose commitIndex covers everything
+	// that earlier leaders committed.
+	hasCommittedInTerm bool
+	configuration      *membership.Configuration
+}
+
+// evidence holds the answers for one term and configuration.
+type evidence struct {
+	// answeredIDs has the last batch id that each member answered.
+	answeredIDs                       map[uint64]uint64
+	leaderAnswerID, leaderCommitIndex uint64
+	// fastestVoters answered broadcastID, the last probe sent to all, in this
+	// order. The leader is not among them.
+	fastestVoters memberList
+	broadcastID   uint64
+}
+
+// memberList is a list of member ids that needs no allocation.
+type memberList struct {
+	ids   [membership.MaximumMemberCount]uint64
+	count int
+}
+
+func (l *memberList) add(id uint64) {
+	if l.count < len(l.ids) {
+		l.ids[l.count] = id
+		l.count++
+	}
+}
+
+func (c *readCoordinator) publishState(state readState) {
+	c.mutex.Lock()
+	defer c.unlock()
+	previous := c.state
+	c.state, previous.commitIndex = state, state.commitIndex
+	if state != previous {
+		c.evidence = evidence{answeredIDs: map[uint64]uint64{}}
+		if len(c.probed) > 0 {
+			c.sendProbe()
+		}
+	}
+}
+
+// sendProbe asks for evidence for the newest probed batch, and so for all of them.
+func (c *readCoordinator) sendProbe() {
+	state, collected := &c.state, &c.evidence
+	if state.leaderID == 0 {
+		return
+	}
+	var recipients memberList
+	requiredCount := state.configuration.Quorum() - 1
+	if state.leaderID != state.id {
+		recipients.add(state.leaderID)
+		if state.configuration.IsVoter(state.id) {
+			requiredCount--
+		}
+	}
+	if collected.fastestVoters.count >= requiredCount {
+		for _, id := range collected.fastestVoters.ids[:max(0, requiredCount)] {
+			recipients.add(id)
+		}
+	} else {
+		collected.broadcastID, collected.fastestVoters.count = c.lastID, 0
+		for _, member := range state.configuration.Members {
+			if !member.Learner && member.ID != state.id && member.ID != state.leaderID {
+				recipients.add(member.ID)
+			}
+		}
+	}
+	c.effects.probe, c.effects.recipients = signal{frameReadProbe, [5]uint64{c.lastID, state.term}}, recipients
+	if state.hasCommittedInTerm {
+		collected.leaderAnswerID, collected.leaderCommitIndex = c.lastID, state.commitIndex
+		c.confirmBatches()
+	}
+}
+
+func (c *readCoordinator) answerProbe(from uint64, probe signal) {
+	c.mutex.Lock()
+	state := c.state
+	c.unlock()
+	if id, term := probe.values[0], probe.values[1]; state.id != 0 && term == state.term {
+		answer := signal{frameReadAnswer, [5]uint64{id, term}}
+		if state.hasCommittedInTerm {
+			answer.values[2], answer.values[3] = state.commitIndex, state.configuration.Version
+		}
+		c.send(from, answer)
+	}
+}
+
+func (c *readCoordinator) recordAnswer(from uint64, answer signal) {
+	id, term, commitIndex, version := answer.values[0], answer.values[1], answer.values[2], answer.values[3]
+	c.mutex.Lock()
+	defer c.unlock()
+	collected := &c.evidence
+	if c.state.id == 0 || term != c.state.term || id > c.lastID {
+		return
+	}
+	if id > collected.answeredIDs[from] {
+		collected.answeredIDs[from] = id
+		if id == collected.broadcastID && from != c.state.leaderID {
+			collected.fastestVoters.add(from)
+		}
+	}
+	// A quorum of another configuration than the leader's would prove nothing.
+	if version != 0 && version == c.state.configuration.Version && id > collected.leaderAnswerID {
+		collected.leaderAnswerID, collected.leaderCommitIndex = id, commitIndex
+	}
+	c.confirmBatches()
+}
+
+// hasQuorum reports whether the evidence confirms the batch id.
+func (c *readCoordinator) hasQuorum(id uint64) bool {
+	if c.evidence.leaderAnswerID < id {
+		return false
+	}
+	count := 0
+	for _, member := range c.state.configuration.Members {
+		if !member.Learner && (member.ID == c.state.id || c.evidence.answeredIDs[member.ID] >= id) {
+			count++
+		}
+	}
+	return count >= c.state.configuration.Quorum()
+}
