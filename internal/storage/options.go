@@ -65,6 +65,9 @@ func newPebbleOptions(o Options) *pebble.Options {
 
 	options.TargetFileSizes[0] = 16 << 20
 	options.LBaseMaxBytes = 512 << 20
+	// Pebble compacts L0 at half this many sublevels. Merging eight at once instead of two rewrites
+	// the level below a quarter as often; see journal/storage-tuning.md.
+	options.L0CompactionThreshold = 16
 	// The index files of a bulk load overlap and each adds a sublevel. Stalling writes on them
 	// would stall the whole log behind compaction.
 	options.L0StopWritesThreshold = 1000
