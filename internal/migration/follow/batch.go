@@ -6,17 +6,20 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/gtid"
 )
 
 const (
-	targetBatchSize          = 2 << 20
-	maxBatchTransactionCount = 10_000
+	// Batches grow to targetBatchSize only during a backlog, and travel as files from minFileBatchSize on.
+	targetBatchSize          = 16 << 20
+	minFileBatchSize         = 4 << 20
+	maxBatchTransactionCount = 100_000
 	maxInFlightBatchCount    = 4
 	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
-	maxRetainedBatchCount = 48
+	maxRetainedBatchCount = 12
 )
 
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
@@ -31,7 +34,10 @@ type batch struct {
 	size, binlogSize int
 	// indexKeys are the keys that the batch added to pendingRows.entries.
 	indexKeys []string
-	ticket    *commit.Ticket
+	// submitted is closed when the batch has its position in the log or has failed, and done when it
+	// is applied or has failed with err.
+	submitted, done chan struct{}
+	err             error
 }
 
 // addTransaction completes a transaction whose row changes are already in b.
@@ -68,30 +74,52 @@ func (r *resolver) submitOpenBatch(ctx context.Context) error {
 		return nil
 	}
 	if len(r.inFlight) == maxInFlightBatchCount {
-		if err := r.retireOldestBatch(ctx); err != nil {
+		if err := r.retireOldestBatch(); err != nil {
 			return err
 		}
 	}
-	transaction := r.newCommand(open)
-	transaction.Rows = open.changes
-	if isVoid := func(change command.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(open.changes, isVoid) {
-		transaction.Rows = slices.DeleteFunc(slices.Clone(open.changes), isVoid)
+	var previous *batch
+	if len(r.inFlight) > 0 {
+		previous = r.inFlight[len(r.inFlight)-1]
 	}
-	ticket, err := r.epoch.Submit(ctx, transaction)
-	if err != nil {
-		return err
-	}
-	r.submitted = r.submitted.Union(open.gtids)
+	transaction, schema := r.newCommand(open), r.rows.catalog
+	open.submitted, open.done = make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(open.done)
+		var ticket *commit.Ticket
+		if ticket, open.err = submitBatch(ctx, r.epoch, schema, open, previous, transaction); open.err == nil {
+			open.err = ticket.Wait(ctx)
+		}
+	}()
+	r.submitted, r.inFlight = r.submitted.Union(open.gtids), append(r.inFlight, open)
 	r.pending.openNextBatch()
-	r.inFlight, open.ticket = append(r.inFlight, open), ticket
 	return nil
 }
 
+// submitBatch prepares a closed batch in parallel with others, and submits it after previous, which may be nil.
+func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catalog, closed, previous *batch, transaction *command.Transaction) (*commit.Ticket, error) {
+	defer close(closed.submitted)
+	transaction.Rows = closed.changes
+	if isVoid := func(change command.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(closed.changes, isVoid) {
+		transaction.Rows = slices.DeleteFunc(slices.Clone(closed.changes), isVoid)
+	}
+	if closed.size >= minFileBatchSize && len(transaction.Rows) > 0 {
+		if err := moveRowsToFile(ctx, epoch, schema, transaction, closed.size); err != nil {
+			return nil, err
+		}
+		defer epoch.DiscardFiles(transaction.Files...)
+	}
+	if previous != nil {
+		<-previous.submitted
+	}
+	return epoch.Submit(ctx, transaction)
+}
+
 // retireOldestBatch waits for the oldest batch in flight. A failed one stays, so that drain fails too.
-func (r *resolver) retireOldestBatch(ctx context.Context) error {
+func (r *resolver) retireOldestBatch() error {
 	oldest := r.inFlight[0]
-	if err := oldest.ticket.Wait(ctx); err != nil {
-		return err
+	if <-oldest.done; oldest.err != nil {
+		return oldest.err
 	}
 	r.inFlight = slices.Delete(r.inFlight, 0, 1)
 	r.freshness.appliedSequence.Store(oldest.sequence)
@@ -103,7 +131,7 @@ func (r *resolver) retireOldestBatch(ctx context.Context) error {
 func (r *resolver) drain(ctx context.Context) error {
 	err := r.submitOpenBatch(ctx)
 	for err == nil && len(r.inFlight) > 0 {
-		err = r.retireOldestBatch(ctx)
+		err = r.retireOldestBatch()
 	}
 	return err
 }

@@ -80,14 +80,15 @@ func (p *pendingRows) find(key []byte) ([]byte, bool, error) {
 
 func (p *pendingRows) put(table *catalog.Table, key, before, after []byte) error {
 	const changeOverhead = 128
-	p.open.size += changeOverhead + len(key) + max(len(before), len(after))
 	if row := p.rows[string(key)]; row.batch == p.open {
 		change := &p.open.changes[row.changeIndex]
 		if row.changeIndex < p.startChangeCount {
 			p.overwritten = append(p.overwritten, overwrittenChange{row.changeIndex, change.After})
 		}
+		p.open.size += max(len(after)-len(change.After), 0)
 		change.After = after
 	} else {
+		p.open.size += changeOverhead + len(key) + max(len(before), len(after))
 		p.rows[viewAsString(key)] = pendingRow{p.open, len(p.open.changes)}
 		p.open.changes = append(p.open.changes, command.RowChange{TableID: table.ID, Key: key, Before: before, After: after})
 	}

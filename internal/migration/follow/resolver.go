@@ -55,7 +55,11 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.cancelViewRequest()
 	// The transactions before a failure are committed, so the position is exactly at its cause.
 	if drainError := r.drain(ctx); drainError != nil {
-		return drainError
+		err = drainError
+	}
+	// After a failed batch, its successors must not be submitted during the next connection.
+	for _, abandoned := range r.inFlight {
+		<-abandoned.done
 	}
 	return err
 }
@@ -72,7 +76,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 		}
 		var oldestDone <-chan struct{}
 		if len(r.inFlight) > 0 {
-			oldestDone = r.inFlight[0].ticket.Done()
+			oldestDone = r.inFlight[0].done
 		}
 		var viewRequests <-chan *viewRequest
 		if r.large == nil && r.viewRequest == nil {
@@ -87,7 +91,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next)
 		case <-oldestDone:
-			err = r.retireOldestBatch(ctx)
+			err = r.retireOldestBatch()
 		case request := <-viewRequests:
 			err = r.startViewRequest(ctx, request)
 		case <-ctx.Done():
