@@ -23,19 +23,24 @@ type traffic struct {
 	run     *workload.Run
 }
 
-func (k *takeover) startTraffic() *traffic {
-	dataset := workload.NewDataset(1, 1<<20)
+func (k *takeover) startTraffic() *traffic { return k.startTrafficAt(100) }
+
+// startTrafficAt scales the data and the number of clients with the transactions per second.
+func (k *takeover) startTrafficAt(rate int) *traffic {
+	dataset := workload.NewDataset(1, int64(rate)*10_000)
 	require.NoError(k.t, dataset.Populate(k.t.Context(), k.sourceEndpoint, func(int) {}))
 	started := &traffic{dataset: dataset, ledger: workload.NewLedger(dataset)}
 	endpoints := append([]sqlclient.Endpoint{k.sourceEndpoint}, k.Endpoints()...)
-	started.run = dataset.Start(k.t.Context(), started.ledger, workload.Options{Endpoints: endpoints, ClientCount: 4, Rate: 100})
+	started.run = dataset.Start(k.t.Context(), started.ledger, workload.Options{Endpoints: endpoints, ClientCount: 4 + rate/100, Rate: rate})
 	k.t.Cleanup(started.run.Stop)
 	return started
 }
 
-func (r *traffic) waitForCommits(t *testing.T) {
+func (r *traffic) waitForCommits(t *testing.T) { r.waitForCommitCount(t, 20) }
+
+func (r *traffic) waitForCommitCount(t *testing.T, commitCount int) {
 	t.Helper()
-	target := r.ledger.AcknowledgedCount() + 20
+	target := r.ledger.AcknowledgedCount() + commitCount
 	clustertest.WaitUntil(t, func() error {
 		if count := r.ledger.AcknowledgedCount(); count < target {
 			return fmt.Errorf("%d transactions are acknowledged, expected %d", count, target)

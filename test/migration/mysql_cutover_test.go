@@ -4,6 +4,7 @@ package migration_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -25,6 +26,23 @@ func TestTransactionOpenAtTheFenceCannotCommitOnMySQL(t *testing.T) {
 
 func TestCutoverTakesOverAutoIncrementFromMySQL(t *testing.T) {
 	checkAutoIncrementHandover(t, newMySQLTakeover(t, 1))
+}
+
+var cutoverRate = flag.Int("cutover.rate", 100, "transactions per second in TestCutoverUnderTraffic")
+
+// With -v this logs the write freeze as clients see it.
+func TestCutoverUnderTraffic(t *testing.T) {
+	k := newMySQLTakeover(t, 5, "--innodb-buffer-pool-size=1G", "--innodb-redo-log-capacity=1G")
+	clients := k.startTrafficAt(*cutoverRate)
+	k.follow()
+	clients.waitForCommitCount(t, 2**cutoverRate)
+	start, startCount := time.Now(), clients.ledger.AcknowledgedCount()
+	k.RunCLI("migrate", "cutover")
+	clients.waitForCommitCount(t, *cutoverRate)
+	end, endCount := time.Now(), clients.ledger.AcknowledgedCount()
+	clients.requireExactlyOnce(t, k.Leader().Endpoint)
+	t.Logf("%.0f tx/s, freeze on the leader %.0f ms, longest commit gap %s", float64(endCount-startCount)/end.Sub(start).Seconds(),
+		k.Status().Migration.Cutover.FreezeSeconds*1000, clients.ledger.History().FindLongestGap(start, end))
 }
 
 // super_read_only stops neither XA PREPARE nor XA COMMIT.
