@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	loginTimeout       = 10 * time.Second
-	maxLoginPacketSize = 128 << 10
+	loginTimeout = 10 * time.Second
+	// loginDatabaseTimeout ends the lookup of the default database early enough to answer within loginTimeout.
+	loginDatabaseTimeout = 5 * time.Second
+	maxLoginPacketSize   = 128 << 10
 	// accountRefreshTimeout bounds the wait for current accounts. After it, a login uses this node's own copy.
 	accountRefreshTimeout = time.Second
 	accountPollInterval   = 10 * time.Millisecond
@@ -114,7 +116,12 @@ func (c *connection) logIn(login mysqlwire.Login) error {
 	if login.Database == "" {
 		return nil
 	}
-	return c.selectDatabase(c.ctx, login.Database)
+	ctx, cancel := context.WithTimeout(c.ctx, loginDatabaseTimeout)
+	defer cancel()
+	if err = c.selectDatabase(ctx, login.Database); err != nil && ctx.Err() != nil {
+		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot select the database")
+	}
+	return err
 }
 
 func (c *connection) authenticate(set *accounts.Set, login mysqlwire.Login) (*accounts.Account, error) {

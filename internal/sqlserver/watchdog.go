@@ -45,7 +45,7 @@ func (s *watchedSocket) isClosedByPeer() (closed bool) {
 	}
 	raw, err := socket.SyscallConn()
 	return err != nil || raw.Control(func(descriptor uintptr) {
-		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}, 0)
 		closed = readyCount > 0
 	}) != nil || closed
 }

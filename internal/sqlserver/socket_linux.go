@@ -1,0 +1,5 @@
+package sqlserver
+
+import "golang.org/x/sys/unix"
+
+const peerClosedEvent = unix.POLLRDHUP
