@@ -168,6 +168,9 @@ func appendStatusVariables(dst []byte, statement *Statement) []byte {
 	if statement.SQL == "" {
 		return dst
 	}
+	if statement.AutoIncrementIncrement > 1 || statement.AutoIncrementOffset > 1 {
+		dst = appendUint(appendUint(append(dst, statusAutoIncrement), uint64(statement.AutoIncrementIncrement), 2), uint64(statement.AutoIncrementOffset), 2)
+	}
 	if statement.TimeZone != "" {
 		dst = appendString(append(dst, statusTimeZone), statement.TimeZone)
 	}

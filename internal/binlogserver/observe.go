@@ -115,7 +115,8 @@ func convertStatement(t *command.Transaction) *binlog.Statement {
 		SQL: t.Statement.SQL, Database: t.Statement.Database, Time: t.CommitTime, TimeZone: t.Statement.TimeZone,
 		SQLMode:             binlog.ParseSQLMode(t.Statement.SQLMode),
 		ConnectionCollation: uint16(t.Statement.Collation), ServerCollation: uint16(t.Statement.ServerCollation),
-		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: true,
+		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: !t.Statement.LegacyTimestampDefaults,
+		AutoIncrementIncrement: max(t.Statement.AutoIncrementIncrement, 1), AutoIncrementOffset: max(t.Statement.AutoIncrementOffset, 1),
 	}
 }
 

@@ -127,8 +127,9 @@ func (a *Aggregate) WithChildren(ctx *sql.Context, children ...sql.Expression) (
 	return copied.bind(ctx, copied.operands)
 }
 
+// String differs from the SQL text, which the binder would otherwise take for an alias that later columns may not repeat.
 func (a *Aggregate) String() string {
-	text := a.formatCall(a.Name)
+	text := a.formatCall(a.Name + " of ")
 	if a.isDistinct {
 		text += " distinct"
 	}

@@ -112,8 +112,8 @@ func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error
 		if merged[i], err = GetState(ctx).MergeTypes("UNION", GetType(left[i].Type), GetType(right[i].Type)); err != nil {
 			return nil, err
 		}
-		if isPadded(GetType(left[i].Type), GetType(right[i].Type)) || isPadded(GetType(right[i].Type), GetType(left[i].Type)) {
-			return nil, sqlerror.NewUnsupported("a set operation on a BINARY column and a value of another fixed length")
+		if a, b := GetType(left[i].Type), GetType(right[i].Type); dependsOnWidth(a, b) || dependsOnWidth(b, a) {
+			return nil, sqlerror.NewUnsupported("a set operation on a %s and a %s", left[i].Type, right[i].Type)
 		}
 		if merged[i].Coercibility == sqlvalue.CoercibilityNone {
 			return nil, sqlerror.New(1271, "Illegal mix of collations for operation 'UNION'")
@@ -134,8 +134,11 @@ func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error
 	return unified, err
 }
 
-// isPadded reports whether MySQL would pad the values of both types to one length.
-func isPadded(a, b *sqlvalue.Type) bool {
+// dependsOnWidth reports whether MySQL would pad or round values of type a to the width of a column that also holds b.
+func dependsOnWidth(a, b *sqlvalue.Type) bool {
+	if a.Kind == catalog.KindFloat {
+		return !b.IsNumber() && b.Kind != sqlvalue.KindNull
+	}
 	isVariable := slices.Contains([]catalog.Kind{sqlvalue.KindNull, catalog.KindVarChar, catalog.KindVarBinary, catalog.KindText, catalog.KindBlob}, b.Kind)
 	return a.Kind == catalog.KindBinary && !isVariable && (b.Kind != a.Kind || b.Length != a.Length)
 }

@@ -110,7 +110,7 @@ func (s *exactSum) GetResult(c *sqlvalue.Context) datum {
 	case s.count == 0:
 		return nil
 	case s.isAverage:
-		return total.Div(decimal.NewFromInt(s.count), int32(c.DivisionScaleIncrement))
+		return divideDecimals(c, total, decimal.NewFromInt(s.count))
 	default:
 		return total
 	}

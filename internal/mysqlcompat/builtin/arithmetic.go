@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 
+	"vitess.io/vitess/go/mysql/decimal"
+
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 )
 
@@ -73,9 +75,12 @@ func (c *Call) checkDouble(result float64) datum {
 	return result
 }
 
+// groupSize is the count of digits in one word of MySQL's DECIMAL arithmetic.
+const groupSize = 9
+
 // checkDecimal keeps what fits MySQL's nine groups of nine digits.
 func (c *Call) checkDecimal(result sqlvalue.Decimal) datum {
-	const groupSize, groupCount, safeGroupCount = 9, 9, 4
+	const groupCount, safeGroupCount = 9, 4
 	if result.Exponent() >= -(groupCount-safeGroupCount)*groupSize && sqlvalue.FitsDecimal(result, safeGroupCount*groupSize) {
 		return result
 	}
@@ -85,6 +90,17 @@ func (c *Call) checkDecimal(result sqlvalue.Decimal) datum {
 		}
 	}
 	return c.failOutOfRange("DECIMAL")
+}
+
+// divideDecimals truncates the quotient after whole groups of nine digits, as MySQL does. That is why 1/3*3 shows as 1.
+func divideDecimals(c *sqlvalue.Context, a, b sqlvalue.Decimal) sqlvalue.Decimal {
+	if a.IsZero() {
+		return decimal.Zero
+	}
+	roundUp := func(digitCount int) int { return (digitCount + groupSize - 1) / groupSize * groupSize }
+	scaleA, scaleB := int(-a.Exponent()), int(-b.Exponent())
+	quotient, _ := a.QuoRem(b, int32(roundUp(max(roundUp(scaleA)+roundUp(scaleB), scaleA+scaleB+c.DivisionScaleIncrement))))
+	return quotient
 }
 
 func (c *Call) warnDivisionByZero() datum {
@@ -140,7 +156,7 @@ var (
 			return left.Precision + right.Scale + b.DivisionScaleIncrement, left.Scale + b.DivisionScaleIncrement
 		},
 		onDecimals: func(c *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal {
-			return a.Div(b, int32(c.DivisionScaleIncrement))
+			return divideDecimals(&c.Context, a, b)
 		},
 		onDoubles: func(a, b float64) float64 { return a / b },
 		divides:   true,

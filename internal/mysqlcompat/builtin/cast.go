@@ -6,7 +6,6 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
-	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -56,10 +55,6 @@ func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 		case sqlvalue.Decimal:
 			if resultType.Unsigned && source.Sign() >= 0 {
 				number = c.ToInteger(value{Type: sqlvalue.TypeUnsigned, Datum: source})
-			}
-		case float64:
-			if math.Abs(source) >= 1<<63 {
-				return c.Refuse("casting a floating-point number of 2^63 or more to an integer")
 			}
 		case string:
 			isNegative := strings.HasPrefix(strings.TrimLeft(source, " \t"), "-")
@@ -138,17 +133,17 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 			return c.Refuse("converting a binary string to %s", collation.CharsetName())
 		}
 		text, _ := sqlvalue.Transcode(original, collation, from)
-		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
-			return c.Advise(1300, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
-		}
-		if length < 0 {
-			return text
-		}
-		if kept := rowcodec.TruncateCharacters(collation, sqlvalue.ViewBytes(text), length); len(kept) < len(text) {
+		if kept := takeCharacters(text, collation, length); length >= 0 && len(kept) < len(text) {
 			c.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s(%d) value: '%.128s'", typeName, length, c.getUTF8(0))
-			return text[:len(kept)]
+			text = kept
 		}
-		if !isBinary {
+		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
+			c.Advise(1300, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
+			if text = text[:validLength]; c.Mode.Strict {
+				return nil
+			}
+		}
+		if !isBinary || length < 0 {
 			return text
 		}
 		if !c.fitsPacket("cast_as_binary", length) {
@@ -219,10 +214,15 @@ func bindDateTimeCast(scale int) *Function {
 
 func bindTimeCast(scale int) *Function {
 	return newCast(sqlvalue.NewTemporal(catalog.KindTime, scale), func(c *Call) datum {
-		if duration, isValid := c.ToTime(c.get(0)); isValid {
-			return c.RoundTime(duration, scale)
+		duration, isValid := c.ToTime(c.get(0))
+		switch rounded := c.RoundTime(duration, scale); {
+		case !isValid:
+			return nil
+		case duration < 0 && rounded == 0 && c.Mode.TimeTruncateFractional:
+			return c.Refuse("the time -00:00:00")
+		default:
+			return rounded
 		}
-		return nil
 	})
 }
 

@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
@@ -40,7 +42,8 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 		m.general, err = settings.NewComparison(operation, left.Type, left.Type)
 	case !left.Type.IsColumn:
 	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
-		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal():
+		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal(),
+		kind == catalog.KindTime && right.Type.Kind == kind && right.Type.Scale > left.Type.Scale:
 		m.column = &catalog.Column{Type: catalog.Type{Kind: kind, Unsigned: left.Type.Unsigned && kind.IsInteger()}}
 		if kind.IsTemporal() {
 			m.column.Type.Scale = left.Type.Scale
@@ -108,22 +111,22 @@ func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order
 		leftIndex, rightIndex, sign = rightIndex, leftIndex, -1
 	}
 	left := c.get(leftIndex)
-	if left.IsNull() {
-		return 0, false
-	}
-	if m.column == nil && c.function.arguments[rightIndex].Type.Class() == m.general.Type.Class() {
-		order, isKnown = m.Prepare(&c.Context, c.get(rightIndex)).Compare(&c.Context, left)
-	} else {
+	var right Operand
+	switch argument := &c.function.arguments[rightIndex]; {
+	case argument.IsConstant && (m.column != nil || argument.Type.Class() != m.general.Type.Class()):
 		// The key includes both indexes, because one constant may be compared with several arguments.
-		order, isKnown = deriveKeyed(c, rightIndex, leftIndex, func() Operand { return m.prepareConstant(c, rightIndex) }).Compare(&c.Context, left)
+		right = deriveKeyed(c, rightIndex, leftIndex, func() Operand { return m.prepareConstant(c, rightIndex) })
+	case !left.IsNull():
+		right = m.Prepare(&c.Context, c.get(rightIndex))
 	}
+	order, isKnown = right.Compare(&c.Context, left)
 	return order * sign, isKnown
 }
 
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := c.get(index)
-	if m.general.Type.Class() == sqlvalue.ClassDateTime && c.function.arguments[index].IsConstant && c.function.rejectsInvalidDates &&
+	if m.general.Type.Class() == sqlvalue.ClassDateTime && c.function.rejectsInvalidDates &&
 		v.Type.Class() == sqlvalue.ClassString && !v.IsNull() {
 		if _, isValid := c.ToDateTimeQuietly(v); !isValid {
 			c.Fail(1525, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
@@ -132,9 +135,21 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	return m.Prepare(&c.Context, v)
 }
 
+// treatJSONAsText is for CASE, which compares the text of documents.
+func (b *binder) treatJSONAsText(indexes ...int) {
+	b.arguments = slices.Clone(b.arguments)
+	for _, index := range indexes {
+		if b.types[index].Class() == sqlvalue.ClassJSON {
+			b.types[index], b.arguments[index].Type = sqlvalue.TypeJSONText, sqlvalue.TypeJSONText
+		}
+	}
+}
+
 func (b *binder) newComparator(leftIndex, rightIndex int) *Comparator {
 	comparator, err := NewComparator(&b.Settings, b.name, b.arguments[leftIndex], b.arguments[rightIndex])
-	b.FailWith(err)
+	if b.FailWith(err); err == nil && comparator.general.Type.Class() == sqlvalue.ClassString {
+		b.checkConversions(comparator.general.Type.Collation, []*sqlvalue.Type{b.types[leftIndex], b.types[rightIndex]})
+	}
 	return comparator
 }
 
@@ -145,13 +160,19 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		types = append(types, b.types[index])
 	}
 	joint, err := b.NewComparison(b.name, types...)
-	b.FailWith(err)
+	if b.FailWith(err); err == nil && joint.Type.Class() == sqlvalue.ClassString {
+		b.checkConversions(joint.Type.Collation, types)
+	}
 	comparators := make([]*Comparator, len(indexes))
 	for i, index := range indexes {
 		if joint.Type.Class() == sqlvalue.ClassString {
 			comparators[i] = &Comparator{general: joint, constantIndex: 1}
 		} else {
 			comparators[i] = b.newComparator(0, index)
+		}
+		// Only the first argument's column type is tried.
+		if comparators[i].constantIndex == 0 {
+			comparators[i].column = nil
 		}
 	}
 	return comparators

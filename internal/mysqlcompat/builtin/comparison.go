@@ -24,7 +24,10 @@ var comparisonDefinitions = map[string]definition{
 	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, false) }},
 	"strcmp": {2, 2, func(b *binder) *Function {
 		collation := b.mergeCollations(true, b.types...).Collation
-		return newStrict(sqlvalue.NewInteger(1, false), func(c *Call) datum {
+		if b.types[0].Kind.IsTemporal() || b.types[1].Kind.IsTemporal() {
+			return b.refuse("STRCMP of a date or time")
+		}
+		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
 			return int64(min(max(sqlvalue.CompareStrings(c.ToString(c.get(0), collation), c.ToString(c.get(1), collation), collation), -1), 1))
 		})
 	}},
@@ -91,7 +94,9 @@ type constantList struct {
 
 func bindIn(b *binder) *Function {
 	const minSortedCount = 4
-	b.refuseJSON()
+	if b.types[0].Class() != sqlvalue.ClassJSON {
+		b.refuseJSON()
+	}
 	var indexes []int
 	for i := 1; i < len(b.arguments); i++ {
 		indexes = append(indexes, i)
@@ -195,9 +200,6 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			}
 			comparedType = b.mergeTypes(dateTypes...)
 		}
-	}
-	if comparedType.Class() == sqlvalue.ClassString {
-		b.mergeCollations(true, b.types...)
 	}
 	return newStrict(resultType, func(c *Call) datum {
 		var best datum

@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 )
@@ -100,20 +102,21 @@ func bindCase(b *binder, firstIndex int) *Function {
 	}
 	matches := func(c *Call, branch int) bool { return c.isTrue(conditionIndexes[branch]) }
 	if firstIndex > 0 {
-		for _, index := range append([]int{0}, conditionIndexes...) {
-			if b.types[index].Class() == sqlvalue.ClassJSON {
-				return b.refuse("comparing JSON values in CASE")
-			}
-		}
+		b.treatJSONAsText(append([]int{0}, conditionIndexes...)...)
 		comparators := b.newListComparators(conditionIndexes)
 		matches = func(c *Call, branch int) bool {
 			order, isKnown := comparators[branch].compareArguments(c, 0, conditionIndexes[branch])
 			return isKnown && order == 0
 		}
 	}
-	resultType := b.mergeTypes(append(resultTypes, b.types[elseIndex])...)
+	resultTypes = append(resultTypes, b.types[elseIndex])
+	resultType := b.mergeTypes(resultTypes...)
 	if resultType.Kind == catalog.KindDecimal {
 		resultType.ShowsOwnScale = true
+	} else if resultType.Kind.IsString() {
+		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool {
+			return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.IsBitLiteral || t.HasMixedSources
+		})
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		for branch, index := range conditionIndexes {

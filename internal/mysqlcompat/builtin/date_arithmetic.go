@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -161,7 +162,7 @@ func bindDateAddition(b *binder, sign int64) *Function {
 			return sqlvalue.Time(sum) * time.Microsecond
 		})
 	case !t.Kind.IsTemporal():
-		resultType = b.newASCIIType(maxDateTimeLength)
+		resultType = b.newTemporalText(maxDateTimeLength)
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		date, isValid := c.ToDateTime(c.get(0), calendarDate)
@@ -235,7 +236,7 @@ func bindTimeAddition(b *binder, sign time.Duration) *Function {
 		return b.refuse("%s with a date as its second argument", b.name)
 	}
 	t, scale := b.types[0], b.getTemporalScale(1, true)
-	resultType := b.newASCIIType(maxDateTimeLength)
+	resultType := b.newTemporalText(maxDateTimeLength)
 	if t.Class() == sqlvalue.ClassDateTime {
 		resultType = sqlvalue.NewTemporal(catalog.KindDateTime, max(t.Scale, scale))
 	} else if t.Kind == catalog.KindTime {
@@ -273,6 +274,9 @@ func bindTimestamp(b *binder) *Function {
 }
 
 func bindTimeDifference(b *binder) *Function {
+	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.HasMixedSources && t.Kind.IsTemporal() }) {
+		return b.refuse("TIMEDIFF of a value that may be a DATE or a DATETIME")
+	}
 	hasDate := b.types[0].Class() == sqlvalue.ClassDateTime || b.types[1].Class() == sqlvalue.ClassDateTime
 	hasTime := b.types[0].Kind == catalog.KindTime || b.types[1].Kind == catalog.KindTime
 	return newLazy(sqlvalue.NewTemporal(catalog.KindTime, max(b.getTemporalScale(0, true), b.getTemporalScale(1, true))), func(c *Call) datum {

@@ -113,7 +113,7 @@ func bindFromUnixTime(b *binder) *Function {
 	}
 	return newStrict(resultType, func(c *Call) datum {
 		microseconds := c.getMicroseconds(0)
-		if microseconds < 0 || microseconds/1000000 > maxUnixTime {
+		if c.getDouble(0) < 0 || microseconds/1000000 > maxUnixTime {
 			return nil
 		}
 		date := scalar.NewDateTime(time.UnixMicro(microseconds).In(c.TimeZone))

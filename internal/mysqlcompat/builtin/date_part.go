@@ -37,7 +37,7 @@ var datePartDefinitions = map[string]definition{
 	"microsecond": defineTimePart(time.Microsecond, 1000000),
 	"extract":     {2, 2, bindExtract},
 	"dayname": {1, 1, func(b *binder) *Function {
-		return newDateFunction(b.newASCIIType(9), calendarDate, func(_ *Call, f fields) datum { return getWeekday(sqlvalue.GetDayNumber(f)).String() })
+		return newDateFunction(b.newTemporalText(9), calendarDate, func(_ *Call, f fields) datum { return getWeekday(sqlvalue.GetDayNumber(f)).String() })
 	}},
 	"monthname": {1, 1, func(b *binder) *Function {
 		return newDateFunction(b.newASCIIType(9), anyDate, func(_ *Call, f fields) datum {
@@ -55,6 +55,11 @@ var datePartDefinitions = map[string]definition{
 			return sqlvalue.NewDateTime(fields{Year: f.Year, Month: f.Month, Day: getDaysInMonth(f.Year, f.Month)})
 		})
 	}},
+}
+
+// newTemporalText returns the type of a string that MySQL converts to a number from the date behind it.
+func (b *binder) newTemporalText(length int) *sqlvalue.Type {
+	return b.newASCIIType(length).With(func(t *sqlvalue.Type) { t.HasMixedSources = true })
 }
 
 // newDateFunction returns a function that is NULL unless its first argument is a date under rules.
@@ -188,6 +193,9 @@ func (b *binder) getUnit(index int) unit {
 
 func bindExtract(b *binder) *Function {
 	extracted := b.getUnit(1)
+	if t := b.types[0]; extracted.first == fieldDay && extracted.last > fieldDay && t.Class() == sqlvalue.ClassDateTime && !t.IsColumn {
+		return b.refuse("extracting the day with the time from a computed date, for which MySQL may drop the day")
+	}
 	return newStrict(sqlvalue.TypeSigned, func(c *Call) datum {
 		var temporal sqlvalue.Temporal
 		var isValid bool

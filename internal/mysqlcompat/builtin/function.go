@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 
+	"vitess.io/vitess/go/mysql/collations/charset"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
@@ -152,7 +154,29 @@ func (b *binder) mergeCollations(isComparison bool, types ...*sqlvalue.Type) sql
 	if b.FailWith(err); err != nil {
 		return b.getConnectionRule()
 	}
+	b.checkConversions(rule.Collation, types)
 	return rule
+}
+
+// checkConversions fails, as MySQL does, if the text of one of types may lack an equivalent in collation.
+func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue.Type) {
+	if collation == 0 || collation == catalog.CollationBinary {
+		return
+	}
+	for _, argument := range b.arguments {
+		t := argument.Type
+		if !slices.Contains(types, t) || t.IsASCII || t.Collation == 0 || t.Collation == catalog.CollationBinary || t.Collation.Charset().Name() == collation.Charset().Name() {
+			continue
+		}
+		isConvertible := argument.IsConstant || charset.IsUnicode(collation.Charset())
+		if argument.Known != nil {
+			text, _ := b.GetText(*argument.Known)
+			_, isConvertible = sqlvalue.Transcode(text, collation, t.Collation)
+		}
+		if !isConvertible {
+			b.FailWith(sqlvalue.NewCollationError(b.name, types))
+		}
+	}
 }
 
 func (b *binder) mergeTypes(types ...*sqlvalue.Type) *sqlvalue.Type {
@@ -160,6 +184,7 @@ func (b *binder) mergeTypes(types ...*sqlvalue.Type) *sqlvalue.Type {
 	if b.FailWith(err); err != nil {
 		return sqlvalue.TypeNull
 	}
+	b.checkConversions(merged.Collation, types)
 	return merged
 }
 

@@ -77,20 +77,22 @@ func getDepth(n *node) (depth int) {
 	return depth + 1
 }
 
+const messageInvalidJSON = `Invalid JSON text in argument %d to function %s: "%s" at position %d.`
+
 // getJSON returns an argument that is not NULL and must be a document or its text.
 func (c *Call) getJSON(name string, index int) *sqlvalue.JSON {
 	v := c.get(index)
 	if document, isJSON := v.Datum.(*sqlvalue.JSON); isJSON {
 		return document
 	}
-	if v.Type.Class() != sqlvalue.ClassString {
+	if !v.Type.Kind.IsString() {
 		c.Fail(3146, "Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", index+1, name)
 		return sqlvalue.NewJSON(node{})
 	}
 	return deriveOnce(c, index, func() *sqlvalue.JSON {
 		document, syntaxError := c.ParseJSON(v)
 		if syntaxError != nil {
-			c.Fail(3141, `Invalid JSON text in argument %d to function %s: "%s" at position %d.`, index+1, name, syntaxError.Cause, syntaxError.Offset)
+			c.Fail(3141, messageInvalidJSON, index+1, name, syntaxError.Cause, syntaxError.Offset)
 		}
 		return document
 	})
@@ -200,6 +202,11 @@ func (c *Call) unquoteNode(n *node) string {
 func bindJSONValue(b *binder) *Function {
 	const length = 512
 	return newLazy(sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlvalue.CoercibilityImplicit, length), func(c *Call) datum {
+		if v := c.get(0); v.Type.Kind.IsText() && !v.IsNull() {
+			if _, syntaxError := c.ParseJSON(v); syntaxError != nil {
+				return c.Advise(3141, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
+			}
+		}
 		root := c.getRoot(b.name, 0)
 		path, isValid := c.getPath(1, false)
 		if root == nil || !isValid {
@@ -243,10 +250,15 @@ func bindJSONQuote(b *binder) *Function {
 }
 
 func bindJSONValid(*binder) *Function {
-	return newStrict(sqlvalue.TypeSigned.With(func(t *sqlvalue.Type) { t.IsBoolean = true }), func(c *Call) datum {
+	return newLazy(sqlvalue.TypeSigned.With(func(t *sqlvalue.Type) { t.IsBoolean = true }), func(c *Call) datum {
 		v := c.get(0)
-		if v.Type.Class() != sqlvalue.ClassString || v.Type.IsBinaryString() {
-			return sqlvalue.NewBoolean(v.Type.Class() == sqlvalue.ClassJSON)
+		switch kind := v.Type.Kind; {
+		case !kind.IsString() && kind != catalog.KindJSON && kind != sqlvalue.KindNull:
+			return sqlvalue.NewBoolean(false)
+		case v.IsNull():
+			return nil
+		case !kind.IsText():
+			return sqlvalue.NewBoolean(kind == catalog.KindJSON)
 		}
 		_, syntaxError := c.ParseJSON(v)
 		return sqlvalue.NewBoolean(syntaxError == nil)
@@ -263,10 +275,7 @@ func (c *Call) containsJSON(target, candidate *node) bool {
 	case binaryjson.KindArray:
 		return !slices.ContainsFunc(getElements(candidate), func(searched node) bool {
 			return !slices.ContainsFunc(target.Children, func(element node) bool {
-				if isContainer(&searched) {
-					return element.Kind == searched.Kind && c.containsJSON(&element, &searched)
-				}
-				return c.CompareJSON(&element, &searched) == 0
+				return (element.Kind == searched.Kind || searched.Kind != binaryjson.KindArray) && c.containsJSON(&element, &searched)
 			})
 		})
 	default:

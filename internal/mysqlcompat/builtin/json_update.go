@@ -81,11 +81,15 @@ func cloneTree(n node) node {
 
 // jsonEdit is one path and value of a function that changes a private copy of a document.
 type jsonEdit struct {
-	call  *Call
-	root  *node
-	path  jsonpath.Path
-	value node
+	call *Call
+	root *node
+	path jsonpath.Path
+	// valueIndex is the argument that holds the value.
+	valueIndex int
 }
+
+// getValue evaluates the value, which MySQL does only if the path leads somewhere.
+func (e jsonEdit) getValue() node { return cloneTree(e.call.ToJSONNode(e.call.get(e.valueIndex))) }
 
 // defineJSONEdit defines a function whose arguments after the document come in groups of groupSize.
 func defineJSONEdit(groupSize int, apply func(jsonEdit)) definition {
@@ -102,11 +106,7 @@ func defineJSONEdit(groupSize int, apply func(jsonEdit)) definition {
 				if !isValid {
 					return nil
 				}
-				edit := jsonEdit{call: c, root: &root, path: path}
-				if groupSize == 2 {
-					edit.value = cloneTree(c.ToJSONNode(c.get(i + 1)))
-				}
-				apply(edit)
+				apply(jsonEdit{call: c, root: &root, path: path, valueIndex: i + 1})
 			}
 			return newDocument(&c.Context, root)
 		})
@@ -129,7 +129,7 @@ func replaceNode(target *node, replacement node) {
 func (e jsonEdit) assign(inserts, replaces bool) {
 	if matches := e.path.Find(e.root); len(matches) > 0 {
 		if replaces {
-			replaceNode(matches[0], e.value)
+			replaceNode(matches[0], e.getValue())
 		}
 		return
 	}
@@ -141,8 +141,9 @@ func (e jsonEdit) assign(inserts, replaces bool) {
 		replaceNode(parent, newArray(getElements(parent)...))
 	}
 	if position, _ := last.FindChild(parent); position >= 0 {
-		e.value.Key = last.Key
-		parent.Children = slices.Insert(parent.Children, position, e.value)
+		inserted := e.getValue()
+		inserted.Key = last.Key
+		parent.Children = slices.Insert(parent.Children, position, inserted)
 	}
 }
 
@@ -158,7 +159,7 @@ func (e jsonEdit) remove() {
 
 func (e jsonEdit) appendElement() {
 	if matches := e.path.Find(e.root); len(matches) > 0 {
-		replaceNode(matches[0], newArray(append(getElements(matches[0]), e.value)...))
+		replaceNode(matches[0], newArray(append(getElements(matches[0]), e.getValue())...))
 	}
 }
 
@@ -167,7 +168,7 @@ func (e jsonEdit) insertElement() {
 		e.call.Fail(3165, "A path expression is not a path to a cell in an array.")
 	} else if parent, last := e.findParent(); parent != nil {
 		if position, _ := last.FindChild(parent); position >= 0 {
-			parent.Children = slices.Insert(parent.Children, position, e.value)
+			parent.Children = slices.Insert(parent.Children, position, e.getValue())
 		}
 	}
 }

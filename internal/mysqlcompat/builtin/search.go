@@ -50,7 +50,11 @@ func defineTrim(maximumCount int, trimsStart, trimsEnd bool) definition {
 }
 
 func bindReplace(b *binder) *Function {
-	return newStrict(b.requireSearchable(b.newTextType(min(b.types[0].Length, maxBlobWidth)*min(max(b.types[2].Length, 1), maxBlobWidth))), func(c *Call) datum {
+	length := min(b.types[0].Length, maxBlobWidth) * min(max(b.types[2].Length, 1), maxBlobWidth)
+	return newLazy(b.requireSearchable(b.newTextType(length)), func(c *Call) datum {
+		if !c.hasTexts(0, 1, 2) {
+			return nil
+		}
 		text, searched, replacement := c.getText(0), c.getText(1), c.getText(2)
 		if searched == "" {
 			return text
@@ -90,11 +94,19 @@ func bindSubstringIndex(b *binder) *Function {
 // bindLocate compares, as MySQL does, the searched text with each part that has its size in bytes.
 func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 	collation := b.mergeCollations(false, b.types[textIndex]).Collation
-	return newStrict(sqlvalue.NewInteger(10, false), func(c *Call) datum {
+	return newLazy(sqlvalue.NewInteger(10, false), func(c *Call) datum {
+		if c.get(textIndex).IsNull() || c.get(searchedIndex).IsNull() {
+			return nil
+		}
 		text, searched, position := c.ToString(c.get(textIndex), collation), c.ToString(c.get(searchedIndex), collation), 1
 		if c.count() == 3 {
-			if position = c.getInt(2); position < 1 || position > sqlvalue.CountCharacters(text, collation)+1 {
+			switch position = c.getInt(2); {
+			case c.get(2).IsNull():
+				return nil
+			case position < 1 || position > sqlvalue.CountCharacters(text, collation)+1:
 				return int64(0)
+			case searched == "": // MySQL counts bytes in this case.
+				return int64(len(takeCharacters(text, collation, position-1)) + 1)
 			}
 			text = dropCharacters(text, collation, position-1)
 		}
@@ -114,7 +126,7 @@ func bindFindInSet(b *binder) *Function {
 		searched, list := c.ToString(c.get(0), collation), c.ToString(c.get(1), collation)
 		members := strings.Split(list, ",")
 		// The position in a SET column is that of the label.
-		if t := c.get(1).Type; t.Kind == catalog.KindSet && c.function.arguments[0].IsConstant {
+		if t := c.get(1).Type; t.Kind == catalog.KindSet {
 			index := slices.IndexFunc(t.Labels, func(label string) bool { return sqlvalue.CompareStrings(label, searched, t.Collation) == 0 })
 			if index >= 0 && c.getInteger(1).Bits&(1<<index) != 0 {
 				return int64(index + 1)

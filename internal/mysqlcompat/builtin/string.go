@@ -76,6 +76,11 @@ func (b *binder) newTextType(length int) *sqlvalue.Type {
 	return b.mergeCollations(false, b.types[0]).NewString(length)
 }
 
+// hasTexts converts arguments in the given order, as getText does, until one is NULL.
+func (c *Call) hasTexts(indexes ...int) bool {
+	return !slices.ContainsFunc(indexes, func(index int) bool { return c.getText(index) == "" && c.get(index).IsNull() })
+}
+
 func sumLengths(types []*sqlvalue.Type) (length int) {
 	for _, t := range types {
 		length += t.Length
@@ -182,7 +187,10 @@ func bindSubstring(b *binder) *Function {
 
 func bindInsert(b *binder) *Function {
 	resultType := b.newTextType(b.types[0].Length + b.types[3].Length)
-	return newStrict(resultType, func(c *Call) datum {
+	return newLazy(resultType, func(c *Call) datum {
+		if !c.hasTexts(0, 3) || c.get(1).IsNull() || c.get(2).IsNull() {
+			return nil
+		}
 		text, position, length, inserted := c.getText(0), c.getInt(1), c.getInt(2), c.getText(3)
 		prefix := takeCharacters(text, resultType.Collation, position-1)
 		if position < 1 || position > len(text) || sqlvalue.CountCharacters(prefix, resultType.Collation) < position-1 {
@@ -202,7 +210,13 @@ func bindInsert(b *binder) *Function {
 func bindPad(b *binder) *Function {
 	resultType := b.newTextType(b.getKnownLength(1, maxBlobWidth))
 	collation := resultType.Collation
-	return newStrict(resultType, func(c *Call) datum {
+	if filler := b.arguments[2]; !filler.IsConstant && !filler.Type.IsASCII && filler.Type.Collation.CharsetName() != collation.CharsetName() {
+		return b.refuse("%s with padding from a column of another character set", b.name)
+	}
+	return newLazy(resultType, func(c *Call) datum {
+		if !c.hasTexts(0, 2) || c.get(1).IsNull() {
+			return nil
+		}
 		text, length, filler := c.getText(0), min(c.getInt(1), math.MaxInt32), c.getText(2)
 		missingCount := length - sqlvalue.CountCharacters(text, collation)
 		switch {

@@ -2,6 +2,7 @@ package sqlvalue
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"unsafe"
@@ -121,35 +122,34 @@ func (r TextRule) String() string {
 // MergeCollations returns the collation in which the operation takes the text of all types. An
 // operation that compares needs a definite one. Numbers alone take connection.
 func MergeCollations(connection catalog.Collation, operation string, isComparison bool, types ...*Type) (TextRule, error) {
-	const latin1 = 8
-	var result TextRule
-	var descriptions []string
-	isValid := true
-	for i, t := range types {
-		rule := TextRule{t.Collation, t.Coercibility, t.IsASCII}
-		if rule.Collation == 0 {
-			rule.Collation = latin1
-		}
-		if descriptions = append(descriptions, rule.String()); i == 0 {
-			result = rule
-		} else if merged, canMerge := mergeTextRules(result, rule); canMerge {
-			result = merged
-		} else {
-			isValid = false
-		}
+	result, canMerge := getTextRule(types[0]), true
+	for i := 1; i < len(types) && canMerge; i++ {
+		result, canMerge = mergeTextRules(result, getTextRule(types[i]))
 	}
 	switch {
-	case isValid && (!isComparison || result.Coercibility != CoercibilityNone):
-		if result.Coercibility == CoercibilityNumeric {
-			result = TextRule{connection, CoercibilityLiteral, true}
-		}
-		return result, nil
-	case len(types) == 2:
-		return result, sqlerror.New(1267, "Illegal mix of collations %s for operation '%s'", strings.Join(descriptions, " and "), operation)
-	case len(types) == 3:
-		return result, sqlerror.New(1270, "Illegal mix of collations %s for operation '%s'", strings.Join(descriptions, ", "), operation)
+	case !canMerge || isComparison && result.Coercibility == CoercibilityNone:
+		return result, NewCollationError(operation, types)
+	case result.Coercibility == CoercibilityNumeric:
+		return TextRule{connection, CoercibilityLiteral, true}, nil
 	default:
-		return result, sqlerror.New(1271, "Illegal mix of collations for operation '%s'", operation)
+		return result, nil
+	}
+}
+
+func getTextRule(t *Type) TextRule {
+	const numberCollation = 8 // latin1_swedish_ci
+	return TextRule{cmp.Or(t.Collation, numberCollation), t.Coercibility, t.IsASCII}
+}
+
+// NewCollationError returns MySQL's error for operands whose collations conflict.
+func NewCollationError(operation string, types []*Type) error {
+	switch len(types) {
+	case 2:
+		return sqlerror.New(1267, "Illegal mix of collations %s and %s for operation '%s'", getTextRule(types[0]), getTextRule(types[1]), operation)
+	case 3:
+		return sqlerror.New(1270, "Illegal mix of collations %s, %s, %s for operation '%s'", getTextRule(types[0]), getTextRule(types[1]), getTextRule(types[2]), operation)
+	default:
+		return sqlerror.New(1271, "Illegal mix of collations for operation '%s'", operation)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -115,6 +116,8 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 	switch {
 	case counts[ClassJSON] > 0:
 		return Comparison{Type: TypeJSON}, nil
+	case counts[ClassDateTime]+counts[ClassTime] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Kind == catalog.KindYear }):
+		return Comparison{Type: TypeDouble}, sqlerror.NewUnsupported("comparing a YEAR with a date or time")
 	case counts[ClassDateTime] > 0 && numberCount == 0:
 		return Comparison{Type: typeComparedDateTime}, nil
 	case counts[ClassTime] > 0 && counts[ClassTime] == count:

@@ -146,6 +146,9 @@ func (c *Context) getJSONNumber(document *JSON, typeName string) Value {
 	if root.Kind == binaryjson.KindTrue || root.Kind == binaryjson.KindFalse {
 		return Value{TypeBoolean, NewBoolean(root.Kind == binaryjson.KindTrue)}
 	}
+	if root.Kind == binaryjson.KindUint && root.Bits > math.MaxInt64 && typeName == "DECIMAL" {
+		c.Refuse("a JSON integer of 2^63 or more as a DECIMAL")
+	}
 	result := c.GetJSONScalar(root)
 	if text, isString := result.Datum.(string); isString {
 		scanned := scanNumber(text, typeName == "INTEGER")

@@ -30,7 +30,7 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	case isSameKind && first.Kind.IsTemporal():
 		return NewTemporal(first.Kind, scale), nil
 	case isEvery(func(t *Type) bool { return t.Kind.IsTemporal() }):
-		return NewTemporal(catalog.KindDateTime, scale), nil
+		return NewTemporal(catalog.KindDateTime, scale).With(func(t *Type) { t.HasMixedSources = true }), nil
 	}
 	if !isEvery(func(t *Type) bool { return t.Kind != catalog.KindBit }) {
 		return nil, sqlerror.NewUnsupported("%s of a BIT and a value that is not a number", operation)
@@ -58,7 +58,7 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 		integerDigits, isBoolean = max(integerDigits, t.GetIntegerDigits()), isBoolean && t.IsBoolean
 		hasDouble, hasFloat = hasDouble || t.Kind == catalog.KindDouble, hasFloat || t.Kind == catalog.KindFloat
 		hasDecimal, hasSigned, hasUnsigned = hasDecimal || t.Kind == catalog.KindDecimal, hasSigned || !t.Unsigned, hasUnsigned || t.Unsigned
-		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.Kind == catalog.KindBigInt || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit
+		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.IsBoolean || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit
 		switch {
 		case t.Kind == catalog.KindBit:
 			kind, hasUnsignedBigInt = catalog.KindBigInt, true

@@ -176,7 +176,10 @@ func RoundToInteger(number Decimal, isUnsigned bool) (result Integer, isInRange 
 }
 
 // getNumberText returns a string in a form that the number and date parsers read.
-func getNumberText(v Value) string {
+func (c *Context) getNumberText(v Value) string {
+	if v.Type.HasMixedSources {
+		c.Refuse("a number from a string that may stand for a date, ENUM, SET or JSON value")
+	}
 	text := v.Datum.(string)
 	if v.Type.Collation != 0 && IsWide(v.Type.Collation) {
 		text, _ = Transcode(text, catalog.CollationDefault, v.Type.Collation)
@@ -220,7 +223,7 @@ func (c *Context) ToDouble(v Value) float64 {
 		if v.Type.IsBitLiteral {
 			return float64(decodeBitLiteral(datum))
 		}
-		scanned := scanNumber(getNumberText(v), false)
+		scanned := scanNumber(c.getNumberText(v), false)
 		number, isInRange := scanned.toDouble()
 		if !isInRange || scanned.hasTrailer {
 			c.WarnTruncated("DOUBLE", c.ToUTF8(v))
@@ -256,9 +259,11 @@ func (c *Context) ToDecimal(v Value) Decimal {
 		if v.Type.IsBitLiteral {
 			return decimal.NewFromUint(decodeBitLiteral(datum))
 		}
-		scanned := scanNumber(strings.TrimLeft(getNumberText(v), whiteSpace), false)
+		scanned := scanNumber(strings.TrimLeft(c.getNumberText(v), whiteSpace), false)
 		number, isInRange := scanned.toDecimal()
-		if !isInRange || scanned.hasTrailer || scanned.mantissa == "" {
+		if scanned.mantissa == "" {
+			c.Warn(sqlerror.IncorrectColumnValue, "Incorrect DECIMAL value: '0' for column '' at row -1")
+		} else if !isInRange || scanned.hasTrailer {
 			c.WarnTruncated("DECIMAL", c.ToUTF8(v))
 		}
 		return number
@@ -284,6 +289,9 @@ func (c *Context) ToInteger(v Value) Integer {
 	case uint64:
 		return Integer{datum, true}
 	case float64:
+		if math.Abs(datum) >= 1<<63 {
+			c.Refuse("a floating-point number of 2^63 or more as an integer")
+		}
 		return NewSigned(roundDouble(datum))
 	case Decimal:
 		result, isInRange := RoundToInteger(datum, v.Type.Unsigned)
@@ -297,17 +305,26 @@ func (c *Context) ToInteger(v Value) Integer {
 		}
 		return c.parseInteger(v)
 	case DateTime:
-		rounded, _ := c.RoundDateTime(datum.Fields(), 0)
+		fields := datum.Fields()
+		rounded, _ := setFraction(fields, c.roundToSeconds(v.Type, Time(fields.Microsecond)*time.Microsecond))
 		whole, _ := formatDigits(Value{v.Type, NewDateTime(rounded)})
 		return NewSigned(whole)
 	case Time:
-		whole, _ := formatDigits(Value{v.Type, datum.Round(time.Second)})
+		whole, _ := formatDigits(Value{v.Type, c.roundToSeconds(v.Type, datum)})
 		return NewSigned(whole)
 	case *JSON:
 		return c.ToInteger(c.getJSONNumber(datum, "INTEGER"))
 	default:
 		return Integer{}
 	}
+}
+
+// roundToSeconds ignores TIME_TRUNCATE_FRACTIONAL for a column, as MySQL does.
+func (c *Context) roundToSeconds(t *Type, duration Time) Time {
+	if t.IsColumn {
+		return duration.Round(time.Second)
+	}
+	return c.RoundTime(duration, 0)
 }
 
 func roundDouble(number float64) int64 {
@@ -323,7 +340,7 @@ func roundDouble(number float64) int64 {
 
 // parseInteger reads numbers up to 2^64-1, and like MySQL returns their bits as a signed number.
 func (c *Context) parseInteger(v Value) Integer {
-	scanned := scanNumber(getNumberText(v), true)
+	scanned := scanNumber(c.getNumberText(v), true)
 	var result Integer
 	var err error
 	if strings.HasPrefix(scanned.mantissa, "-") {

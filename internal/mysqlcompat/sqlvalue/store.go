@@ -20,6 +20,11 @@ func (c *Context) Store(dst []byte, column *catalog.Column, v Value) rowcodec.Va
 	if document, isJSON := v.Datum.(*JSON); isJSON && t.Kind.IsNumeric() {
 		v = c.getJSONNumber(document, getJSONCastName(t.Kind))
 	}
+	// What MySQL stores in these cases depends on how it copies the value.
+	isNumber := t.Kind.IsNumeric() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear
+	if v.Type.Kind.IsTemporal() && v.Type.IsColumn && isNumber || v.Type.Kind == catalog.KindJSON && t.Kind.IsTemporal() {
+		c.Refuse("storing a %s in the %s column '%s' without CAST", v.Type.Kind, t.Kind, column.Name)
+	}
 	switch kind := t.Kind; {
 	case kind.IsInteger():
 		return rowcodec.AppendUint(dst, t, s.convertInteger(v))
@@ -111,7 +116,7 @@ func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRang
 			}
 			break
 		}
-		scanned = scanNumber(getNumberText(v), false)
+		scanned = scanNumber(s.getNumberText(v), false)
 		number, _ := scanned.toDecimal()
 		result, isInRange = RoundToInteger(number, isUnsigned)
 		return result, isInRange, scanned
@@ -147,7 +152,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	t := &s.column.Type
 	number, isInRange, isTruncated := Decimal{}, true, false
 	if isText(v) {
-		scanned := scanNumber(strings.TrimLeft(getNumberText(v), whiteSpace), false)
+		scanned := scanNumber(strings.TrimLeft(s.getNumberText(v), whiteSpace), false)
 		number, isInRange = scanned.toDecimal()
 		if scanned.mantissa == "" || s.IsStrict && (scanned.hasTrailer || !isInRange) {
 			s.warnIncorrect(sqlerror.IncorrectColumnValue, "decimal", s.ToUTF8(v))
@@ -176,7 +181,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 func (s storer) convertFloat(v Value) (number float64) {
 	t := &s.column.Type
 	if isText(v) {
-		scanned := scanNumber(getNumberText(v), false)
+		scanned := scanNumber(s.getNumberText(v), false)
 		var isInRange bool
 		if number, isInRange = scanned.toDouble(); !isInRange {
 			s.warnOutOfRange()
@@ -238,7 +243,11 @@ func (s storer) convertBit(v Value) uint64 {
 }
 
 func (s storer) convertYear(v Value) uint64 {
-	if v.Type.Kind.IsTemporal() {
+	if number, isDouble := v.Datum.(float64); isDouble && number > 0 {
+		v.Datum = math.Floor(number)
+	} else if v.Type.Kind == catalog.KindTime {
+		s.Refuse("storing a TIME in the YEAR column '%s'", s.column.Name)
+	} else if v.Type.Kind.IsTemporal() {
 		temporal, _ := s.ToDateTime(v, DateRules{})
 		v = Value{TypeSigned, int64(temporal.Year)}
 	}

@@ -17,7 +17,7 @@ func (s storer) warnTooLong() {
 
 func (s storer) convertString(v Value) string {
 	t := &s.column.Type
-	if v.Type.Kind == catalog.KindBit && !v.Type.IsColumn {
+	if v.Type.Kind == catalog.KindBit {
 		v.Type = TypeUnsigned
 	}
 	original, from := s.GetText(v)

@@ -247,7 +247,7 @@ func parseTime(text string) (result parsedTemporal) {
 		microseconds = s.readFraction(&result)
 	}
 	hasExponent := len(s.rest) > 1 && s.rest[0]|0x20 == 'e' && s.hasDigitAt(1+countSign(s.rest[1:]))
-	if hasExponent { // MySQL rejects this without a warning.
+	if hasExponent || startLength == 0 { // MySQL rejects these without a warning.
 		return parsedTemporal{}
 	}
 	if len(s.rest) == startLength {

@@ -77,6 +77,8 @@ type Type struct {
 	IsBoolean bool
 	// ShowsOwnScale marks a DECIMAL from CASE or IF, whose text has only as many fractional digits as the chosen branch.
 	ShowsOwnScale bool
+	// HasMixedSources marks a value that stands for one of another type, from which MySQL may convert it.
+	HasMixedSources bool
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
 }

@@ -19,9 +19,15 @@ const (
 var TemporalMarkers = map[string]catalog.Kind{"!date": catalog.KindDate, "!time": catalog.KindTime, "!timestamp": catalog.KindDateTime}
 
 // A marker keeps the keyword that it replaces in a comment, because a result column is named after the original text.
-const markerEnd = "/*$*/)"
+const (
+	markerEnd = "/*$*/)"
+	// quoteMarker follows a word that the original text has without quotes.
+	quoteMarker = "/*$q*/"
+)
 
-var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|" + regexp.QuoteMeta(markerEnd))
+var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`" + regexp.QuoteMeta(quoteMarker) + "|" + regexp.QuoteMeta(markerEnd))
+
+func formatQuotedWord(word string) string { return "`" + word + "`" + quoteMarker }
 
 func formatMarkerStart(marker string, keyword Token) string {
 	return "`" + marker + "`(/*" + hex.EncodeToString([]byte(keyword.Text)) + "*/"
@@ -29,12 +35,13 @@ func formatMarkerStart(marker string, keyword Token) string {
 
 // RemoveMarkers returns the original of a part of Query.Text.
 func RemoveMarkers(text string) string {
-	if !strings.Contains(text, markerEnd) {
+	if !strings.Contains(text, "/*$") {
 		return text
 	}
 	return markerPattern.ReplaceAllStringFunc(text, func(marker string) string {
-		keyword, _ := hex.DecodeString(markerPattern.FindStringSubmatch(marker)[1])
-		return string(keyword)
+		match := markerPattern.FindStringSubmatch(marker)
+		keyword, _ := hex.DecodeString(match[1])
+		return string(keyword) + match[2]
 	})
 }
 

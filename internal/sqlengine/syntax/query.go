@@ -1,7 +1,6 @@
 package syntax
 
 import (
-	"context"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,11 +19,7 @@ const ShareLockMarker = "!share"
 const maxParameters = 65535
 
 var (
-	parserPositionPattern = regexp.MustCompile(`at position (\d+)(?: near '(?s:(.*))')?`)
-	timeoutHintPattern    = regexp.MustCompile(`(?is)^/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
-
-	// unsupportedWords occur in valid MySQL statements that the parser rejects.
-	unsupportedWords = []string{"rollup", "sounds", "member", "xml", "weight_string", "returning", "at", "array", "nulls"}
+	timeoutHintPattern = regexp.MustCompile(`(?is)^/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
 
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
 )
@@ -59,12 +54,7 @@ func (q *Query) TakeTree() (sqlparser.Statement, error) {
 		q.tree = nil
 		return tree, nil
 	}
-	options := sqlparser.ParserOptions{AnsiQuotes: q.Mode.ANSIQuotes, PipesAsConcat: q.Mode.PipesAsConcat}
-	tree, err := sqlparser.ParseWithOptions(context.Background(), q.Text, options)
-	if err != nil {
-		return nil, q.convertParserError(err)
-	}
-	return tree, nil
+	return q.parseWithRepairs()
 }
 
 // ParseQuery parses text that holds exactly one query.
@@ -176,21 +166,6 @@ func (c *cursor) parseExpressionText(text string) *Query {
 		c.fail(newSyntaxError(text, 1))
 	}
 	return query
-}
-
-func (q *Query) convertParserError(err error) error {
-	lexer := NewLexer(q.Text, q.Mode)
-	for token := lexer.Next(); token.Kind != TokenEnd; token = lexer.Next() {
-		if token.Is(":") || slices.ContainsFunc(unsupportedWords, token.Is) {
-			return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[token.Offset:])
-		}
-	}
-	offset := 0
-	if match := parserPositionPattern.FindStringSubmatch(err.Error()); match != nil {
-		position, _ := strconv.Atoi(match[1])
-		offset = max(min(position-1, len(q.Text))-len(match[2]), 0)
-	}
-	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
 }
 
 // HasWildcard reports whether a select list in text has * or table.*.

@@ -1,0 +1,105 @@
+package syntax
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	vitessparser "vitess.io/vitess/go/vt/sqlparser"
+
+	ddlsyntax "github.com/transload/transload/internal/ddl/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// go-mysql-server's parser rejects some valid statements. Those with an equivalent that it accepts are repaired; the others
+// are refused as unsupported, not as a syntax error.
+
+// maxRepairedSize bounds the bytes that are parsed again for one statement.
+const maxRepairedSize = 8 << 20
+
+var (
+	parserPositionPattern = regexp.MustCompile(`at position (\d+)(?: near '(?s:(.*))')?`)
+	compoundUnitPattern   = regexp.MustCompile(`(?i)^(year_month|(day|hour|minute|second)_(hour|minute|second|microsecond))$`)
+
+	// completeParser knows nearly all of MySQL's grammar. It only tells valid statements from invalid ones.
+	completeParser, _ = vitessparser.New(vitessparser.Options{MySQLServerVersion: "8.4.0"}) // fails only for a malformed version
+
+	// unsupportedWords occur in valid statements that neither parser accepts.
+	unsupportedWords = []string{"sounds", "returning", "at", "array"}
+)
+
+func parseText(text string, mode Mode) (sqlparser.Statement, error) {
+	return sqlparser.ParseWithOptions(context.Background(), text, sqlparser.ParserOptions{AnsiQuotes: mode.ANSIQuotes, PipesAsConcat: mode.PipesAsConcat})
+}
+
+// getErrorOffset returns where the token starts at which the parser failed.
+func getErrorOffset(text string, err error) int {
+	match := parserPositionPattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return 0
+	}
+	position, _ := strconv.Atoi(match[1])
+	return max(min(position-1, len(text))-len(match[2]), 0)
+}
+
+// parseWithRepairs parses q.Text, and replaces it by the text that was accepted.
+func (q *Query) parseWithRepairs() (sqlparser.Statement, error) {
+	text := q.Text
+	tree, err := parseText(text, q.Mode)
+	originalError := err
+	for budget, hasProgress := maxRepairedSize, true; err != nil && hasProgress && budget > 0; budget -= len(text) {
+		offset := getErrorOffset(text, err)
+		hasProgress = false
+		for _, candidate := range listRepairs(text, q.Mode, offset) {
+			// A repair counts if less text remains unparsed.
+			repaired, repairError := parseText(candidate, q.Mode)
+			if hasProgress = repairError == nil || len(candidate)-getErrorOffset(candidate, repairError) < len(text)-offset-len("``"); hasProgress {
+				text, tree, err = candidate, repaired, repairError
+				break
+			}
+		}
+	}
+	if err != nil {
+		return nil, q.convertParserError(originalError)
+	}
+	q.Text = text
+	return tree, nil
+}
+
+// listRepairs returns the equivalents of text that change the token at offset, or the one before it.
+func listRepairs(text string, mode Mode, offset int) (candidates []string) {
+	var tokens []Token
+	lexer := NewLexer(text, mode)
+	for token := lexer.Next(); token.Kind != TokenEnd && token.Offset <= offset; token = lexer.Next() {
+		tokens = append(tokens, token)
+	}
+	for _, token := range slices.Backward(tokens[max(len(tokens)-2, 0):]) {
+		// The parser reserves more words than MySQL, and takes the unit of an interval only as an identifier.
+		if token.Kind == TokenWord && (!ddlsyntax.IsReserved(token.Text) || compoundUnitPattern.MatchString(token.Text)) {
+			candidates = append(candidates, text[:token.Offset]+formatQuotedWord(token.Text)+text[token.End():])
+		}
+	}
+	// DELETE FROM t AS a is DELETE a FROM t AS a, if it has no ORDER BY or LIMIT.
+	if len(tokens) >= 4 && len(tokens) <= 6 && tokens[0].Is("delete") && tokens[1].Is("from") {
+		alias := tokens[len(tokens)-1]
+		if c := newCursor(text[alias.End():], mode); alias.Is("as") {
+			alias = c.token
+		}
+		candidates = append(candidates, text[:tokens[0].End()]+" "+alias.Text+text[tokens[0].End():])
+	}
+	return candidates
+}
+
+func (q *Query) convertParserError(err error) error {
+	offset := getErrorOffset(q.Text, err)
+	_, completeError := completeParser.ParseStrictDDL(strings.ReplaceAll(RemoveMarkers(q.Text), "?", "0"))
+	isValid := completeError == nil
+	lexer := NewLexer(q.Text[offset:], q.Mode)
+	if token := lexer.Next(); isValid || slices.ContainsFunc(unsupportedWords, token.Is) {
+		return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[offset:])
+	}
+	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
+}
