@@ -1,7 +1,6 @@
 package mysqlcompat
 
 import (
-	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,6 +34,8 @@ var droppedRules = []string{
 
 // AccessPlanner chooses how tables are read.
 type AccessPlanner interface {
+	// Coster prices the alternatives of a join.
+	memo.Coster
 	// EstimateFilters lowers the row counts that filtered tables report, before joins are ordered. It handles one query
 	// block: the analyzer calls it again for each subquery.
 	EstimateFilters(ctx *sql.Context, node sql.Node) (sql.Node, error)
@@ -51,7 +52,7 @@ type Analyzer struct {
 // NewAnalyzer returns an analyzer for the tables of provider.
 func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, planner AccessPlanner) *Analyzer {
 	a := &Analyzer{Analyzer: analyzer.NewBuilder(provider).AddOverrides(overrides).Build(), isDropped: map[analyzer.RuleId]bool{}}
-	a.Coster = coster{a.Coster}
+	a.Coster = planner
 	for _, batch := range a.Batches {
 		var rules []analyzer.Rule
 		for _, rule := range batch.Rules {
@@ -91,6 +92,9 @@ func (a *Analyzer) Analyze(ctx *sql.Context, node sql.Node, flags *sql.QueryFlag
 		}
 	}
 	node, err := BoundRewriter.RewritePlan(ctx, node)
+	if err == nil && flags.JoinIsSet() && flags.IsSet(sql.QFlagRelSubquery) {
+		node, err = mergeDerivedTables(ctx, node)
+	}
 	for i := 0; i < len(a.Batches) && err == nil; i++ {
 		node, _, err = a.Batches[i].Eval(ctx, a.Analyzer, node, nil, func(id analyzer.RuleId) bool { return !a.isDropped[id] }, flags)
 	}
@@ -98,15 +102,4 @@ func (a *Analyzer) Analyze(ctx *sql.Context, node sql.Node, flags *sql.QueryFlag
 		return nil, err
 	}
 	return ExactRewriter.RewritePlan(ctx, node)
-}
-
-// coster rules out the join algorithms that order or deduplicate values by go-mysql-server's comparison.
-type coster struct{ memo.Coster }
-
-func (c coster) EstimateCost(ctx *sql.Context, relation memo.RelExpr, statistics sql.StatsProvider) (float64, error) {
-	switch relation.(type) {
-	case *memo.MergeJoin, *memo.RangeHeapJoin, *memo.ConcatJoin:
-		return math.MaxFloat32, nil
-	}
-	return c.Coster.EstimateCost(ctx, relation, statistics)
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	goerrors "gopkg.in/src-d/go-errors.v1"
 
 	"github.com/transload/transload/internal/sqlerror"
@@ -16,8 +18,10 @@ var errorNumbers = []struct {
 	kind   *goerrors.Kind
 	number uint16
 }{
+	// The provider reports missing tables itself, so ErrTableNotFound is about the qualifier of a column.
+	{sql.ErrTableNotFound, 1054},
 	{sql.ErrColumnNotFound, 1054}, {sql.ErrTableColumnNotFound, 1054}, {sql.ErrUnknownColumn, 1054},
-	{sql.ErrTableNotFound, 1146}, {sql.ErrDatabaseNotFound, 1049}, {sql.ErrNoDatabaseSelected, 1046},
+	{planbuilder.ErrUnionSchemasDifferentLength, 1222}, {analyzer.ErrOrderByColumnIndex, 1054}, {sql.ErrDatabaseNotFound, 1049}, {sql.ErrNoDatabaseSelected, 1046},
 	{sql.ErrAmbiguousColumnName, 1052}, {sql.ErrAmbiguousColumnOrAliasName, 1052}, {sql.ErrAmbiguousColumnInOrderBy, 1052},
 	{sql.ErrDuplicateAliasOrTable, 1066}, {sql.ErrMisusedAlias, 1054},
 	{sql.ErrSyntaxError, 1064}, {sql.ErrUnsupportedSyntax, 1235}, {sql.ErrUnsupportedFeature, 1235},

@@ -46,18 +46,31 @@ type TreePreparer struct {
 	// ResolveVariable returns the parameter index of a stored program's variable. It may be nil.
 	ResolveVariable func(qualifier, name string) (index int, ok bool)
 	// visit, if not nil, receives each node that is a pointer, after its children.
-	visit func(node any)
-	err   error
-	// These collect, for views, the references that need a default database and the names that do not.
-	unqualifiedTables []*sqlparser.AliasedTableExpr
-	commonTableNames  []string
+	visit                              func(node any)
+	err                                error
+	unqualifiedTables, qualifiedTables []*sqlparser.AliasedTableExpr
+	commonTableNames                   []string
 }
 
 // Prepare modifies tree in place.
 func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
 	p.walk(reflect.ValueOf(tree))
+	for _, table := range p.qualifiedTables {
+		name := table.Expr.(sqlparser.TableName)
+		if slices.ContainsFunc(p.commonTableNames, func(other string) bool { return strings.EqualFold(other, name.Name.String()) }) {
+			if table.As.IsEmpty() {
+				table.As = name.Name
+			}
+			name.Name = sqlparser.NewTableIdent(name.Name.String() + StoredTableSuffix)
+			table.Expr = name
+		}
+	}
 	return p.err
 }
+
+// StoredTableSuffix ends the name in a reference database.name if the statement also has a common table expression of that
+// name, which the binder would prefer. No identifier contains it.
+const StoredTableSuffix = "\x00"
 
 var (
 	expressionType = reflect.TypeFor[sqlparser.Expr]()
@@ -78,6 +91,9 @@ func (p *TreePreparer) walk(value reflect.Value) {
 		}
 	case reflect.Pointer:
 		if !value.IsNil() {
+			if item, ok := value.Interface().(*sqlparser.AliasedExpr); ok {
+				p.nameVariable(item)
+			}
 			p.walk(value.Elem())
 			p.prepareNode(value.Interface())
 		}
@@ -113,6 +129,13 @@ func (p *TreePreparer) replaceColumn(column *sqlparser.ColName) sqlparser.Expr {
 		}
 	}
 	return column
+}
+
+// nameVariable keeps the name of a select item that is a variable, which is about to become a parameter.
+func (p *TreePreparer) nameVariable(item *sqlparser.AliasedExpr) {
+	if column, ok := item.Expr.(*sqlparser.ColName); ok && item.As.IsEmpty() && p.replaceColumn(column) != item.Expr {
+		item.As = column.Name
+	}
 }
 
 func (p *TreePreparer) refuseIf(condition bool, feature string) {
@@ -170,6 +193,8 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.applyIndexHints(node)
 		if name, ok := node.Expr.(sqlparser.TableName); ok && name.DbQualifier.IsEmpty() {
 			p.unqualifiedTables = append(p.unqualifiedTables, node)
+		} else if ok {
+			p.qualifiedTables = append(p.qualifiedTables, node)
 		}
 	case *sqlparser.CommonTableExpr:
 		p.commonTableNames = append(p.commonTableNames, node.As.String())

@@ -1,11 +1,14 @@
 package sqlengine
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -53,15 +56,30 @@ func (s *Session) executeLockTables(ctx *sql.Context, command *syntax.LockTables
 		}
 		locks[i] = txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write}
 	}
+	s.lockedTables = nil
 	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
-	s.hasLockedTables = err == nil
+	if err == nil {
+		s.lockedTables = locks
+	}
 	return err
+}
+
+// checkTableLock refuses a client's write to a table that LOCK TABLES has not locked for writing.
+func (s *Session) checkTableLock(table *catalog.Table) error {
+	lock := txn.TableLock{Database: table.Database, Name: table.Name}
+	switch {
+	case s.lockedTables == nil || len(s.running) > 0 || slices.Contains(s.lockedTables, txn.TableLock{Database: lock.Database, Name: lock.Name, Exclusive: true}):
+		return nil
+	case slices.Contains(s.lockedTables, lock):
+		return sqlerror.New(1099, "Table '%s' was locked with a READ lock and can't be updated", table.Name)
+	}
+	return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", table.Name)
 }
 
 // executeUnlockTables commits only after LOCK TABLES, so that a snapshot opened under the global read lock stays open.
 func (s *Session) executeUnlockTables(ctx *sql.Context) (err error) {
-	if s.hasLockedTables {
-		s.hasLockedTables, err = false, s.ImplicitCommit(ctx)
+	if s.lockedTables != nil {
+		s.lockedTables, err = nil, s.ImplicitCommit(ctx)
 	}
 	s.locks.UnlockTables()
 	return err

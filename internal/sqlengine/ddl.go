@@ -52,7 +52,7 @@ func (s *Session) executeDDL(ctx *sql.Context, f *frame, statement *syntax.DDL) 
 	if classification.Object == ddl.ObjectTable && classification.Select != "" {
 		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
 	}
-	_, err = s.changeSchema(ctx, session, statement.Text, &classification)
+	changed, err := s.changeSchema(ctx, session, statement.Text, &classification)
 	if err != nil || classification.Object != ddl.ObjectDatabase {
 		return Result{}, err
 	}
@@ -60,7 +60,7 @@ func (s *Session) executeDDL(ctx *sql.Context, f *frame, statement *syntax.DDL) 
 		if classification.Targets[0].Database == s.database {
 			s.SetCurrentDatabase("")
 		}
-		return Result{}, nil
+		return Result{AffectedRows: uint64(len(changed.Change.DropTables))}, nil
 	}
 	return Result{AffectedRows: 1}, nil
 }

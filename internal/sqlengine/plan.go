@@ -27,6 +27,8 @@ const statisticsPlanLifetime = 2 * time.Second
 type binding struct {
 	usesCatalog bool
 	viewCount   int
+	// queries holds the statement and the views that it has expanded so far.
+	queries []*syntax.Query
 	// table, if set, is what every table name resolves to.
 	table *catalog.Table
 	// references lists the names resolved so far, and openViews the views that are being expanded.
@@ -164,6 +166,7 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 	}
 	binder := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil)
 	binder.SetBindingsWithExpr(bindings)
+	s.binding.queries = []*syntax.Query{target.query}
 	defer func() { s.binding.viewCount = 0 }()
 	bound, flags, err := binder.BindOnly(tree, target.query.Text, nil)
 	if err == nil {
@@ -211,7 +214,7 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 }
 
 func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
-	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: flags}
+	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: flags, IgnoresDeleteErrors: built.query.IgnoresErrors}
 	built.write, err = planner.Plan(ctx, bound)
 	built.trees, built.targets, built.isReusable = planner.Plans, planner.Targets, !planner.IsStateful
 	return err

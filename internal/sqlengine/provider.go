@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -104,7 +105,7 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 }
 
 func (d database) getTable(ctx *sql.Context, name string, options mysqlcompat.TableOptions) (sql.Table, bool, error) {
-	session := getSession(ctx)
+	session, name := getSession(ctx), strings.TrimSuffix(name, mysqlcompat.StoredTableSuffix)
 	definition := session.binding.table
 	if definition == nil {
 		schema, err := session.getCatalog(ctx)
@@ -121,15 +122,35 @@ func (d database) getTable(ctx *sql.Context, name string, options mysqlcompat.Ta
 			return nil, false, err
 		}
 	}
-	table, err := session.engine.planner.NewTable(definition, options)
+	hidden, err := session.binding.listHiddenColumns(definition)
+	if err != nil {
+		return nil, false, err
+	}
+	table, err := session.engine.planner.NewTable(definition, options, hidden)
 	return table, err == nil, err
+}
+
+// listHiddenColumns returns the invisible columns that the statement does not name. The binder expands * to every column that
+// it can resolve, so it cannot have both.
+func (b *binding) listHiddenColumns(table *catalog.Table) (positions []int, err error) {
+	for i := range table.Columns {
+		column := &table.Columns[i]
+		switch {
+		case !column.Invisible:
+		case !slices.ContainsFunc(b.queries, func(query *syntax.Query) bool { return syntax.MentionsName(query.Text, column.Name, query.Mode) }):
+			positions = append(positions, i)
+		case slices.ContainsFunc(b.queries, func(query *syntax.Query) bool { return syntax.HasWildcard(query.Text, query.Mode) }):
+			return nil, sqlerror.NewUnsupported("* together with the invisible column %s", column.Name)
+		}
+	}
+	return positions, nil
 }
 
 func (database) GetTableNames(*sql.Context) ([]string, error)          { return nil, nil }
 func (database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) { return nil, nil }
 
 func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
-	session := getSession(ctx)
+	session, name := getSession(ctx), strings.TrimSuffix(name, mysqlcompat.StoredTableSuffix)
 	if session.binding.table != nil {
 		return sql.ViewDefinition{}, false, nil
 	}
@@ -149,6 +170,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefi
 	if err != nil {
 		return sql.ViewDefinition{}, false, err
 	}
+	session.binding.queries = append(session.binding.queries, query)
 	text := "CREATE VIEW " + catalog.QuoteIdentifier(name)
 	if view.DefaultDatabase != "" {
 		text = "CREATE VIEW " + catalog.QuoteIdentifier(view.DefaultDatabase) + "." + catalog.QuoteIdentifier(name)

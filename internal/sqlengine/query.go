@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -65,6 +66,9 @@ func (s *Session) executeQuery(ctx *sql.Context, f *frame, query *syntax.Query) 
 
 func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error) {
 	for _, table := range planned.targets {
+		if err := s.checkTableLock(table); err != nil {
+			return Result{}, err
+		}
 		if slices.Contains(s.writtenTables, table) {
 			return Result{}, sqlerror.New(1442, "Can't update table '%s' in stored function/trigger because it is already used by "+
 				"statement which invoked this stored function/trigger.", table.Name)
@@ -140,14 +144,14 @@ func (s *Session) selectInto(ctx *sql.Context, f *frame, query *syntax.Query) (R
 		values = toTypedValues(row, schema)
 		return nil
 	})
-	if err != nil {
+	if values == nil {
+		if err == nil {
+			mysqlcompat.Warn(ctx, errNoData)
+		}
 		return Result{}, err
 	}
-	if values == nil {
-		mysqlcompat.Warn(ctx, errNoData)
-		return Result{}, nil
-	}
-	return Result{AffectedRows: 1}, s.assignAll(ctx, f, query.Into, values)
+	// As in MySQL, the first row is assigned even if a second one fails the statement.
+	return Result{AffectedRows: 1}, cmp.Or(s.assignAll(ctx, f, query.Into, values), err)
 }
 
 // sendRows streams the result of a query. The columns are sent with the first row, so that an early error replaces them.

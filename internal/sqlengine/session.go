@@ -53,8 +53,8 @@ type Session struct {
 	diagnostics   diagnostics
 	stateVersion  uint64
 
-	locks           *txn.Session
-	hasLockedTables bool
+	locks        *txn.Session
+	lockedTables []txn.TableLock
 	transactionState
 
 	values  mysqlcompat.State

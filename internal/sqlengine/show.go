@@ -111,6 +111,9 @@ func (s *Session) findListed(ctx *sql.Context, name syntax.Name) (_ syntax.Name,
 
 func (q showQuery) format(show *syntax.Show, databaseName string) string {
 	quoteName := func(name string) string {
+		if show.Like != "" && (name == "Tables_in_" || name == "Database") {
+			name += " (" + show.Like[1:len(show.Like)-1] + ")"
+		}
 		return catalog.QuoteIdentifier(strings.Replace(name, "Tables_in_", "Tables_in_"+databaseName, 1))
 	}
 	var columns []string

@@ -113,6 +113,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 	sqlContext := s.NewContext(ctx)
 	err = s.runRecovering(func() (err error) {
 		if err := s.locks.Err(); err != nil {
+			s.lockedTables = nil
 			return err
 		}
 		if len(parameters) != statement.ParameterCount {

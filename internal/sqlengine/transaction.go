@@ -196,7 +196,7 @@ func (s *Session) executeBegin(ctx *sql.Context, command *syntax.Begin) error {
 		return err
 	}
 	s.locks.ReleaseTableLocks()
-	s.hasLockedTables = false
+	s.lockedTables = nil
 	if command.ReadOnly || command.ReadWrite {
 		s.next.ReadOnly = &command.ReadOnly
 	}

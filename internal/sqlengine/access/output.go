@@ -31,7 +31,7 @@ func FindOrigins(ctx *sql.Context, query sql.Node) []Origin {
 	origins := make([]Origin, len(query.Schema(ctx)))
 	for {
 		switch node := query.(type) {
-		case *plan.Limit, *plan.Offset, *plan.Distinct, *plan.Sort:
+		case *plan.Limit, *plan.Offset, *plan.Distinct, *plan.Sort, *plan.SubqueryAlias:
 			query = node.Children()[0]
 			continue
 		case *plan.Project:

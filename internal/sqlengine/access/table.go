@@ -93,13 +93,16 @@ func NewSchema(definition *catalog.Table) sql.Schema {
 	return schema
 }
 
-// NewTable returns a reference to a table.
-func (p *Planner) NewTable(definition *catalog.Table, options mysqlcompat.TableOptions) (*Table, error) {
+// NewTable returns a reference to a table. The columns at hiddenPositions get names that * and SQL text do not match.
+func (p *Planner) NewTable(definition *catalog.Table, options mysqlcompat.TableOptions, hiddenPositions []int) (*Table, error) {
 	schema := NewSchema(definition)
 	for _, name := range slices.Concat(options.OnlyIndexes, options.IgnoredIndexes) {
 		if !slices.ContainsFunc(definition.ListUserIndexes(), func(index *catalog.Index) bool { return strings.EqualFold(index.Name, name) }) {
 			return nil, sqlerror.New(1176, "Key '%s' doesn't exist in table '%s'", name, definition.Name)
 		}
+	}
+	for _, position := range hiddenPositions {
+		schema[position].Name = sql.HiddenSystemColumnPrefix + "!" + schema[position].Name
 	}
 	if options.IsTarget {
 		schema = append(schema, &sql.Column{Name: StoredRowColumn, Type: types.LongBlob, Nullable: true, HiddenSystem: true,

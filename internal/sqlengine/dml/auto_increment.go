@@ -23,7 +23,8 @@ type sequence struct {
 	// last is the largest value that the statement has used, and limit the largest that it has reserved.
 	last, limit uint64
 	// nextCount is the size of the next reservation.
-	nextCount uint64
+	nextCount        uint64
+	reservationCount int
 }
 
 // getNextValue returns the first value above last of the series offset + N * increment.
@@ -55,7 +56,8 @@ func (s *sequence) fill(ctx *sql.Context, w *Writer, row rowcodec.Row) (generate
 		if err != nil {
 			return 0, err
 		}
-		s.nextCount = min(2*s.nextCount, maxReservedValues)
+		s.reservationCount++
+		s.nextCount = min(uint64(1)<<min(s.reservationCount, 16), maxReservedValues)
 	}
 	if generated == math.MaxUint64 {
 		return 0, sqlerror.New(1467, "Failed to read auto-increment value from storage engine")

@@ -50,6 +50,8 @@ type insertion struct {
 	duplicateCount int
 	// isAssigned marks the columns for which the current row has a value.
 	isAssigned []bool
+	// isLenient is whether NULL for a NOT NULL column is a warning. A BEFORE trigger may still replace it.
+	isLenient, hasBeforeTrigger bool
 }
 
 // IgnoresErrors implements Statement.
@@ -60,6 +62,10 @@ func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error
 	writer.ignoresErrors = i.Ignores
 	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
 	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), nextCount: uint64(max(i.Source.GetRowCount(), 1))}
+	run.isLenient = i.Ignores || !writer.isStrict(ctx) && i.Source.GetRowCount() != 1
+	run.hasBeforeTrigger = slices.ContainsFunc(writer.Catalog.Triggers(i.Table), func(trigger *catalog.Object) bool {
+		return trigger.Timing == "BEFORE" && trigger.Event == "INSERT"
+	})
 	if run.rules, err = writer.Host.GetRules(ctx, i.Table); err != nil {
 		return Outcome{}, err
 	}
@@ -90,6 +96,9 @@ func (r *insertion) buildRow(ctx *sql.Context, inputs []Input) (row rowcodec.Row
 		}
 		if row[position], err = r.writer.store(ctx, r.Table, position, input.Value, input.Type); err != nil {
 			return nil, err
+		}
+		if column := &r.Table.Columns[position]; row[position] == nil && !column.Nullable && !column.AutoIncrement && !r.isLenient && !r.hasBeforeTrigger {
+			return nil, newNullError(column)
 		}
 	}
 	// A default expression may refer to any column with a constant default, so those come first.
@@ -125,8 +134,7 @@ func (r *insertion) insertRow(ctx *sql.Context, inputs []Input) error {
 			return err
 		}
 	}
-	isLenient := r.Ignores || !r.writer.isStrict(ctx) && r.Source.GetRowCount() != 1
-	if err := r.writer.validateRow(ctx, r.rules, row, isLenient); err != nil {
+	if err := r.writer.validateRow(ctx, r.rules, row, r.isLenient); err != nil {
 		return err
 	}
 	isInserted, err := r.storeRow(ctx, row)
@@ -205,7 +213,7 @@ func (r *insertion) updateDuplicate(ctx *sql.Context, primaryKey []byte, existin
 	if err != nil {
 		return err
 	}
-	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned)
+	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned, r.isLenient)
 	if isChanged && err == nil {
 		r.duplicateCount++
 		r.countRows(2, updated)

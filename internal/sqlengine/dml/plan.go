@@ -19,6 +19,8 @@ import (
 type Planner struct {
 	Analyzer *mysqlcompat.Analyzer
 	Flags    *sql.QueryFlags
+	// IgnoresDeleteErrors is DELETE IGNORE, which the binder does not know.
+	IgnoresDeleteErrors bool
 	// Plans collects the analyzed trees of the statement, for EXPLAIN.
 	Plans []sql.Node
 	// Targets collects the tables that the statement changes.
@@ -36,7 +38,7 @@ func (p *Planner) Plan(ctx *sql.Context, bound sql.Node) (Statement, error) {
 		source := bound.Child.(*plan.UpdateSource)
 		return p.planRowChange(ctx, source.Child, source.UpdateExprs.ExplicitUpdateExprs(), bound.Ignore)
 	case *plan.DeleteFrom:
-		return p.planRowChange(ctx, bound.Child, nil, false)
+		return p.planRowChange(ctx, bound.Child, nil, p.IgnoresDeleteErrors)
 	}
 	return nil, nil
 }

@@ -133,5 +133,5 @@ func (c *rowChange) changeRow(ctx *sql.Context, w *Writer, current *target, row 
 	if err != nil {
 		return false, err
 	}
-	return w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned)
+	return w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned, !w.isStrict(ctx))
 }

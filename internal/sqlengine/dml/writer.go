@@ -101,7 +101,7 @@ func (w *Writer) validateRow(ctx *sql.Context, rules *Rules, row rowcodec.Row, i
 	}
 	for i := range row {
 		if column := &rules.table.Columns[i]; row[i] == nil && !column.Nullable {
-			problem := sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
+			problem := newNullError(column)
 			if !isLenient {
 				return problem
 			}
@@ -110,6 +110,10 @@ func (w *Writer) validateRow(ctx *sql.Context, rules *Rules, row rowcodec.Row, i
 		}
 	}
 	return rules.checkConstraints(ctx, row)
+}
+
+func newNullError(column *catalog.Column) *sqlerror.Error {
+	return sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
 }
 
 // updateRow applies a changed row and its referential actions.
@@ -124,7 +128,8 @@ func (w *Writer) updateRow(ctx *sql.Context, table *catalog.Table, primaryKey []
 }
 
 // modifyRow completes and writes a row that UPDATE or ON DUPLICATE KEY UPDATE has assigned, and reports whether it changed.
-func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, before, after rowcodec.Row, assigned []int) (bool, error) {
+func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, before, after rowcodec.Row, assigned []int,
+	isLenient bool) (bool, error) {
 	table := rules.table
 	if err := w.fireTriggers(ctx, table, "BEFORE", "UPDATE", before, after); err != nil {
 		return false, err
@@ -136,7 +141,7 @@ func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, be
 				after[i] = mysqlcompat.GetCurrentTimestamp(ctx, &table.Columns[i].Type)
 			}
 		}
-		if err := w.validateRow(ctx, rules, after, !w.isStrict(ctx)); err != nil {
+		if err := w.validateRow(ctx, rules, after, isLenient); err != nil {
 			return false, err
 		}
 		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // go-mysql-server's parser lacks ANY and ALL, and drops the keyword of DATE '...'. It receives calls of functions with
@@ -29,7 +30,7 @@ var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`
 
 func formatQuotedWord(word string) string { return "`" + word + "`" + quoteMarker }
 
-func formatMarkerStart(marker string, keyword Token) string {
+func formatMarkerStart(marker string, keyword sqllexer.Token) string {
 	return "`" + marker + "`(/*" + hex.EncodeToString([]byte(keyword.Text)) + "*/"
 }
 
@@ -53,7 +54,7 @@ type markerWriter struct {
 }
 
 // visit is called with each token of the query once c has passed it. previous is the token before it.
-func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token Token) {
+func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token sqllexer.Token) {
 	switch {
 	case token.Is("("):
 		m.depth++
@@ -62,12 +63,12 @@ func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token Token)
 			m.openDepths = m.openDepths[:len(m.openDepths)-1]
 			text.replace(token, token, ")"+markerEnd)
 		}
-	case token.Kind != TokenWord:
-	case c.token.Kind == TokenString && (token.Is("date") || token.Is("time") || token.Is("timestamp")):
+	case token.Kind != sqllexer.Word:
+	case c.Token.Kind == sqllexer.String && (token.Is("date") || token.Is("time") || token.Is("timestamp")):
 		text.replace(token, token, formatMarkerStart("!"+strings.ToLower(token.Text), token))
-		literal := c.advance()
+		literal := c.Advance()
 		text.replace(literal, literal, literal.Text+markerEnd)
-	case c.token.Is("(") && (token.Is("any") || token.Is("some") || token.Is("all")) && strings.ContainsAny(previous.Text, "<=>") && len(previous.Text) <= 2:
+	case c.Token.Is("(") && (token.Is("any") || token.Is("some") || token.Is("all")) && strings.ContainsAny(previous.Text, "<=>") && len(previous.Text) <= 2:
 		marker := AnyMarker
 		if token.Is("all") {
 			marker = AllMarker

@@ -1,6 +1,9 @@
 package syntax
 
-import "github.com/transload/transload/internal/sqlerror"
+import (
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
+)
 
 const (
 	// MaxParenthesisDepth bounds nested parentheses.
@@ -21,8 +24,8 @@ func checkNesting(text string, mode Mode) error {
 		isTableList bool
 	}
 	levels, length := []level{{}}, 0
-	lexer := NewLexer(text, mode)
-	for token := lexer.Next(); token.Kind != TokenEnd; token = lexer.Next() {
+	lexer := sqllexer.NewLexer(text, mode.Mode)
+	for token := lexer.Next(); token.Kind != sqllexer.End; token = lexer.Next() {
 		current := &levels[len(levels)-1]
 		switch length++; {
 		case token.Is("("):

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // Statement is the first statement of a text.
@@ -16,22 +17,22 @@ type Statement struct {
 // Parse parses the first statement of text. It returns the text after the statement's semicolon, or "" if that has no tokens.
 func Parse(text string, mode Mode) (Statement, string, error) {
 	c := newCursor(text, mode)
-	if c.err == nil && strings.Trim(text, " \t\r\n;") == "" {
+	if c.Err() == nil && strings.Trim(text, " \t\r\n;") == "" {
 		return Statement{}, "", sqlerror.New(1065, "Query was empty")
 	}
 	parsed := c.parseCommand()
-	if !c.isAtStatementEnd() {
-		c.failSyntax()
+	if !c.IsAtEnd() {
+		c.FailSyntax()
 	}
-	if c.err != nil {
-		return Statement{}, "", c.err
+	if c.Err() != nil {
+		return Statement{}, "", c.Err()
 	}
-	statement := Statement{Command: parsed, Text: strings.TrimSpace(text[:c.token.Offset]), ParameterCount: c.parameterCount}
-	remainder := text[c.token.End():]
-	for c.token.Is(";") {
-		c.token = c.lexer.Next()
+	statement := Statement{Command: parsed, Text: strings.TrimSpace(text[:c.Token.Offset]), ParameterCount: c.parameterCount}
+	remainder := text[c.Token.EndOffset():]
+	for c.Token.Is(";") {
+		c.Advance()
 	}
-	if c.token.Kind == TokenEnd {
+	if c.Token.Kind == sqllexer.End && c.Err() == nil {
 		remainder = ""
 	}
 	return statement, remainder, nil
@@ -39,58 +40,58 @@ func Parse(text string, mode Mode) (Statement, string, error) {
 
 func (c *cursor) parseCommand() Command {
 	switch {
-	case c.isAtStatementEnd():
+	case c.IsAtEnd():
 		return &Empty{}
-	case c.accept("begin"):
-		c.accept("work")
+	case c.Accept("begin"):
+		c.Accept("work")
 		return &Begin{}
-	case c.accept("start", "transaction"):
+	case c.Accept("start", "transaction"):
 		return c.parseTransactionOptions()
-	case c.accept("savepoint"):
+	case c.Accept("savepoint"):
 		return &Savepoint{Operation: SavepointCreate, Name: c.parseLowercaseIdentifier()}
-	case c.accept("release", "savepoint"):
+	case c.Accept("release", "savepoint"):
 		return &Savepoint{Operation: SavepointRelease, Name: c.parseLowercaseIdentifier()}
-	case c.accept("rollback", "to"), c.accept("rollback", "work", "to"):
-		c.accept("savepoint")
+	case c.Accept("rollback", "to"), c.Accept("rollback", "work", "to"):
+		c.Accept("savepoint")
 		return &Savepoint{Operation: SavepointRollback, Name: c.parseLowercaseIdentifier()}
-	case c.isAtAny("commit", "rollback"):
+	case c.IsAt("commit", "rollback"):
 		return c.parseEndTransaction()
-	case c.accept("use"):
+	case c.Accept("use"):
 		return &Use{Database: c.parseIdentifier()}
-	case c.accept("call"):
+	case c.Accept("call"):
 		return c.parseCall()
-	case c.accept("prepare"):
+	case c.Accept("prepare"):
 		prepare := &Prepare{Name: c.parseLowercaseIdentifier()}
-		c.expect("from")
+		c.Expect("from")
 		prepare.Text = c.parseExpressionUntil()
 		return prepare
-	case c.accept("execute"):
+	case c.Accept("execute"):
 		execute := &Execute{Name: c.parseLowercaseIdentifier()}
-		if c.accept("using") {
+		if c.Accept("using") {
 			execute.Arguments = parseList(c, func() Variable { return c.parseVariable(ScopeBare) })
 		}
 		return execute
-	case c.accept("deallocate", "prepare"), c.accept("drop", "prepare"):
+	case c.Accept("deallocate", "prepare"), c.Accept("drop", "prepare"):
 		return &Deallocate{Name: c.parseLowercaseIdentifier()}
-	case c.accept("set"):
+	case c.Accept("set"):
 		return c.parseSet()
-	case c.isAtAny("create", "alter", "drop", "rename", "truncate"):
+	case c.IsAt("create", "alter", "drop", "rename", "truncate"):
 		return c.parseDDL()
-	case c.accept("lock", "tables"), c.accept("lock", "table"):
+	case c.Accept("lock", "tables"), c.Accept("lock", "table"):
 		return &LockTables{Locks: parseList(c, c.parseTableLock)}
-	case c.accept("unlock", "tables"), c.accept("unlock", "table"):
+	case c.Accept("unlock", "tables"), c.Accept("unlock", "table"):
 		return &UnlockTables{}
-	case c.accept("flush"):
+	case c.Accept("flush"):
 		return c.parseFlush()
-	case c.isAtAny("signal", "resignal"):
+	case c.IsAt("signal", "resignal"):
 		return c.parseSignal()
-	case c.isAtAny("show", "describe", "desc", "explain"):
+	case c.IsAt("show", "describe", "desc", "explain"):
 		return c.parseShow()
-	case c.isAtAny("analyze", "optimize", "check"):
+	case c.IsAt("analyze", "optimize", "check"):
 		return c.parseMaintenance()
-	case c.isAtAny("xa", "handler", "checksum", "repair", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
+	case c.IsAt("xa", "handler", "checksum", "repair", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
 		"cache", "clone", "import", "help", "get", "lock", "unlock", "restart", "shutdown"):
-		c.fail(sqlerror.NewUnsupported("%s", strings.ToUpper(strings.TrimSpace(c.token.Text+" "+c.peek().Text))))
+		c.Fail(sqlerror.NewUnsupported("%s", strings.ToUpper(strings.TrimSpace(c.Token.Text+" "+c.Peek().Text))))
 		return nil
 	}
 	return c.parseQuery()
@@ -98,33 +99,33 @@ func (c *cursor) parseCommand() Command {
 
 func (c *cursor) parseCall() Command {
 	call := &Call{Procedure: c.parseName()}
-	if c.accept("(", ")") || !c.accept("(") {
+	if c.Accept("(", ")") || !c.Accept("(") {
 		return call
 	}
 	call.Arguments = parseList(c, func() Argument {
 		var argument Argument
-		if ahead := *c; ahead.token.Kind != TokenString {
-			if variable := ahead.parseVariable(ScopeBare); ahead.isAtAny(",", ")") {
+		if ahead := *c; ahead.Token.Kind != sqllexer.String {
+			if variable := ahead.parseVariable(ScopeBare); ahead.IsAt(",", ")") {
 				argument.Variable = &variable
 			}
 		}
 		argument.Value = c.parseExpressionUntil(",", ")")
 		return argument
 	})
-	c.expect(")")
+	c.Expect(")")
 	return call
 }
 
 func (c *cursor) parseTransactionOptions() Command {
 	begin := &Begin{}
-	for hasOption := !c.isAtStatementEnd(); hasOption; hasOption = c.accept(",") {
+	for hasOption := !c.IsAtEnd(); hasOption; hasOption = c.Accept(",") {
 		switch {
-		case !begin.ReadWrite && c.accept("read", "only"):
+		case !begin.ReadWrite && c.Accept("read", "only"):
 			begin.ReadOnly = true
-		case !begin.ReadOnly && c.accept("read", "write"):
+		case !begin.ReadOnly && c.Accept("read", "write"):
 			begin.ReadWrite = true
 		default:
-			c.expect("with", "consistent", "snapshot")
+			c.Expect("with", "consistent", "snapshot")
 			begin.ConsistentSnapshot = true
 		}
 	}
@@ -132,61 +133,63 @@ func (c *cursor) parseTransactionOptions() Command {
 }
 
 func (c *cursor) parseEndTransaction() Command {
-	end := &EndTransaction{Commit: c.advance().Is("commit")}
-	c.accept("work")
-	end.Chain = c.accept("and", "chain")
-	c.accept("and", "no", "chain")
-	c.accept("no", "release")
-	if c.token.Is("release") {
-		c.fail(sqlerror.NewUnsupported("COMMIT or ROLLBACK with RELEASE"))
+	end := &EndTransaction{Commit: c.Advance().Is("commit")}
+	c.Accept("work")
+	end.Chain = c.Accept("and", "chain")
+	c.Accept("and", "no", "chain")
+	c.Accept("no", "release")
+	if c.Token.Is("release") {
+		c.Fail(sqlerror.NewUnsupported("COMMIT or ROLLBACK with RELEASE"))
 	}
 	return end
 }
 
 // parseDDL finds the end of a schema change. Only the body of a stored program can contain a semicolon.
 func (c *cursor) parseDDL() Command {
-	first := c.token
+	start := c.Cursor
 	if c.isAtProgramDefinition() {
-		c.parseProgramDefinition()
+		if program := c.parseProgramDefinition(); c.Err() == nil && program.Validate() != nil {
+			c.Fail(program.Validate())
+		}
 	} else {
 		c.skipUntil()
 	}
-	text := c.getTextSince(first)
-	if err := checkNesting(text, c.lexer.mode); err != nil {
-		c.fail(err)
+	text := c.GetTextSince(start)
+	if err := checkNesting(text, c.mode); err != nil {
+		c.Fail(err)
 	}
 	return &DDL{Text: text}
 }
 
 func (c *cursor) parseTableLock() TableLock {
 	lock := TableLock{Table: c.parseName()}
-	if c.accept("as") || !c.isAtAny("read", "write", "low_priority") {
+	if c.Accept("as") || !c.IsAt("read", "write", "low_priority") {
 		c.parseIdentifier()
 	}
-	if c.accept("read") {
-		c.accept("local")
+	if c.Accept("read") {
+		c.Accept("local")
 		return lock
 	}
-	c.accept("low_priority")
-	c.expect("write")
+	c.Accept("low_priority")
+	c.Expect("write")
 	lock.Write = true
 	return lock
 }
 
 func (c *cursor) parseFlush() Command {
-	_ = c.accept("local") || c.accept("no_write_to_binlog")
-	if !c.accept("tables") && !c.accept("table") {
-		if !c.isAtAny("privileges", "status", "hosts", "user_resources", "optimizer_costs") {
-			c.fail(sqlerror.NewUnsupported("FLUSH %s", strings.ToUpper(c.skipUntil())))
+	_ = c.Accept("local") || c.Accept("no_write_to_binlog")
+	if !c.Accept("tables") && !c.Accept("table") {
+		if !c.IsAt("privileges", "status", "hosts", "user_resources", "optimizer_costs") {
+			c.Fail(sqlerror.NewUnsupported("FLUSH %s", strings.ToUpper(c.skipUntil())))
 		}
-		c.advance()
+		c.Advance()
 		return &Flush{}
 	}
 	var locks []TableLock
-	if !c.isAtStatementEnd() && !c.token.Is("with") {
+	if !c.IsAtEnd() && !c.Token.Is("with") {
 		locks = parseList(c, func() TableLock { return TableLock{Table: c.parseName()} })
 	}
-	readLock := c.accept("with", "read", "lock")
+	readLock := c.Accept("with", "read", "lock")
 	if readLock && locks != nil {
 		return &LockTables{Locks: locks}
 	}
@@ -194,14 +197,14 @@ func (c *cursor) parseFlush() Command {
 }
 
 func (c *cursor) parseMaintenance() Command {
-	maintenance := &Maintenance{Operation: strings.ToLower(c.advance().Text)}
-	_ = c.accept("local") || c.accept("no_write_to_binlog")
-	if !c.accept("tables") {
-		c.expect("table")
+	maintenance := &Maintenance{Operation: strings.ToLower(c.Advance().Text)}
+	_ = c.Accept("local") || c.Accept("no_write_to_binlog")
+	if !c.Accept("tables") {
+		c.Expect("table")
 	}
 	maintenance.Tables = parseList(c, c.parseName)
-	if !c.isAtStatementEnd() {
-		c.fail(sqlerror.NewUnsupported("%s TABLE with options", strings.ToUpper(maintenance.Operation)))
+	if !c.IsAtEnd() {
+		c.Fail(sqlerror.NewUnsupported("%s TABLE with options", strings.ToUpper(maintenance.Operation)))
 	}
 	return maintenance
 }

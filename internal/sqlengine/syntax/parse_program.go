@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const maxBlockDepth = 128
@@ -13,65 +14,65 @@ const maxBlockDepth = 128
 func ParseProgram(text string, mode Mode) (*Program, error) {
 	c := newCursor(text, mode)
 	program := c.parseProgramDefinition()
-	return program, c.err
+	return program, c.Err()
 }
 
 func (c *cursor) skipCreateAndDefiner() {
-	c.expect("create")
-	if c.accept("definer", "=") {
+	c.Expect("create")
+	if c.Accept("definer", "=") {
 		c.skipUntil("procedure", "function", "trigger", "event", "view", "sql")
 	}
 }
 
 func (c *cursor) isAtProgramDefinition() bool {
-	if !c.token.Is("create") {
+	if !c.Token.Is("create") {
 		return false
 	}
 	ahead := *c
 	ahead.skipCreateAndDefiner()
-	return ahead.isAtAny("procedure", "function", "trigger", "event")
+	return ahead.IsAt("procedure", "function", "trigger", "event")
 }
 
 func (c *cursor) parseProgramDefinition() *Program {
 	c.skipCreateAndDefiner()
 	program := &Program{DataAccess: "CONTAINS SQL"}
-	kind := c.advance()
-	c.accept("if", "not", "exists")
+	kind := c.Advance()
+	c.Accept("if", "not", "exists")
 	c.parseName()
 	switch {
 	case kind.Is("event"):
 		c.skipUntil("do")
-		c.expect("do")
+		c.Expect("do")
 	case kind.Is("trigger"):
 		c.skipUntil("for")
-		c.expect("for", "each", "row")
-		if c.accept("follows") || c.accept("precedes") {
+		c.Expect("for", "each", "row")
+		if c.Accept("follows") || c.Accept("precedes") {
 			c.parseIdentifierOrString()
 		}
 	default:
-		c.expect("(")
-		if !c.token.Is(")") {
+		c.Expect("(")
+		if !c.Token.Is(")") {
 			program.Parameters = parseList(c, c.parseParameter)
 		}
-		c.expect(")")
+		c.Expect(")")
 		if kind.Is("function") {
-			c.expect("returns")
+			c.Expect("returns")
 			program.ReturnType = c.parseType()
 		}
 		c.parseCharacteristics(program)
 	}
-	first := c.token
+	start := c.Cursor
 	program.Body = c.parseProgramStatement()
-	program.BodyText = c.getTextSince(first)
+	program.BodyText = c.GetTextSince(start)
 	return program
 }
 
 func (c *cursor) parseLowercaseIdentifier() string { return strings.ToLower(c.parseIdentifier()) }
 
 func (c *cursor) parseParameter() Parameter {
-	parameter := Parameter{In: !c.token.Is("out"), Out: c.isAtAny("out", "inout")}
-	if c.isAtAny("in", "out", "inout") {
-		c.advance()
+	parameter := Parameter{In: !c.Token.Is("out"), Out: c.IsAt("out", "inout")}
+	if c.IsAt("in", "out", "inout") {
+		c.Advance()
 	}
 	parameter.Name, parameter.Type = c.parseLowercaseIdentifier(), c.parseType()
 	return parameter
@@ -79,34 +80,34 @@ func (c *cursor) parseParameter() Parameter {
 
 // parseType returns the text of a data type.
 func (c *cursor) parseType() string {
-	first := c.token
+	start := c.Cursor
 	for c.parseIdentifier(); ; {
 		switch {
-		case c.accept("("):
+		case c.Accept("("):
 			c.skipUntil(")")
-			c.expect(")")
-		case c.accept("character", "set"), c.accept("charset"), c.accept("collate"):
+			c.Expect(")")
+		case c.Accept("character", "set"), c.Accept("charset"), c.Accept("collate"):
 			c.parseIdentifierOrString()
-		case c.isAtAny("unsigned", "signed", "zerofill", "binary", "precision", "varying", "char", "varchar", "ascii", "unicode"):
-			c.advance()
+		case c.IsAt("unsigned", "signed", "zerofill", "binary", "precision", "varying", "char", "varchar", "ascii", "unicode"):
+			c.Advance()
 		default:
-			return c.getTextSince(first)
+			return c.GetTextSince(start)
 		}
 	}
 }
 
 func (c *cursor) parseCharacteristics(program *Program) {
 	for {
-		first := c.token
+		start := c.Cursor
 		switch {
-		case c.accept("comment"):
+		case c.Accept("comment"):
 			program.Comment = c.parseIdentifierOrString()
-		case c.accept("deterministic"):
+		case c.Accept("deterministic"):
 			program.IsDeterministic = true
-		case c.accept("contains", "sql"), c.accept("no", "sql"), c.accept("reads", "sql", "data"), c.accept("modifies", "sql", "data"):
-			program.DataAccess = strings.ToUpper(strings.Join(strings.Fields(c.getTextSince(first)), " "))
-		case c.accept("language", "sql"), c.accept("not", "deterministic"),
-			c.accept("sql", "security", "definer"), c.accept("sql", "security", "invoker"):
+		case c.Accept("contains", "sql"), c.Accept("no", "sql"), c.Accept("reads", "sql", "data"), c.Accept("modifies", "sql", "data"):
+			program.DataAccess = strings.ToUpper(strings.Join(strings.Fields(c.GetTextSince(start)), " "))
+		case c.Accept("language", "sql"), c.Accept("not", "deterministic"),
+			c.Accept("sql", "security", "definer"), c.Accept("sql", "security", "invoker"):
 		default:
 			return
 		}
@@ -115,33 +116,33 @@ func (c *cursor) parseCharacteristics(program *Program) {
 
 func (c *cursor) parseProgramStatement() Command {
 	if c.blockDepth++; c.blockDepth > maxBlockDepth {
-		c.fail(sqlerror.New(1436, "Thread stack overrun: the program exceeds %d nested statements", maxBlockDepth))
+		c.Fail(sqlerror.New(1436, "Thread stack overrun: the program exceeds %d nested statements", maxBlockDepth))
 	}
 	defer func() { c.blockDepth-- }()
 	label := ""
-	if c.peek().Is(":") {
+	if c.Peek().Is(":") {
 		label = c.parseLowercaseIdentifier()
-		c.expect(":")
+		c.Expect(":")
 	}
 	switch {
-	case c.accept("begin"):
+	case c.Accept("begin"):
 		block := &Block{Label: label, Statements: c.parseStatementList()}
 		c.parseEnd(label)
 		return block
-	case c.isAtAny("loop", "while", "repeat"):
+	case c.IsAt("loop", "while", "repeat"):
 		return c.parseLoop(label)
-	case c.isAtAny("if", "case"):
+	case c.IsAt("if", "case"):
 		return c.parseConditional()
-	case c.accept("declare"):
+	case c.Accept("declare"):
 		return c.parseDeclaration()
-	case c.isAtAny("leave", "iterate"):
-		return &Jump{Iterates: c.advance().Is("iterate"), Label: c.parseLowercaseIdentifier()}
-	case c.accept("return"):
+	case c.IsAt("leave", "iterate"):
+		return &Jump{Iterates: c.Advance().Is("iterate"), Label: c.parseLowercaseIdentifier()}
+	case c.Accept("return"):
 		return &Return{Value: c.parseExpressionUntil()}
-	case c.isAtAny("open", "close", "fetch"):
+	case c.IsAt("open", "close", "fetch"):
 		return c.parseCursorOperation()
-	case c.isAtStatementEnd():
-		c.failSyntax()
+	case c.IsAtEnd():
+		c.FailSyntax()
 	}
 	return c.parseCommand()
 }
@@ -152,32 +153,32 @@ func (c *cursor) parseExpressionUntil(words ...string) *Query {
 
 func (c *cursor) parseStatementList() []Command {
 	var statements []Command
-	for c.err == nil && !c.isAtAny("end", "else", "elseif", "when", "until") {
+	for c.Err() == nil && !c.IsAt("end", "else", "elseif", "when", "until") {
 		statements = append(statements, c.parseProgramStatement())
-		c.expect(";")
+		c.Expect(";")
 	}
 	return statements
 }
 
 func (c *cursor) parseEnd(label string, keywords ...string) {
-	c.expect(append([]string{"end"}, keywords...)...)
-	if label != "" && !c.isAtStatementEnd() {
+	c.Expect(append([]string{"end"}, keywords...)...)
+	if label != "" && !c.IsAtEnd() {
 		if endLabel := c.parseLowercaseIdentifier(); endLabel != label {
-			c.fail(sqlerror.New(1310, "End-label %s without match", endLabel))
+			c.Fail(sqlerror.New(1310, "End-label %s without match", endLabel))
 		}
 	}
 }
 
 func (c *cursor) parseLoop(label string) Command {
 	loop := &Loop{Label: label}
-	keyword := c.advance()
+	keyword := c.Advance()
 	if keyword.Is("while") {
 		loop.While = c.parseExpressionUntil("do")
-		c.expect("do")
+		c.Expect("do")
 	}
 	loop.Statements = c.parseStatementList()
 	if keyword.Is("repeat") {
-		c.expect("until")
+		c.Expect("until")
 		loop.Until = c.parseExpressionUntil("end")
 	}
 	c.parseEnd(label, keyword.Text)
@@ -185,47 +186,47 @@ func (c *cursor) parseLoop(label string) Command {
 }
 
 func (c *cursor) parseConditional() Command {
-	keyword := c.advance()
+	keyword := c.Advance()
 	conditional := &Conditional{IsCase: keyword.Is("case")}
 	separator := "elseif"
 	operand := ""
 	if conditional.IsCase {
-		if separator = "when"; !c.token.Is("when") {
+		if separator = "when"; !c.Token.Is("when") {
 			operand = c.skipUntil("when")
 		}
-		c.expect("when")
+		c.Expect("when")
 	}
-	for hasBranch := true; hasBranch; hasBranch = c.accept(separator) {
+	for hasBranch := true; hasBranch; hasBranch = c.Accept(separator) {
 		text := c.skipUntil("then")
 		if operand != "" {
 			text = "(" + operand + ") = (" + text + ")"
 		}
 		condition := c.parseExpressionText(text)
-		c.expect("then")
+		c.Expect("then")
 		conditional.Branches = append(conditional.Branches, Branch{Condition: condition, Statements: c.parseStatementList()})
 	}
-	if c.accept("else") {
+	if c.Accept("else") {
 		conditional.Branches = append(conditional.Branches, Branch{Statements: c.parseStatementList()})
 	}
-	c.expect("end", keyword.Text)
+	c.Expect("end", keyword.Text)
 	return conditional
 }
 
 func (c *cursor) parseDeclaration() Command {
-	if c.peek().Is("handler") {
-		handler := &DeclareHandler{Exits: c.accept("exit")}
+	if c.Peek().Is("handler") {
+		handler := &DeclareHandler{Exits: c.Accept("exit")}
 		if !handler.Exits {
-			c.expect("continue")
+			c.Expect("continue")
 		}
-		c.expect("handler", "for")
+		c.Expect("handler", "for")
 		handler.Conditions, handler.Body = parseList(c, c.parseCondition), c.parseProgramStatement()
 		return handler
 	}
 	names := parseList(c, c.parseLowercaseIdentifier)
 	switch {
-	case c.accept("condition", "for"):
+	case c.Accept("condition", "for"):
 		return &DeclareCondition{Name: names[0], Condition: c.parseCondition()}
-	case c.accept("cursor", "for"):
+	case c.Accept("cursor", "for"):
 		query := c.parseQuery()
 		if query != nil {
 			query.IsExpression = true
@@ -233,7 +234,7 @@ func (c *cursor) parseDeclaration() Command {
 		return &DeclareCursor{Name: names[0], Query: query}
 	}
 	declaration := &DeclareVariables{Names: names, Type: c.parseType()}
-	if c.accept("default") {
+	if c.Accept("default") {
 		declaration.Default = c.parseExpressionUntil()
 	}
 	return declaration
@@ -241,21 +242,21 @@ func (c *cursor) parseDeclaration() Command {
 
 func (c *cursor) parseCondition() Condition {
 	switch {
-	case c.accept("sqlstate"):
-		c.accept("value")
+	case c.Accept("sqlstate"):
+		c.Accept("value")
 		state := c.parseIdentifierOrString()
 		if len(state) != len("HY000") || strings.HasPrefix(state, "00") {
-			c.fail(sqlerror.New(1407, "Bad SQLSTATE: '%s'", state))
+			c.Fail(sqlerror.New(1407, "Bad SQLSTATE: '%s'", state))
 		}
 		return Condition{SQLState: state}
-	case c.accept("not", "found"):
+	case c.Accept("not", "found"):
 		return Condition{Class: "not found"}
-	case c.isAtAny("sqlexception", "sqlwarning"):
+	case c.IsAt("sqlexception", "sqlwarning"):
 		return Condition{Class: c.parseLowercaseIdentifier()}
-	case c.token.Kind == TokenNumber:
-		number, err := strconv.ParseUint(c.advance().Text, 10, 16)
+	case c.Token.Kind == sqllexer.Integer:
+		number, err := strconv.ParseUint(c.Advance().Text, 10, 16)
 		if err != nil || number == 0 {
-			c.fail(sqlerror.New(1525, "Incorrect CONDITION value: '%s'", c.previous.Text))
+			c.Fail(sqlerror.New(1525, "Incorrect CONDITION value: '%s'", c.Previous.Text))
 		}
 		return Condition{Number: uint16(number)}
 	}
@@ -264,21 +265,21 @@ func (c *cursor) parseCondition() Condition {
 
 func (c *cursor) parseCursorOperation() Command {
 	operation := &CursorOperation{Operation: c.parseLowercaseIdentifier()}
-	_ = c.accept("next", "from") || c.accept("from")
+	_ = c.Accept("next", "from") || c.Accept("from")
 	operation.Name = c.parseLowercaseIdentifier()
 	if operation.Operation == "fetch" {
-		c.expect("into")
+		c.Expect("into")
 		operation.Into = parseList(c, func() Variable { return c.parseVariable(ScopeBare) })
 	}
 	return operation
 }
 
 func (c *cursor) parseSignal() Command {
-	signal := &Signal{IsResignal: c.advance().Is("resignal")}
-	if !signal.IsResignal || !c.isAtStatementEnd() && !c.token.Is("set") {
+	signal := &Signal{IsResignal: c.Advance().Is("resignal")}
+	if !signal.IsResignal || !c.IsAtEnd() && !c.Token.Is("set") {
 		signal.Condition = c.parseCondition()
 	}
-	if c.accept("set") {
+	if c.Accept("set") {
 		signal.Items = parseList(c, func() Assignment { return c.parseAssignment(ScopeBare) })
 	}
 	return signal

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // ShareLockMarker is the table name that marks a shared lock. The parser lacks FOR SHARE, so it receives
@@ -20,6 +21,9 @@ const maxParameters = 65535
 
 var (
 	timeoutHintPattern = regexp.MustCompile(`(?is)^/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
+
+	// schedulingWords are reserved modifiers that the parser lacks. They never change a result.
+	schedulingWords = []string{"low_priority", "high_priority", "delayed", "sql_small_result", "sql_big_result", "sql_buffer_result"}
 
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
 )
@@ -37,6 +41,8 @@ type Query struct {
 	DiscardsRows bool
 	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
 	Writes, Locks bool
+	// IgnoresErrors is set for DELETE IGNORE.
+	IgnoresErrors bool
 	// IsExpression is true if the rows go to a variable or condition instead of a client.
 	IsExpression bool
 	// These are true if the text has FROM, @@warning_count or @@error_count, and LAST_INSERT_ID(expression).
@@ -61,81 +67,99 @@ func (q *Query) TakeTree() (sqlparser.Statement, error) {
 func ParseQuery(text string, mode Mode) (*Query, error) {
 	c := newCursor(text, mode)
 	query := c.parseQuery()
-	if c.accept(";"); c.token.Kind != TokenEnd {
-		c.failSyntax()
+	if c.Accept(";"); c.Token.Kind != sqllexer.End {
+		c.FailSyntax()
 	}
-	return query, c.err
+	return query, c.Err()
 }
 
 // parseQuery translates the clauses that go-mysql-server's parser lacks, and checks the result with it.
 func (c *cursor) parseQuery() *Query {
-	query := &Query{Mode: c.lexer.mode, FirstParameter: c.parameterCount}
-	isSelect := c.isAtAny("select", "with", "(", "table")
-	text := textEditor{source: c.lexer.text, offset: c.token.Offset}
-	if c.token.InVersionComment {
-		text.result.WriteString("/*! ")
-	}
-	if query.DiscardsRows = c.accept("do"); query.DiscardsRows {
-		text.replace(c.previous, c.previous, "SELECT")
-	}
-	var markers markerWriter
-	for !c.isAtStatementEnd() {
-		previous := c.previous
-		first := c.advance()
-		switch markers.visit(c, &text, previous, first); {
-		case first.Kind == TokenString && c.lexer.mode.NoBackslashEscapes:
-			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
-		case first.Is("?"):
-			query.ParameterCount++
-		case first.Is("."), first.Is("@"):
-			if c.token.Kind == TokenWord && c.token.Offset == first.End() {
-				query.ReadsDiagnostics = query.ReadsDiagnostics || c.isAtAny("warning_count", "error_count")
-				c.advance()
-			}
-		case first.Is(":") && !c.token.Is("="):
-			c.failSyntax()
-		case first.Kind != TokenWord:
-		case first.Is("from"), first.Is("table"):
-			query.HasFromClause = true
-		case first.Is("last_insert_id") && c.token.Is("(") && !c.peek().Is(")"):
-			query.SetsInsertID = true
-		case first.Is("for") && c.accept("share"):
-			clause := "FOR UPDATE OF `" + ShareLockMarker + "`"
-			if c.accept("of") {
-				clause += ","
-			}
-			text.replace(first, c.previous, clause)
-			query.Locks = true
-		case first.Is("for") && c.token.Is("update"), first.Is("lock"), c.token.Is("(") && slices.ContainsFunc(namedLockFunctions, first.Is):
-			query.Locks = true
-		case isSelect && first.Is("into"):
-			if c.isAtAny("outfile", "dumpfile") {
-				c.fail(sqlerror.New(sqlerror.OptionPrevents,
-					"The MySQL server is running with the --secure-file-priv option so it cannot execute this statement"))
-			}
-			query.Into = parseList(c, func() Variable { return c.parseVariable(ScopeBare) })
-			text.replace(first, c.previous, "")
+	query := &Query{Mode: c.mode, FirstParameter: c.parameterCount}
+	if !strings.Contains(c.text, "/*!") {
+		c.translateQuery(query)
+	} else if plain := newCursor(c.skipUntil(), c.mode); c.Err() == nil {
+		if plain.translateQuery(query); plain.Err() != nil {
+			c.Fail(plain.Err())
 		}
 	}
-	if c.err != nil {
+	if c.Err() != nil {
 		return nil
 	}
-	query.Text = text.finish(c.previous)
 	c.checkQuery(query)
 	return query
 }
 
+// translateQuery requires text without version comments.
+func (c *cursor) translateQuery(query *Query) {
+	isSelect := c.IsAt("select", "with", "(", "table")
+	text := textEditor{source: c.text, offset: c.Token.Offset}
+	if query.DiscardsRows = c.Accept("do"); query.DiscardsRows {
+		text.replace(c.Previous, c.Previous, "SELECT")
+	}
+	var markers markerWriter
+	for !c.IsAtEnd() {
+		previous := c.Previous
+		first := c.Advance()
+		switch markers.visit(c, &text, previous, first); {
+		case first.Kind == sqllexer.String && c.mode.NoBackslashEscapes:
+			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
+		case first.Is("?"):
+			query.ParameterCount++
+		case first.Is("."), first.Is("@"):
+			if c.Token.Kind == sqllexer.Word && c.Token.Offset == first.EndOffset() {
+				query.ReadsDiagnostics = query.ReadsDiagnostics || c.IsAt("warning_count", "error_count")
+				c.Advance()
+			}
+		case first.Is(":"):
+			c.FailSyntax()
+		case first.Kind != sqllexer.Word:
+		case slices.ContainsFunc(schedulingWords, first.Is):
+			text.replace(first, first, "")
+		case first.Is("delete"):
+			for c.IsAt("low_priority", "quick", "ignore") {
+				query.IgnoresErrors = query.IgnoresErrors || c.Token.Is("ignore")
+				text.replace(c.Token, c.Token, "")
+				c.Advance()
+			}
+		case first.Is("distinctrow"):
+			text.replace(first, first, "DISTINCT")
+		case first.Is("from"), first.Is("table"):
+			query.HasFromClause = true
+		case first.Is("last_insert_id") && c.Token.Is("(") && !c.Peek().Is(")"):
+			query.SetsInsertID = true
+		case first.Is("for") && c.Accept("share"):
+			clause := "FOR UPDATE OF `" + ShareLockMarker + "`"
+			if c.Accept("of") {
+				clause += ","
+			}
+			text.replace(first, c.Previous, clause)
+			query.Locks = true
+		case first.Is("for") && c.Token.Is("update"), first.Is("lock"), c.Token.Is("(") && slices.ContainsFunc(namedLockFunctions, first.Is):
+			query.Locks = true
+		case isSelect && first.Is("into"):
+			if c.IsAt("outfile", "dumpfile") {
+				c.Fail(sqlerror.New(sqlerror.OptionPrevents,
+					"The MySQL server is running with the --secure-file-priv option so it cannot execute this statement"))
+			}
+			query.Into = parseList(c, func() Variable { return c.parseVariable(ScopeBare) })
+			text.replace(first, c.Previous, "")
+		}
+	}
+	query.Text = text.finish(c.Previous)
+}
+
 func (c *cursor) checkQuery(query *Query) {
 	if c.parameterCount += query.ParameterCount; c.parameterCount > maxParameters {
-		c.fail(sqlerror.New(1390, "Prepared statement contains too many placeholders"))
+		c.Fail(sqlerror.New(1390, "Prepared statement contains too many placeholders"))
 		return
 	}
-	err := checkNesting(query.Text, Mode{ANSIQuotes: query.Mode.ANSIQuotes})
+	err := checkNesting(query.Text, Mode{Mode: sqllexer.Mode{ANSIQuotes: query.Mode.ANSIQuotes}})
 	if err == nil {
 		query.tree, err = query.TakeTree()
 	}
 	if err != nil {
-		c.fail(err)
+		c.Fail(err)
 	}
 	switch tree := query.tree.(type) {
 	case *sqlparser.Select:
@@ -151,27 +175,27 @@ func (c *cursor) checkQuery(query *Query) {
 }
 
 func (c *cursor) parseExpressionText(text string) *Query {
-	if c.err != nil {
+	if c.Err() != nil {
 		return nil
 	}
-	inner := newCursor("SELECT "+text, c.lexer.mode)
+	inner := newCursor("SELECT "+text, c.mode)
 	inner.parameterCount = c.parameterCount
 	query := inner.parseQuery()
-	if c.parameterCount = inner.parameterCount; inner.err != nil {
-		c.fail(inner.err)
+	if c.parameterCount = inner.parameterCount; inner.Err() != nil {
+		c.Fail(inner.Err())
 		return nil
 	}
 	query.IsExpression = true
 	if tree, ok := query.tree.(*sqlparser.Select); !ok || len(tree.SelectExprs) != 1 || tree.From != nil {
-		c.fail(newSyntaxError(text, 1))
+		c.Fail(newSyntaxError(text, 1))
 	}
 	return query
 }
 
 // HasWildcard reports whether a select list in text has * or table.*.
 func HasWildcard(text string, mode Mode) bool {
-	for c := newCursor(text, mode); c.token.Kind != TokenEnd; c.advance() {
-		if c.token.Is("*") && (c.peek().Is(",") || c.peek().Is("from")) {
+	for c := newCursor(text, mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.Token.Is("*") && (c.Peek().Is(",") || c.Peek().Is("from")) {
 			return true
 		}
 	}
@@ -185,16 +209,22 @@ type textEditor struct {
 	result strings.Builder
 }
 
-func (e *textEditor) replace(first, last Token, replacement string) {
+func (e *textEditor) replace(first, last sqllexer.Token, replacement string) {
 	e.result.WriteString(e.source[e.offset:first.Offset])
 	e.result.WriteString(replacement)
-	e.offset = last.End()
+	e.offset = last.EndOffset()
 }
 
-func (e *textEditor) finish(last Token) string {
-	rest := e.source[e.offset:max(last.End(), e.offset)]
-	if last.InVersionComment {
-		rest += " */"
+func (e *textEditor) finish(last sqllexer.Token) string {
+	return e.result.String() + e.source[e.offset:max(last.EndOffset(), e.offset)]
+}
+
+// MentionsName reports whether text has the identifier name, ignoring case.
+func MentionsName(text, name string, mode Mode) bool {
+	for c := newCursor(text, mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		if (c.Token.Kind == sqllexer.Word || c.Token.Kind == sqllexer.QuotedIdentifier) && strings.EqualFold(c.Token.Unquote(mode.Mode), name) {
+			return true
+		}
 	}
-	return e.result.String() + rest
+	return false
 }

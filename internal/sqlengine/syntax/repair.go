@@ -12,6 +12,7 @@ import (
 
 	ddlsyntax "github.com/transload/transload/internal/ddl/syntax"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // go-mysql-server's parser rejects some valid statements. Those with an equivalent that it accepts are repaired; the others
@@ -71,24 +72,24 @@ func (q *Query) parseWithRepairs() (sqlparser.Statement, error) {
 
 // listRepairs returns the equivalents of text that change the token at offset, or the one before it.
 func listRepairs(text string, mode Mode, offset int) (candidates []string) {
-	var tokens []Token
-	lexer := NewLexer(text, mode)
-	for token := lexer.Next(); token.Kind != TokenEnd && token.Offset <= offset; token = lexer.Next() {
+	var tokens []sqllexer.Token
+	lexer := sqllexer.NewLexer(text, mode.Mode)
+	for token := lexer.Next(); token.Kind != sqllexer.End && token.Offset <= offset; token = lexer.Next() {
 		tokens = append(tokens, token)
 	}
 	for _, token := range slices.Backward(tokens[max(len(tokens)-2, 0):]) {
 		// The parser reserves more words than MySQL, and takes the unit of an interval only as an identifier.
-		if token.Kind == TokenWord && (!ddlsyntax.IsReserved(token.Text) || compoundUnitPattern.MatchString(token.Text)) {
-			candidates = append(candidates, text[:token.Offset]+formatQuotedWord(token.Text)+text[token.End():])
+		if token.Kind == sqllexer.Word && (!ddlsyntax.IsReserved(token.Text) || compoundUnitPattern.MatchString(token.Text)) {
+			candidates = append(candidates, text[:token.Offset]+formatQuotedWord(token.Text)+text[token.EndOffset():])
 		}
 	}
 	// DELETE FROM t AS a is DELETE a FROM t AS a, if it has no ORDER BY or LIMIT.
 	if len(tokens) >= 4 && len(tokens) <= 6 && tokens[0].Is("delete") && tokens[1].Is("from") {
 		alias := tokens[len(tokens)-1]
-		if c := newCursor(text[alias.End():], mode); alias.Is("as") {
-			alias = c.token
+		if c := newCursor(text[alias.EndOffset():], mode); alias.Is("as") {
+			alias = c.Token
 		}
-		candidates = append(candidates, text[:tokens[0].End()]+" "+alias.Text+text[tokens[0].End():])
+		candidates = append(candidates, text[:tokens[0].EndOffset()]+" "+alias.Text+text[tokens[0].EndOffset():])
 	}
 	return candidates
 }
@@ -97,7 +98,7 @@ func (q *Query) convertParserError(err error) error {
 	offset := getErrorOffset(q.Text, err)
 	_, completeError := completeParser.ParseStrictDDL(strings.ReplaceAll(RemoveMarkers(q.Text), "?", "0"))
 	isValid := completeError == nil
-	lexer := NewLexer(q.Text[offset:], q.Mode)
+	lexer := sqllexer.NewLexer(q.Text[offset:], q.Mode.Mode)
 	if token := lexer.Next(); isValid || slices.ContainsFunc(unsupportedWords, token.Is) {
 		return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[offset:])
 	}

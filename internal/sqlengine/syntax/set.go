@@ -4,27 +4,28 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 func (c *cursor) parseSet() Command {
-	if c.token.Is("transaction") || c.token.Kind == TokenWord && c.peek().Is("transaction") {
+	if c.Token.Is("transaction") || c.Token.Kind == sqllexer.Word && c.Peek().Is("transaction") {
 		return c.parseSetTransaction()
 	}
-	if c.isAtAny("role", "password", "resource") && !c.peek().Is("=") || c.token.Is("default") {
-		c.fail(sqlerror.NewUnsupported("SET %s", strings.ToUpper(c.token.Text)))
+	if c.IsAt("role", "password", "resource") && !c.Peek().Is("=") || c.Token.Is("default") {
+		c.Fail(sqlerror.NewUnsupported("SET %s", strings.ToUpper(c.Token.Text)))
 	}
 	set := &Set{}
 	// A scope keyword also applies to the following assignments that have none.
 	scope := ScopeBare
-	for hasElement := true; hasElement; hasElement = c.accept(",") {
+	for hasElement := true; hasElement; hasElement = c.Accept(",") {
 		switch {
-		case c.token.Is("names") && !c.peek().Is("="):
-			c.advance()
+		case c.Token.Is("names") && !c.Peek().Is("="):
+			c.Advance()
 			set.addWords(c.parseIdentifierOrString(), "character_set_client", "character_set_results", "character_set_connection")
-			if c.accept("collate") {
+			if c.Accept("collate") {
 				set.addWords(c.parseIdentifierOrString(), "collation_connection")
 			}
-		case c.accept("character", "set"), c.accept("char", "set"), c.accept("charset"):
+		case c.Accept("character", "set"), c.Accept("char", "set"), c.Accept("charset"):
 			set.addWords(c.parseIdentifierOrString(), "character_set_client", "character_set_results")
 			set.addWords("DEFAULT", "collation_connection")
 		default:
@@ -43,16 +44,16 @@ func (s *Set) addWords(word string, names ...string) {
 
 // parseScopeKeyword consumes a scope keyword, if any. Global settings are always persistent, so PERSIST is GLOBAL.
 func (c *cursor) parseScopeKeyword(fallback Scope) Scope {
-	if c.token.Kind != TokenWord || c.peek().Is("=") {
+	if c.Token.Kind != sqllexer.Word || c.Peek().Is("=") {
 		return fallback
 	}
 	switch {
-	case c.accept("global"), c.accept("persist"):
+	case c.Accept("global"), c.Accept("persist"):
 		return ScopeGlobal
-	case c.accept("session"), c.accept("local"):
+	case c.Accept("session"), c.Accept("local"):
 		return ScopeSession
-	case c.token.Is("persist_only"):
-		c.fail(sqlerror.NewUnsupported("SET PERSIST_ONLY"))
+	case c.Token.Is("persist_only"):
+		c.Fail(sqlerror.NewUnsupported("SET PERSIST_ONLY"))
 	}
 	return fallback
 }
@@ -60,36 +61,35 @@ func (c *cursor) parseScopeKeyword(fallback Scope) Scope {
 // parseSetTransaction expands SET TRANSACTION. As in MySQL, ScopeUnspecified affects only the next transaction.
 func (c *cursor) parseSetTransaction() Command {
 	scope := c.parseScopeKeyword(ScopeUnspecified)
-	c.expect("transaction")
+	c.Expect("transaction")
 	return &Set{Assignments: parseList(c, func() Assignment {
 		readOnly := Variable{Scope: scope, Name: "transaction_read_only"}
 		switch {
-		case c.accept("read", "only"):
+		case c.Accept("read", "only"):
 			return Assignment{Variable: readOnly, Word: "ON"}
-		case c.accept("read", "write"):
+		case c.Accept("read", "write"):
 			return Assignment{Variable: readOnly, Word: "OFF"}
 		}
-		c.expect("isolation", "level")
+		c.Expect("isolation", "level")
 		for _, level := range []string{"REPEATABLE-READ", "READ-COMMITTED", "READ-UNCOMMITTED", "SERIALIZABLE"} {
-			if c.accept(strings.Split(level, "-")...) {
+			if c.Accept(strings.Split(level, "-")...) {
 				return Assignment{Variable: Variable{Scope: scope, Name: "transaction_isolation"}, Word: level}
 			}
 		}
-		c.failSyntax()
+		c.FailSyntax()
 		return Assignment{}
 	})}
 }
 
 func (c *cursor) parseAssignment(scope Scope) Assignment {
 	assignment := Assignment{Variable: c.parseVariable(scope)}
-	c.accept(":")
-	c.expect("=")
-	first := c.token
+	c.ExpectAny("=", ":=")
+	first := c.Token
 	text := c.skipUntil(",")
-	if first == c.previous && (first.Kind == TokenWord || first.Kind == TokenQuotedIdentifier) {
+	if first == c.Previous && (first.Kind == sqllexer.Word || first.Kind == sqllexer.QuotedIdentifier) {
 		// A reserved word, such as ON, is not an expression.
 		attempt := *c
-		if assignment.Word = unquote(first); first.Is("default") || attempt.parseExpressionText(text) == nil {
+		if assignment.Word = first.Unquote(c.mode.Mode); first.Is("default") || attempt.parseExpressionText(text) == nil {
 			return assignment
 		}
 	}
@@ -98,16 +98,16 @@ func (c *cursor) parseAssignment(scope Scope) Assignment {
 }
 
 func (c *cursor) parseVariable(scope Scope) Variable {
-	if c.accept("@", "@") {
+	if c.Accept("@", "@") {
 		scope = ScopeUnspecified
-		if c.peek().Is(".") {
+		if c.Peek().Is(".") {
 			if scope = c.parseScopeKeyword(scope); scope != ScopeUnspecified {
-				c.expect(".")
+				c.Expect(".")
 			}
 		}
-	} else if c.accept("@") {
+	} else if c.Accept("@") {
 		name := c.parseIdentifierOrString()
-		for c.accept(".") {
+		for c.Accept(".") {
 			name += "." + c.parseIdentifierOrString()
 		}
 		return Variable{Scope: ScopeUser, Name: strings.ToLower(name)}

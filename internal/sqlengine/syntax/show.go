@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // Show is a SHOW statement that lists rows.
@@ -30,69 +31,69 @@ var showKinds = map[string]string{
 }
 
 func (c *cursor) parseShow() Command {
-	if !c.token.Is("show") {
+	if !c.Token.Is("show") {
 		return c.parseDescribe()
 	}
-	c.advance()
-	if c.accept("create") {
+	c.Advance()
+	if c.Accept("create") {
 		return c.parseShowCreate()
 	}
-	if c.accept("count", "(", "*", ")") {
+	if c.Accept("count", "(", "*", ")") {
 		return c.parseExpressionText("@@session." + strings.TrimSuffix(c.parseLowercaseIdentifier(), "s") + "_count")
 	}
-	show := &Show{Full: c.accept("full"), Global: c.accept("global"), Mode: c.lexer.mode}
-	_ = c.accept("session") || c.accept("local")
-	words := strings.ToLower(c.advance().Text)
+	show := &Show{Full: c.Accept("full"), Global: c.Accept("global"), Mode: c.mode}
+	_ = c.Accept("session") || c.Accept("local")
+	words := strings.ToLower(c.Advance().Text)
 	if show.Kind = showKinds[words]; show.Kind == "" {
-		words += " " + strings.ToLower(c.advance().Text)
+		words += " " + strings.ToLower(c.Advance().Text)
 		if show.Kind = showKinds[words]; show.Kind == "" {
-			c.fail(sqlerror.NewUnsupported("SHOW %s", strings.ToUpper(strings.TrimSpace(words))))
+			c.Fail(sqlerror.NewUnsupported("SHOW %s", strings.ToUpper(strings.TrimSpace(words))))
 		}
 	}
 	if show.Kind == "columns" || show.Kind == "index" {
-		if !c.accept("in") {
-			c.expect("from")
+		if !c.Accept("in") {
+			c.Expect("from")
 		}
 		show.Object = c.parseName()
 	}
-	if c.accept("from") || c.accept("in") {
+	if c.Accept("from") || c.Accept("in") {
 		show.Object.Database = c.parseIdentifier()
 	}
-	if c.accept("like") {
-		if c.token.Kind != TokenString {
-			c.failSyntax()
+	if c.Accept("like") {
+		if c.Token.Kind != sqllexer.String {
+			c.FailSyntax()
 		}
-		show.Like = c.advance().Text
-	} else if c.isAtAny("where", "limit") {
+		show.Like = c.Advance().Text
+	} else if c.IsAt("where", "limit") {
 		show.Clauses = c.skipUntil()
 	}
 	return show
 }
 
 func (c *cursor) parseShowCreate() Command {
-	if c.accept("database") || c.accept("schema") {
-		return &ShowCreate{Kind: "DATABASE", IfNotExists: c.accept("if", "not", "exists"), Object: Name{Database: c.parseIdentifier()}}
+	if c.Accept("database") || c.Accept("schema") {
+		return &ShowCreate{Kind: "DATABASE", IfNotExists: c.Accept("if", "not", "exists"), Object: Name{Database: c.parseIdentifier()}}
 	}
-	if !c.isAtAny("table", "view", "trigger", "procedure", "function", "event") {
-		c.failSyntax()
+	if !c.IsAt("table", "view", "trigger", "procedure", "function", "event") {
+		c.FailSyntax()
 	}
-	return &ShowCreate{Kind: strings.ToUpper(c.advance().Text), Object: c.parseName()}
+	return &ShowCreate{Kind: strings.ToUpper(c.Advance().Text), Object: c.parseName()}
 }
 
 // parseDescribe parses DESCRIBE table, or the EXPLAIN of a query.
 func (c *cursor) parseDescribe() Command {
-	c.advance()
-	if c.token.Is("analyze") {
-		c.fail(sqlerror.NewUnsupported("EXPLAIN ANALYZE"))
+	c.Advance()
+	if c.Token.Is("analyze") {
+		c.Fail(sqlerror.NewUnsupported("EXPLAIN ANALYZE"))
 	}
-	if c.accept("format", "=") && c.parseLowercaseIdentifier() != "tree" {
-		c.fail(sqlerror.NewUnsupported("EXPLAIN FORMAT other than TREE"))
+	if c.Accept("format", "=") && c.parseLowercaseIdentifier() != "tree" {
+		c.Fail(sqlerror.NewUnsupported("EXPLAIN FORMAT other than TREE"))
 	}
-	if c.isAtAny("select", "with", "(", "table", "insert", "replace", "update", "delete") {
+	if c.IsAt("select", "with", "(", "table", "insert", "replace", "update", "delete") {
 		return &Explain{Query: c.parseQuery()}
 	}
-	show := &Show{Kind: "columns", Object: c.parseName(), Mode: c.lexer.mode}
-	if !c.isAtStatementEnd() {
+	show := &Show{Kind: "columns", Object: c.parseName(), Mode: c.mode}
+	if !c.IsAtEnd() {
 		show.Like = "'" + strings.ReplaceAll(c.parseIdentifierOrString(), "'", "''") + "'"
 	}
 	return show
