@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -34,13 +33,17 @@ func (b *benchmark) startOrigin(ctx context.Context, populate func(*origin) erro
 	o := &origin{Server: server}
 	// The history of the initial rows is of no use, and takes as much disk as they do.
 	if err = populate(o); err == nil {
-		err = execute(ctx, o.Endpoint, "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
+		err = purgeBinlog(ctx, o.Endpoint)
 	}
 	if err != nil {
 		o.close()
 		return nil, err
 	}
 	return o, nil
+}
+
+func purgeBinlog(ctx context.Context, endpoint sqlclient.Endpoint) error {
+	return execute(ctx, endpoint, "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
 }
 
 func (b *benchmark) startFreightOrigin(ctx context.Context) (*origin, error) {
@@ -270,15 +273,12 @@ func (b *benchmark) measureCatchUp(ctx context.Context, o *origin, database stri
 	for _, backlog := range backlogs {
 		var transactionCount int64
 		writeBacklog := func() error {
-			// A backlog is not a measure of the source, so it is written without syncs.
-			err := execute(ctx, o.Endpoint, "SET GLOBAL sync_binlog = 0, GLOBAL innodb_flush_log_at_trx_commit = 0",
-				"FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
+			err := purgeBinlog(ctx, o.Endpoint)
 			if err == nil {
 				transactionCount, err = backlog.write()
 			}
 			log.Printf("%s: the source has %d new transactions", backlog.name, transactionCount)
-			syscall.Sync()
-			return errors.Join(err, execute(ctx, o.Endpoint, "SET GLOBAL sync_binlog = 1, GLOBAL innodb_flush_log_at_trx_commit = 1"))
+			return err
 		}
 		err := b.alternate(ctx, b.systems, writeBacklog, func(ctx context.Context, s system) error {
 			t, startTime := targets[s.name], time.Now()

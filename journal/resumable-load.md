@@ -38,6 +38,10 @@ The design invalidates a range when a cascade or a partial row image moves an un
 
 A `FLUSH TABLES WITH READ LOCK` that times out behind a long query still makes later statements on that table wait for the query. So a lock timeout is not enough, and the load first looks for long statements. `information_schema.PROCESSLIST` was the first choice for that; it fails with error 3854 while any statement has a 4-byte character, so it is `SHOW PROCESSLIST`. The locking session has `wait_timeout = 5`, or a paused leader would stall the source until it resumed.
 
+## Long reads and waiting DDL
+
+A table without a key is one query, which holds its metadata lock to the end. With a low throttle, an ALTER on the source waited behind it, and the application behind the ALTER. The throttle is now paid after a piece, and a read that lasts more than 2 s checks the process list and gives up when DDL on its table waits. The DDL would have voided the copy anyway.
+
 ## Verification
 
 Checksums computed by the source would save bandwidth, but need the same SQL function on both sides to be exact for every type, and only locate a range. Comparing rows reuses the load's exact reader, names the key and the column, and ran at 840 to 1,060 MB/s in one process.

@@ -48,6 +48,7 @@ func (f *fixture) requireLoadedFromDump(path string) {
 	f.load(load.Options{DumpPath: path})
 	require.Equal(f.t, []string{"`" + f.database + "`.`marked`: row (id=1) differs in note"}, f.verify().ListDifferences())
 	f.requireObjects()
+	f.requireExactDefaults()
 	f.execute("SET sql_log_bin = 0", "UPDATE marked SET note = 'dump'", "SET sql_log_bin = 1")
 }
 

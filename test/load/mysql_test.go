@@ -32,6 +32,8 @@ func TestInProcess(t *testing.T) {
 		{"ObjectsCountersAccountsAndSettings", testObjectsCountersAccountsAndSettings},
 		{"AccountWithoutTheGlobalLock", testAccountWithoutTheGlobalLock},
 		{"SourceRestartKeepsCopiedRanges", testSourceRestartKeepsCopiedRanges},
+		{"TransloadAsSource", testTransloadAsSource},
+		{"LongReadYieldsToDDL", testLongReadYieldsToDDL},
 		{"TLS", testTLS},
 		{"VerifyNamesDifferences", testVerifyNamesDifferences},
 		{"Mysqldump", testMysqldump},

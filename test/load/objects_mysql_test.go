@@ -34,16 +34,19 @@ func (f *fixture) requireObjects() {
 	counter, err := view.Counter(table.AutoIncrementCounterID)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, 100, counter)
-	columns := view.Catalog.Table(f.database, "rounded").Columns
-	require.Equal(f.t, float64(float32(1.2345678)), rowcodec.DecodeFloat(columns[0].Default.Value))
-	require.Equal(f.t, 16777215.0, rowcodec.DecodeFloat(columns[1].Default.Value))
-	require.Equal(f.t, "😀", string(columns[2].Default.Value))
 	triggers := view.Catalog.Triggers(table)
 	require.Equal(f.t, []string{"z_first", "a_second"}, []string{triggers[0].Name, triggers[1].Name})
 	procedure := view.Catalog.Object(catalog.ObjectProcedure, f.database, "p")
 	require.Contains(f.t, procedure.SQL, `'é😀\'`)
 	require.Equal(f.t, "ANSI_QUOTES,NO_BACKSLASH_ESCAPES", procedure.SQLMode)
 	require.Contains(f.t, view.Catalog.Object(catalog.ObjectView, f.database, "z_base").Body, "😀")
+}
+
+func (f *fixture) requireExactDefaults() {
+	columns := f.node.Machine.State().Catalog.Table(f.database, "rounded").Columns
+	require.Equal(f.t, float64(float32(1.2345678)), rowcodec.DecodeFloat(columns[0].Default.Value))
+	require.Equal(f.t, 16777215.0, rowcodec.DecodeFloat(columns[1].Default.Value))
+	require.Equal(f.t, "😀", string(columns[2].Default.Value))
 }
 
 func testObjectsCountersAccountsAndSettings(f *fixture) {
@@ -59,6 +62,7 @@ func testObjectsCountersAccountsAndSettings(f *fixture) {
 	f.load(load.Options{})
 	f.requireEqual()
 	f.requireObjects()
+	f.requireExactDefaults()
 	require.Equal(f.t, "+05:30", string(f.node.Machine.State().Record(sqlengine.SettingRecordPrefix+"time_zone")))
 	require.Contains(f.t, string(f.node.Machine.State().Record(sqlengine.SettingRecordPrefix+"sql_mode")), "STRICT_TRANS_TABLES")
 	registry := accounts.NewRegistry(f.node.Machine)

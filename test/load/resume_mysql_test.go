@@ -208,3 +208,16 @@ func testSourceRestartKeepsCopiedRanges(f *fixture) {
 	require.NoError(f.t, release())
 	require.Equal(f.t, []string{"`" + f.database + "`.`t`: row (id=1) differs in filler"}, f.verify().ListDifferences())
 }
+
+// The statements on a table queue behind DDL that waits, so a long read must give up its lock.
+func testLongReadYieldsToDDL(f *fixture) {
+	f.execute("CREATE TABLE t (id INT, filler TEXT)")
+	f.insertSeries("t", "n, REPEAT('x', 10000)", 9000)
+	limiter := rate.NewLimiter(1000, 1000)
+	wait := f.startLoad(f.ctx, load.Options{ConnectionCount: 1, Throttle: limiter})
+	f.waitForStatement("SELECT t.`id`%")
+	f.execute("SET lock_wait_timeout = 60", "ALTER TABLE t ADD COLUMN added INT")
+	limiter.SetLimit(rate.Inf)
+	require.NoError(f.t, wait())
+	f.requireEqual()
+}

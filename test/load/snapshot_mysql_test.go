@@ -81,15 +81,17 @@ func testLongStatementDefersTheLock(f *fixture) {
 	// The statement ends with the kill below.
 	longStatement.Go(func() { _, _ = f.pool.Exec("SELECT SLEEP(100) FROM t") })
 	var id int64
+	// This table can be a second ahead of SHOW PROCESSLIST.
 	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
-		return f.pool.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT SLEEP%' AND TIME >= 2").Scan(&id)
+		return f.pool.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT SLEEP%' AND TIME >= 3").Scan(&id)
 	}))
+	defer longStatement.Wait()
+	defer f.execute(fmt.Sprint("KILL QUERY ", id))
 	_, err := source.OpenSnapshot(f.ctx, f.config, source.SnapshotOptions{ConnectionCount: 1})
 	require.ErrorContains(f.t, err, fmt.Sprint("connection ", id))
 	require.True(f.t, source.IsTransient(err))
 	// An attempt to flush would make this wait for the long statement.
-	f.execute("SET lock_wait_timeout = 5", "INSERT INTO t VALUES (2)", fmt.Sprint("KILL QUERY ", id))
-	longStatement.Wait()
+	f.execute("SET lock_wait_timeout = 5", "INSERT INTO t VALUES (2)")
 }
 
 func testPreparedXADefersTheFirstSnapshot(f *fixture) {

@@ -18,9 +18,13 @@ const (
 	// sorterBudgetBytes is the memory in which a chunk sorts; beyond it the sort uses files.
 	sorterBudgetBytes = 64 << 20
 	rowIDBlockSize    = 1024
+	// maximumInlineBytes is the size up to which a chunk travels inside a log entry. Such chunks share
+	// a sync, whereas each ingestion needs several of its own.
+	maximumInlineBytes = 128 << 10
 )
 
-// chunk collects rows of one table, and their index entries, into the sstables of one log entry.
+// chunk collects rows of one table, and their index entries, for one log entry: into sstables, or
+// into the entry itself if they are few.
 type chunk struct {
 	epoch *commit.Epoch
 	table *catalog.Table
@@ -28,6 +32,9 @@ type chunk struct {
 	rows                   storage.Writer
 	sortedRows, sortOutput *storage.SplitWriter
 	sorter                 *storage.Sorter
+	// inlineWrites has all keys until inlineBytes exceeds maximumInlineBytes, and is nil afterward.
+	inlineWrites []command.Write
+	inlineBytes  int
 
 	rowCount, byteCount  int64
 	autoIncrementColumn  int
@@ -68,13 +75,13 @@ func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
 		c.nextRowID++
 	}
 	c.encodedRow = rowcodec.AppendRow(c.encodedRow[:0], c.table, row)
-	if err := c.rows.Set(key, c.encodedRow); err != nil {
+	if err := c.setKey(key, c.encodedRow); err != nil {
 		return err
 	}
 	for _, index := range c.table.Indexes {
 		var value []byte
 		c.indexEntry, value = rowcodec.AppendIndexEntry(c.indexEntry[:0], c.table, index, row, key)
-		if err := c.sorter.Set(c.indexEntry, value); err != nil {
+		if err := c.setKey(c.indexEntry, value); err != nil {
 			return err
 		}
 	}
@@ -86,7 +93,29 @@ func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
 	return nil
 }
 
-// replicate completes the files and returns, once a quorum has them, the transaction that ingests them.
+func (c *chunk) setKey(key, value []byte) error {
+	if c.inlineBytes += len(key) + len(value); c.inlineBytes <= maximumInlineBytes {
+		content := slices.Concat(key, value)
+		c.inlineWrites = append(c.inlineWrites, command.Write{Key: content[:len(key)], Value: content[len(key):]})
+		return nil
+	}
+	for _, write := range c.inlineWrites {
+		if err := c.writeKey(write.Key, write.Value); err != nil {
+			return err
+		}
+	}
+	c.inlineWrites = nil
+	return c.writeKey(key, value)
+}
+
+func (c *chunk) writeKey(key, value []byte) error {
+	if indexID, _ := rowcodec.DecodeIndexID(key); indexID == c.table.Primary.ID {
+		return c.rows.Set(key, value)
+	}
+	return c.sorter.Set(key, value)
+}
+
+// replicate completes the files, if any, and returns the transaction that adds the chunk once a quorum has them.
 func (c *chunk) replicate(ctx context.Context) (*command.Transaction, error) {
 	if err := storage.MergeSorters(ctx, c.sortOutput, c.sorter); err != nil {
 		return nil, err
@@ -101,7 +130,7 @@ func (c *chunk) replicate(ctx context.Context) (*command.Transaction, error) {
 	}
 	// ReplicateFiles takes the files over.
 	c.sortedRows, c.sortOutput = nil, nil
-	transaction := &command.Transaction{}
+	transaction := &command.Transaction{Writes: c.inlineWrites}
 	if transaction.Files, err = c.epoch.ReplicateFiles(ctx, slices.Concat(rowPaths, otherPaths)); err != nil {
 		return nil, err
 	}

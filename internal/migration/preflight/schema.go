@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/rowcodec"
 )
 
 func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
@@ -67,6 +68,13 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 		default:
 			c.addWarning(subject, name+" is spatial or functional; the cluster keeps its definition, and queries scan the table instead",
 				"index a generated column if a query depends on it")
+		}
+	}
+	for _, column := range table.Columns {
+		if c.conn.IsTransload() && column.Type.Kind == catalog.KindFloat && column.Default != nil && column.Default.Value != nil &&
+			rowcodec.DecodeFloat(column.Default.Value) != 0 {
+			c.addWarning(subject, "the source shows the FLOAT default of column "+catalog.QuoteIdentifier(column.Name)+" with six digits",
+				"if it has more, set it again after the cutover")
 		}
 	}
 	for _, foreignKey := range table.ForeignKeys {

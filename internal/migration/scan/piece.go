@@ -23,6 +23,7 @@ type Piece struct {
 	// Range ends, once Read has returned, where the rows that were visited end.
 	Range Range
 
+	snapshot *source.Snapshot
 	conn     *source.Conn
 	limiter  *rate.Limiter
 	rowLimit int
@@ -57,6 +58,8 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 	previousKey, upperKey := p.Range.EncodeKeys(table)
 	var key []byte
 	startTime := time.Now()
+	ctx, stopYielding := p.snapshot.YieldToDDL(ctx, table)
+	defer stopYielding()
 	err = p.conn.VisitRows(ctx, decoder.selectList+clauses, func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
 		if err != nil {
@@ -82,8 +85,8 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 		for _, cell := range cells {
 			p.byteCount += int64(len(cell)) + 1
 		}
-		// An ordered piece is throttled after it is read, when it no longer holds a metadata lock.
-		if !isOrdered && p.byteCount-p.throttledByteCount >= throttleStepBytes {
+		// A piece is throttled after it is read, when it holds no metadata lock, unless it is a large table.
+		if !isOrdered && p.byteCount > DefaultPieceBytes && p.byteCount-p.throttledByteCount >= throttleStepBytes {
 			if err := p.throttle(ctx); err != nil {
 				return err
 			}
@@ -100,7 +103,9 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 // throttle waits until the limiter has granted the bytes read so far.
 func (p *Piece) throttle(ctx context.Context) error {
 	for p.limiter != nil && p.limiter.Limit() != rate.Inf && p.throttledByteCount < p.byteCount {
-		step := min(p.byteCount-p.throttledByteCount, throttleStepBytes, max(1, int64(p.limiter.Burst())))
+		// Small steps keep each wait short, so that a higher limit takes effect soon.
+		const stepsPerSecond = 64
+		step := int64(max(1, min(float64(p.byteCount-p.throttledByteCount), throttleStepBytes, float64(p.limiter.Burst()), float64(p.limiter.Limit())/stepsPerSecond)))
 		// A reservation fails only if the burst was lowered meanwhile; the step is then not waited for.
 		if reservation := p.limiter.ReserveN(time.Now(), int(step)); reservation.OK() {
 			select {

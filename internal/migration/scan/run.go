@@ -135,7 +135,7 @@ func (s *scheduler) runWorker(ctx context.Context, snapshot *source.Snapshot, co
 		if piece == nil {
 			break
 		}
-		piece.conn = conn
+		piece.snapshot, piece.conn = snapshot, conn
 		err := s.splitPiece(ctx, target, piece, idleCount)
 		if err == nil {
 			err = process(ctx, piece)

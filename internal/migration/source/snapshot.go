@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -141,17 +140,12 @@ func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
 // refuseLongStatements finds statements that FLUSH TABLES would wait for. Even after it has timed out,
 // other statements on their tables wait until they end, so it is not attempted while there are any.
 func refuseLongStatements(ctx context.Context, locker *Conn) error {
-	const idColumn, userColumn, commandColumn, timeColumn, stateColumn, longSeconds = 0, 1, 4, 5, 6, 2
-	// information_schema.PROCESSLIST fails while any statement has a character beyond U+FFFF.
-	rows, err := locker.Query(ctx, "SHOW PROCESSLIST")
-	for _, row := range rows {
-		seconds, _ := strconv.Atoi(row[timeColumn])
-		isStatement := row[commandColumn] == "Query" || row[commandColumn] == "Execute"
-		// A replica's applier shows the age of its last event as its time.
-		isIdle := row[stateColumn] == "User lock" || row[userColumn] == "system user"
-		if isStatement && !isIdle && seconds >= longSeconds {
+	const longSeconds = 2
+	statements, err := locker.listRunningStatements(ctx)
+	for _, statement := range statements {
+		if statement.seconds >= longSeconds && statement.state != "User lock" {
 			return fmt.Errorf("connection %s has been running a statement for %d s, and a lock would stall writers behind it: %w",
-				row[idColumn], seconds, ErrRetry)
+				statement.connectionID, statement.seconds, ErrRetry)
 		}
 	}
 	return err

@@ -1,0 +1,39 @@
+# Load speed
+
+All figures are from a 32-core machine that other jobs kept at a load average of 15 to 75, so wall times vary by 2x; CPU-seconds and bytes are steadier. The data is 1.5 GB of freight (400,000 rows) unless stated.
+
+## Where the time goes
+
+| Stage | Wall | CPU |
+|---|---|---|
+| Read and decode only, 16 connections | 0.37 to 0.52 s | 1.4 s |
+| Load into one node in process | 1.8 to 2.9 s (5.2 s at worst) | 9 to 12 s |
+| Five nodes on one disk, from `migrate start` to the end of `migrate wait` | 4.3 to 5.6 s (8.7 s at worst) | 12 to 16 s on the leader, 5 to 8 s on each follower |
+
+On the leader, Snappy is 30% of the CPU and system calls 37%; parsing and encoding rows and keys is under 5%. Five nodes wrote 4.7 GB in 3.7 s, while `dd` reached 0.47 GB/s beside the other jobs and 1.6 GB/s alone. So on one machine the disk is the limit.
+
+The first guess was that the serial ingestion, with several syncs per chunk, was the limit. Timing each chunk showed otherwise: 200 to 600 ms reading, 150 to 900 ms replicating, and mostly under 250 ms to commit.
+
+## Compression
+
+Fewer bytes are the only lever on a disk-bound load. Each variant is one line in `storage/options.go`.
+
+| Profile | Stored | Leader CPU | CPU of a full read (verify) | Five nodes, two runs |
+|---|---|---|---|---|
+| Snappy | 844 MB | 13 s | 6.5 s | 4.4, 8.7 s |
+| MinLZ | 824 MB | 12 s | 6.9 s | 4.8, 5.3 s |
+| zstd level 1 | 474 MB | 25 s | 15.1 s | 5.1, 7.8 s |
+
+zstd saves 44% of the bytes, but without cgo Pebble creates a decoder for every block, and every cache miss of the stream and of clients would pay for it. On separate machines each node has its own disk and the leader's CPU is the nearer limit. On sysbench rows it saved nothing. Snappy stays; MinLZ is within the noise.
+
+## Small chunks inside the log entry
+
+2,000 tables of two rows took 19.7 and 25.8 s on five nodes, with 21 CPU-seconds on each follower: two files per table, each created, sent, synced and ingested. A chunk under 128 KB now travels as plain writes, which share a group commit: 5.7 and 7.1 s, with 1.5 to 2 CPU-seconds on a follower. Most of the rest is reading 2,000 definitions twice, for the preflight and for the load.
+
+## Narrow rows
+
+8 million rows of 209 bytes with two random secondary indexes loaded in 6.7 s in process and 9.8 s on five nodes. Each chunk adds an overlapping file per index, and the load ended with 27 sorted runs that compaction had yet to merge. Sorting each index once at the end would avoid that, but the stream needs the indexes of copied rows at every renewal.
+
+## Dumps and verification
+
+A 1.5 GB mysqldump file loaded into one node in 2.5 to 3.0 s. One goroutine finds the statement boundaries, at about 1.2 GB per CPU-second, and eight parse and write. Verification took 1.3 to 1.8 s.
