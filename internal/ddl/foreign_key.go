@@ -273,7 +273,7 @@ func (b *tableBuilder) checkForeignKeyValues() {
 	}
 	changes := func(position int) bool {
 		source := &b.work.Columns[position]
-		return source.Position != NewColumn && (source.changesValue() || (b.work.NumbersRows && b.table.Columns[position].AutoIncrement))
+		return source.Position != NewColumn && (source.Converts || source.NullReplacement != nil || (b.work.NumbersRows && b.table.Columns[position].AutoIncrement))
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {

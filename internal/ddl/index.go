@@ -194,7 +194,10 @@ func (b *tableBuilder) checkFunctionalPart(definition *syntax.Index, expression 
 }
 
 func (b *tableBuilder) resolvePrefixLength(column *catalog.Column, length int) int {
-	t := &column.Type
+	t, characterSize := &column.Type, 1
+	if t.Collation != 0 {
+		characterSize = t.Collation.MaxBytesPerCharacter()
+	}
 	switch {
 	case length == syntax.NoLength:
 		return 0
@@ -202,7 +205,7 @@ func (b *tableBuilder) resolvePrefixLength(column *catalog.Column, length int) i
 		b.fail(1391, "Key part '%s' length cannot be 0", column.Name)
 	case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || (t.Kind.IsString() && length < t.Length):
 		return length
-	case t.Kind.IsString() && length > t.Length, !t.Kind.IsString() && length != t.FixedSize(), t.Kind.HasLabels():
+	case t.Kind.IsString() && length > t.Length, !t.Kind.IsString() && length*characterSize != t.FixedSize():
 		b.fail(1089, "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, "+
 			"or the storage engine doesn't support unique prefix keys")
 	}

@@ -24,7 +24,8 @@ func TestInexactStatementsAreRefused(t *testing.T) {
 	executeAll(t, server, "CREATE TABLE h (a int) PARTITION BY HASH (a) PARTITIONS 2", "CREATE TABLE t (a int)")
 	for _, sql := range []string{
 		"ALTER TABLE h TRUNCATE PARTITION p0", "ALTER TABLE h EXCHANGE PARTITION p0 WITH TABLE t", "ALTER TABLE t DISCARD TABLESPACE",
-		"CREATE UNIQUE INDEX u ON t ((a+1))", "CREATE TABLE e (a char(1) CHARSET gbk)", "CREATE TABLE e (a int) ENGINE=BLACKHOLE",
+		"CREATE UNIQUE INDEX u ON t ((a+1))", "CREATE TABLE e (a char(1) CHARSET gbk)", "CREATE TABLE e (a char(1) COLLATE gb18030_chinese_ci)",
+		"CREATE TABLE e (a int) ENGINE=BLACKHOLE",
 		"CREATE TABLE e (a int) ENCRYPTION='Y'", "CREATE TEMPORARY TABLE e (a int)", "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO SELECT 1",
 		"CREATE TABLE e (a int DEFAULT " + strings.Repeat("(", 1e6) + "1", "CREATE TABLE e (a int DEFAULT (1" + strings.Repeat("+1", 1e6) + "))",
 		"GRANT ALL ON *.* TO u",

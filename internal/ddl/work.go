@@ -228,8 +228,18 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 		b.work.NumbersRows = !old.AutoIncrement
 		return source
 	}
+	if old.Nullable || source.Expression != "" {
+		b.planNullHandling(column, &source)
+	}
+	return source
+}
+
+// planNullHandling decides what becomes of a NULL that column receives.
+func (b *tableBuilder) planNullHandling(column *catalog.Column, source *ColumnSource) {
 	switch {
-	case column.Nullable || !old.Nullable:
+	case column.Nullable:
+	case b.session.isStrict() && source.Expression != "":
+		source.NullError = sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
 	case column.Type.Kind == catalog.KindTimestamp && column.Generated == nil && (b.session.LegacyTimestampDefaults || !b.session.isStrict()):
 		source.NullError = sqlerror.NewUnsupported("replacing NULL in TIMESTAMP column %s", column.Name)
 	case b.session.isStrict() && source.Converts:
@@ -241,11 +251,10 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 	default:
 		source.NullReplacement = rowcodec.AppendZero(nil, &column.Type)
 	}
-	if !b.session.isClient() && b.session.isStrict() && !sqlerror.HasNumber(source.NullError, sqlerror.NotSupportedYet) {
+	if !b.session.isClient() && b.session.isStrict() && source.Expression == "" && !sqlerror.HasNumber(source.NullError, sqlerror.NotSupportedYet) {
 		// The source has found no NULL.
 		source.NullError = nil
 	}
-	return source
 }
 
 // hasChangedInput reports whether a column of expression is new, or differs in type or generation.
@@ -271,9 +280,7 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 		if slices.ContainsFunc(b.parseStored(source.Expression).Functions, func(name string) bool { return slices.Contains(unsafeFunctions, name) }) {
 			b.fail(1674, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
 		}
-		if !column.Nullable {
-			source.NullError = sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
-		}
+		b.planNullHandling(column, &source)
 	case column.Default != nil && column.Default.CurrentTimestamp:
 		zone := b.session.GetConversionMode().TimeZone
 		if t.Kind == catalog.KindTimestamp {

@@ -173,6 +173,11 @@ func TestBuildSurvivesOtherSchemaChanges(t *testing.T) {
 	require.NoError(t, h.execute("ALTER TABLE t MODIFY a decimal(3,1)"))
 	require.Equal(t, []string{"3|1|2.0"}, h.readLines("t"))
 
+	// The statement changes nothing when it is planned, and needs a rewrite once it has its locks.
+	h.beforeLock = func() { require.NoError(t, h.execute("ALTER TABLE t MODIFY b bigint")) }
+	require.NoError(t, h.execute("ALTER TABLE t MODIFY b int"))
+	require.Equal(t, []string{"3|1|2.0"}, h.readLines("t"))
+
 	h.beforeLock = func() { require.NoError(t, h.execute("DROP TABLE t")) }
 	requireErrorNumber(t, sqlerror.NoSuchTable, h.execute("CREATE INDEX m ON t (b)"))
 	require.Len(t, h.readRows(), 1)

@@ -132,7 +132,7 @@ func (g generator) pickIndex() string {
 func (g generator) generateDefinition() string {
 	position := g.pick("", "", " FIRST", " AFTER "+g.pickColumn())
 	if g.IntN(8) == 0 {
-		return g.pick("int", "bigint", "varchar(9)") + " AS (length(" + g.pickColumn() + "))" + g.pick("", " STORED") + position
+		return g.pick("int", "bigint", "varchar(9)") + " AS (length(" + g.pickColumn() + "))" + g.pick("", " STORED", " STORED NOT NULL") + position
 	}
 	return g.pick("tinyint", "int", "int", "int unsigned", "bigint", "decimal(6,1)", "double", "char(2)", "varchar(1)", "varchar(9)", "varchar(99)", "text",
 		"varchar(9) charset latin1", "varchar(9) collate utf8mb4_bin", "varbinary(9)", "binary(3)", "enum('1','2','3')", "enum('3','2','1','4')",
