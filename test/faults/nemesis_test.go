@@ -1,0 +1,137 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/localcluster"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/testenv/proxy"
+)
+
+const (
+	roundsPerPhase       = 3
+	minimumFaultDuration = 100 * time.Millisecond
+	maximumFaultDuration = 2 * time.Second
+	largestMinority      = nodeCount / 2
+)
+
+// nemesis draws faults from a seed. The seed fixes the faults and their durations; which node leads does not follow from it.
+type nemesis struct {
+	*environment
+	source     *localcluster.Process
+	sourceLink *proxy.Proxy
+	random     *rand.Rand
+	faults     []fault
+	logf       func(format string, arguments ...any)
+
+	countMutex sync.Mutex
+	// counts has the number of faults by name and by the phase in which they began.
+	counts map[string]int
+}
+
+func (n *nemesis) count(names ...string) {
+	n.countMutex.Lock()
+	defer n.countMutex.Unlock()
+	for _, name := range append(names, "faults") {
+		n.counts[name]++
+	}
+}
+
+func (n *nemesis) drawDuration() time.Duration {
+	return minimumFaultDuration + time.Duration(n.random.Int64N(int64(maximumFaultDuration-minimumFaultDuration)))
+}
+
+func (n *nemesis) InjectFaults(ctx context.Context, _ migration.Phase) error {
+	for range roundsPerPhase {
+		if err := n.injectRound(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// injectRound runs one fault, or two at once if they spare a majority, and waits until the cluster has recovered.
+func (n *nemesis) injectRound(ctx context.Context) error {
+	leaderIndex, err := n.waitUntilWhole(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := n.Admin().WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	order := n.random.Perm(nodeCount)
+	if n.random.IntN(3) > 0 {
+		position := slices.Index(order, leaderIndex)
+		order[0], order[position] = order[position], order[0]
+	}
+	var group errgroup.Group
+	victimCount, drawn := 0, n.random.Perm(len(n.faults))
+	for position, faultIndex := range drawn[:min(2, len(drawn))] {
+		fault := n.faults[faultIndex]
+		if position > 0 && victimCount+fault.victimCount > largestMinority {
+			break
+		}
+		victims := order[victimCount : victimCount+fault.victimCount]
+		victimCount += fault.victimCount
+		injection := injection{n, n.drawDuration(), n.random.IntN(2) == 0}
+		n.logf("%s: %s, nodes %v (leader %d), variant %t, for %s", status.Migration.Phase, fault.name, victims, leaderIndex, injection.variant, injection.duration)
+		n.count(fault.name, "phase "+string(status.Migration.Phase))
+		group.Go(func() error { return fault.inject(injection, ctx, victims) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err = n.waitUntilWhole(ctx)
+	return err
+}
+
+// DisturbCutover crashes or pauses the leader at one step of the cutover, since the steps are too short to hit by timing.
+// In half of the runs the source restarts while that leader is away.
+func (n *nemesis) DisturbCutover(ctx context.Context, cutOver func() error) error {
+	name := cutoverFailpoints[n.random.IntN(len(cutoverFailpoints))]
+	action := []string{"kill", failpoint.StopAction}[n.random.IntN(2)]
+	injection := injection{n, n.drawDuration(), n.random.IntN(2) == 0}
+	path := filepath.Join(n.failpointDirectory, name)
+	if err := os.WriteFile(path, []byte(action), 0o600); err != nil {
+		return err
+	}
+	n.logf("cutover: %s at %s, for %s, source restart %t", action, name, injection.duration, injection.variant)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(cutOver)
+	group.Go(func() error {
+		err := poll.WaitUntil(ctx, func() error {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("failpoint %s was not reached", name)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		n.count(action+" at "+name, "phase cutting_over")
+		if injection.variant {
+			n.count("restart source", "phase cutting_over")
+			err = injection.restartSource(ctx, nil)
+		} else {
+			err = injection.hold(ctx)
+		}
+		return errors.Join(err, n.forEachNode(listOtherNodes(nil), func(node *localcluster.Process) error { return node.Signal(syscall.SIGCONT) }), n.Up(ctx))
+	})
+	return group.Wait()
+}
+
+var cutoverFailpoints = []string{"cutover-before-fence", "cutover-after-fence", "cutover-before-enable", "cutover-after-enable"}

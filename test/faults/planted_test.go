@@ -1,0 +1,116 @@
+//go:build plantedbugs
+
+package faults
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+// mutation replaces the only occurrence of original in a source file, for one build.
+type mutation struct{ path, original, replacement string }
+
+// writeOverlay returns the flag that makes the go command apply mutations.
+func writeOverlay(t *testing.T, mutations ...mutation) string {
+	replacements := map[string]string{}
+	for _, mutation := range mutations {
+		path, err := filepath.Abs(filepath.Join("..", "..", mutation.path))
+		require.NoError(t, err)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(content), mutation.original), "occurrences of %q in %s", mutation.original, path)
+		replacements[path] = filepath.Join(t.TempDir(), filepath.Base(path))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(content), mutation.original, mutation.replacement, 1)), 0o600))
+	}
+	encoded, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, encoded, 0o600))
+	return "-overlay=" + overlayPath
+}
+
+// useMutatedBinary makes the clusters of t run a binary with mutations.
+func useMutatedBinary(t *testing.T, mutations ...mutation) {
+	path := filepath.Join(t.TempDir(), "transload")
+	require.NoError(t, clustertest.BuildBinary(path, writeOverlay(t, mutations...)))
+	t.Setenv(clustertest.BinaryVariable, path)
+}
+
+func requireTestFails(t *testing.T, packagePath, testName string, mutations ...mutation) {
+	output, err := exec.Command("go", "test", "-tags=gms_pure_go", writeOverlay(t, mutations...), "-run", "^"+testName+"$", "../../"+packagePath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "--- FAIL: "+testName)
+}
+
+func requireViolation(t *testing.T, expectedPattern, faultName string) {
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault fault) bool { return fault.name != faultName })
+	err := runTakeover(t, 1, faults)
+	require.Error(t, err)
+	t.Logf("caught: %.600s", err)
+	require.Regexp(t, expectedPattern, err.Error())
+}
+
+func TestPlantedAcknowledgementBeforeSync(t *testing.T) {
+	requireTestFails(t, "internal/consensus", "TestFilesReachEveryNodeAndSurvivePowerLoss",
+		mutation{"internal/consensus/logstore/log.go", "l.active.file.SyncData()", "error(nil)"})
+}
+
+func TestPlantedGTIDSetStoredApartFromRows(t *testing.T) {
+	requireTestFails(t, "internal/statemachine", "TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog",
+		mutation{"internal/statemachine/metadata.go", "after.upstream.AppendBinary(nil)", "after.upstream.Subtract(t.GTIDs).AppendBinary(nil)"})
+}
+
+func TestPlantedGTIDSetPublishedApartFromRows(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/statemachine/apply.go", "m.publish(a.state)", `
+		lagging := *a.state
+		lagging.upstream = before.upstream
+		m.publish(&lagging)
+		for range 3_000_000 {
+			_ = m.State()
+		}
+		m.publish(a.state)`})
+	requireViolation(t, "visible is true, but in the set is false", "slow links")
+}
+
+func TestPlantedResumeFromReadPosition(t *testing.T) {
+	// Each leader records what it has read in a file that all nodes share, and the next one starts after that.
+	const readPath = `os.Getenv("TRANSLOAD_FAILPOINT_DIRECTORY") + "/read"`
+	useMutatedBinary(t,
+		mutation{"internal/migration/follow/follower.go", "source.OpenBinlogStream(streamContext, f.options.Source, position)",
+			"source.OpenBinlogStream(streamContext, f.options.Source, position.Union(loadReadPosition()))"},
+		mutation{"internal/migration/follow/resolver.go", "if failpoint.Enabled {", "if saveReadPosition(transaction.GTID); failpoint.Enabled {"},
+		mutation{"internal/migration/follow/filter.go", "catalog\"\n)\n", `catalog"
+			"os"
+			"github.com/transload/transload/internal/gtid"
+			)
+			func saveReadPosition(id gtid.GTID) {
+				file, _ := os.OpenFile(` + readPath + `, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+				file.WriteString(id.String() + ",")
+				file.Close()
+			}
+			func loadReadPosition() gtid.Set {
+				content, _ := os.ReadFile(` + readPath + `)
+				set, _ := gtid.Parse(string(content[:max(len(content), 1)-1]))
+				return set
+			}
+			`})
+	requireViolation(t, "migration has stopped|is missing|not the earlier|never existed", "partition one")
+}
+
+func TestPlantedReadWithoutReadIndex(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/commit/pipeline.go", "err := p.log.ReadIndex(ctx)", "err := p.log.ConfirmCaughtUp(ctx)"})
+	requireViolation(t, "(?s)not linearizable.*dependency cycle", "partition two")
+}
+
+func TestPlantedOldDiskVotes(t *testing.T) {
+	require.ErrorContains(t, checkDecidingOldDisk(t, "--trust-disk"), "is missing, but")
+}

@@ -1,0 +1,161 @@
+// Package faults runs a takeover under load while faults are injected, records what clients
+// send and receive, and checks the record against Transload's promises.
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/workload"
+)
+
+const (
+	freightClientCount = 8
+	clientsPerNode     = 2
+	// throttledLoadDuration keeps the load running while its faults are injected; the throttle is then lifted.
+	throttledLoadDuration = 12 * time.Second
+)
+
+// Injector causes faults. Each method returns when its faults have ended.
+type Injector interface {
+	// InjectFaults disturbs the cluster during phase.
+	InjectFaults(ctx context.Context, phase migration.Phase) error
+	// DisturbCutover runs cutOver while it disturbs the cluster.
+	DisturbCutover(ctx context.Context, cutOver func() error) error
+}
+
+// Takeover describes one run. The source and the cluster must be empty.
+type Takeover struct {
+	Source sqlclient.Endpoint
+	// SourceURL is how the nodes reach Source.
+	SourceURL     string
+	Nodes         []sqlclient.Endpoint
+	Seed          uint64
+	DatabaseBytes int64
+	// Rate is the number of freight transactions per second.
+	Rate     int
+	Injector Injector
+}
+
+// Result counts what was checked.
+type Result struct {
+	Acknowledged, Refused, Unknown       int
+	RegisterOperations, ListTransactions int
+	Samples                              int
+}
+
+type run struct {
+	Takeover
+	client   *admin.Client
+	dataset  *workload.Dataset
+	ledger   *workload.Ledger
+	recorder *recorder
+	sampler  *sampler
+}
+
+// Run runs the takeover until ctx ends at the latest. Any error is a violated promise or a lack of progress.
+func (t Takeover) Run(ctx context.Context) (Result, error) {
+	dataset := workload.NewDataset(t.Seed, t.DatabaseBytes)
+	r := &run{
+		Takeover: t, client: admin.NewClient(t.Nodes), dataset: dataset, ledger: workload.NewLedger(dataset),
+		recorder: &recorder{epoch: time.Now()}, sampler: &sampler{dataset: dataset},
+	}
+	if err := dataset.Populate(ctx, t.Source, nil); err != nil {
+		return Result{}, err
+	}
+	err := r.migrateUnderTraffic(ctx)
+	if err == nil {
+		err = r.check(ctx)
+	}
+	ledger := r.ledger.History()
+	return Result{
+		ledger.Count(workload.Acknowledged), ledger.Count(workload.Refused), ledger.Count(workload.Unknown),
+		len(r.recorder.operations), len(r.recorder.transactions), len(r.sampler.samples),
+	}, errors.Join(err, r.sampler.violation)
+}
+
+func (r *run) migrateUnderTraffic(ctx context.Context) error {
+	ctx, stopClients := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stopClients()
+	clients.Go(r.dataset.Start(ctx, r.ledger, workload.Options{
+		Endpoints: append([]sqlclient.Endpoint{r.Source}, r.Nodes...), ClientCount: freightClientCount, Rate: r.Rate,
+	}).Wait)
+
+	request := migration.StartRequest{
+		SourceURL: r.SourceURL, Databases: []string{workload.Database},
+		MaxBytesPerSecond: r.DatabaseBytes / int64(throttledLoadDuration.Seconds()),
+	}
+	if _, err := admin.StartMigration.Call(ctx, r.client, request); err != nil {
+		return err
+	}
+	if err := poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) }); err != nil {
+		return err
+	}
+	for nodeIndex, node := range r.Nodes {
+		clients.Go(func() { r.sampler.run(ctx, node) })
+		for clientIndex := range clientsPerNode {
+			random := rand.New(rand.NewPCG(r.Seed, uint64(nodeIndex*clientsPerNode+clientIndex)))
+			clients.Go(func() { r.recorder.runClient(ctx, node, random) })
+		}
+	}
+
+	for _, step := range []func(context.Context) error{r.load, r.follow, r.cutOver, r.serve} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) load(ctx context.Context) error {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseLoading); err != nil {
+		return err
+	}
+	if _, err := admin.ThrottleMigration.Call(ctx, r.client, migration.ThrottleRequest{}); err != nil {
+		return err
+	}
+	_, err := r.client.WaitForMigration(ctx, func(migration.Status) {}, func(status migration.Status) bool {
+		return status.Phase == migration.PhaseFollowing
+	})
+	return err
+}
+
+func (r *run) follow(ctx context.Context) error {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseFollowing); err != nil {
+		return err
+	}
+	_, err := r.client.WaitForCatchUp(ctx, func(migration.Status) {})
+	return err
+}
+
+// cutOver repeats the cutover as an operator would, since a fault may abort an attempt.
+func (r *run) cutOver(ctx context.Context) error {
+	return r.Injector.DisturbCutover(ctx, func() error {
+		return poll.WaitUntil(ctx, func() error {
+			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{NoReverseStream: true})
+			return err
+		})
+	})
+}
+
+func (r *run) serve(ctx context.Context) error {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseCompleted); err != nil {
+		return err
+	}
+	countBefore := r.ledger.AcknowledgedCount()
+	return poll.WaitUntil(ctx, func() error {
+		if r.ledger.AcknowledgedCount() < countBefore+freightClientCount {
+			return errors.New("the cluster acknowledges no writes after the faults have ended")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "seed of the first takeover")
+	seedCount = flag.Uint64("seeds", 2, "number of takeovers")
+)
+
+const takeoverTimeout = 6 * time.Minute
+
+func TestTakeoverUnderFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, runTakeover(t, seed, allFaults))
+		})
+	}
+}
+
+func runTakeover(t *testing.T, seed uint64, faults []fault) error {
+	start := time.Now()
+	nemesis := &nemesis{
+		// The small retention makes nodes that were away need snapshots.
+		environment: startEnvironment(t, "--log-retention=16MiB"),
+		source:      clustertest.StartUpstream(t),
+		random:      rand.New(rand.NewPCG(seed, 0)),
+		faults:      faults,
+		counts:      map[string]int{},
+		logf: func(format string, arguments ...any) {
+			t.Logf("%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+		},
+	}
+	nemesis.sourceLink = startProxy(t, nemesis.source.Address)
+	proxiedSource := nemesis.source.Endpoint
+	proxiedSource.Address = nemesis.sourceLink.Address()
+	ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout)
+	defer cancel()
+	result, runError := Takeover{
+		Source: nemesis.source.Endpoint, SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
+		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, Injector: nemesis,
+	}.Run(ctx)
+	summary, err := json.Marshal(struct {
+		Result
+		Counts map[string]int
+	}{result, nemesis.counts})
+	require.NoError(t, err)
+	t.Logf("summary after %s: %s", time.Since(start).Round(time.Second), summary)
+	if runError == nil {
+		require.Positive(t, result.Samples)
+		require.Positive(t, result.RegisterOperations)
+	}
+	return runError
+}
