@@ -246,13 +246,24 @@ func (t *Ticket) State() *statemachine.State { return t.state }
 // Done is closed when Wait no longer blocks.
 func (t *Ticket) Done() <-chan struct{} { return t.done }
 
+// IsCommitted reports whether Wait would return nil at once. It is true for a nil Ticket.
+func (t *Ticket) IsCommitted() bool {
+	if t == nil {
+		return true
+	}
+	select {
+	case <-t.done:
+		return t.err == nil
+	default:
+		return false
+	}
+}
+
 // Wait returns nil once the transaction is committed and applied on this node. Otherwise its error
 // wraps ErrNotCommitted or ErrOutcomeUnknown; the end of ctx gives the latter.
 func (t *Ticket) Wait(ctx context.Context) error {
-	select {
-	case <-t.done:
-		return t.err
-	default:
+	if t.IsCommitted() {
+		return nil
 	}
 	select {
 	case <-t.done:
@@ -265,7 +276,7 @@ func (t *Ticket) Wait(ctx context.Context) error {
 // WaitAsDependency is Wait for a caller that only read the transaction's effects. Its error is
 // ErrNotLeader or the cause of ctx. A nil Ticket is already done.
 func (t *Ticket) WaitAsDependency(ctx context.Context) error {
-	if t == nil || t.Wait(ctx) == nil {
+	if t.Wait(ctx) == nil {
 		return nil
 	}
 	if ctx.Err() != nil {

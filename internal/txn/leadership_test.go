@@ -178,3 +178,38 @@ func TestGateStopsClients(t *testing.T) {
 	require.NoError(t, c.commit())
 	require.Equal(t, 101, f.listRows()[0].value)
 }
+
+func TestTrialOnTheCommittedRowDefersTheWait(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	first, second := f.begin(repeatableRead), f.begin(readCommitted)
+	require.NoError(t, first.add(10, 5))
+	require.NoError(t, first.add(20, 5))
+	f.Log.SetPaused(true)
+	committed := startCommit(first)
+	f.waitForProposals(1)
+
+	var readValues []int
+	require.NoError(t, second.runStatement(func(ctx context.Context) error {
+		increment := func() bool {
+			encoded, err := second.Get(ctx, f.table, f.getKey(10), forWrite)
+			require.NoError(t, err)
+			changed := f.decodeRow(encoded)
+			readValues = append(readValues, changed.value)
+			changed.value++
+			return second.Update(ctx, f.table, f.getKey(10), changed.encode()) == nil
+		}
+		require.True(t, increment())
+		second.TryCommittedVersion(func() bool {
+			_, err := second.Scan(ctx, f.table, f.table.Primary, forUpdate)
+			require.Error(t, err)
+			return increment()
+		})
+		return nil
+	}))
+	require.Equal(t, []int{105, 100}, readValues)
+
+	// The snapshot that shows the changed row must also have the rest of the first transaction.
+	time.AfterFunc(50*time.Millisecond, func() { f.Log.SetPaused(false) })
+	require.Equal(t, []row{{10, 106, 1}, {20, 205, 2}}, second.mustScan(byID, 0, 99, txn.ScanOptions{}))
+	require.NoError(t, <-committed)
+}

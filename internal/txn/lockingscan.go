@@ -33,6 +33,7 @@ type lockingScan struct {
 }
 
 func (t *Transaction) newLockingCursor(state *tableState, index *catalog.Index, options ScanOptions, locksGap bool) *Cursor {
+	t.recordRead(nil)
 	c := t.newCursor(state.table, index, options)
 	c.locking = &lockingScan{Cursor: c, state: state, start: string(c.options.Lower), end: string(c.options.Upper)}
 	if locksGap && options.Reverse {

@@ -68,6 +68,9 @@ func (t *Transaction) getTimeout(policy WaitPolicy) time.Duration {
 
 // Get returns the encoded row at primaryKey, or nil. The row stays valid and must not be modified.
 func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey []byte, options ReadOptions) ([]byte, error) {
+	if t.trial != nil {
+		return t.trial.getRow(primaryKey)
+	}
 	if options.Lock = t.getLockMode(options); options.Lock != LockNone {
 		row, err := t.getLocked(ctx, table, primaryKey, options)
 		if err == nil && !options.ForWrite {
@@ -101,6 +104,8 @@ func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key [
 	if err != nil {
 		return nil, err
 	}
+	key = bytes.Clone(key)
+	t.recordRead(key)
 	row, err := t.readCurrentRow(ctx, key)
 	switch {
 	case err != nil:
@@ -113,7 +118,7 @@ func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key [
 		}
 		t.unlockRow(state, granted)
 	case options.Lock == LockExclusive:
-		t.lastRead.key, t.lastRead.row = bytes.Clone(key), row
+		t.lastRead.key, t.lastRead.row = key, row
 	}
 	return row, nil
 }

@@ -29,8 +29,18 @@ type tableState struct {
 // Snapshot returns the state that plain reads see, and takes the snapshot if there is none, as
 // START TRANSACTION WITH CONSISTENT SNAPSHOT does. The transaction closes the view.
 func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, err error) {
-	if t.err != nil || t.snapshot != nil {
-		return t.snapshot, t.err
+	if t.trial != nil {
+		return nil, errOutsideTrial
+	}
+	if t.err != nil {
+		return nil, t.err
+	}
+	// Waiting first also ensures that a new snapshot has the transactions that the changes derive from.
+	if err := t.deferredDependency.WaitAsDependency(ctx); err != nil {
+		return nil, t.handleError(err)
+	}
+	if t.deferredDependency = nil; t.snapshot != nil {
+		return t.snapshot, nil
 	}
 	if t.options.LocalReads {
 		t.snapshot, err = t.manager.pipeline.LocalView(ctx)
@@ -132,6 +142,9 @@ func (t *Transaction) findTable(id uint32) *tableState {
 
 // openTable takes the table's intention lock for row locks of the given mode.
 func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode LockMode) (*tableState, error) {
+	if t.trial != nil {
+		return nil, errOutsideTrial
+	}
 	if err := t.openScope(); err != nil {
 		return nil, err
 	}

@@ -66,6 +66,11 @@ type Transaction struct {
 	lastRead struct{ key, row []byte }
 	// dependency is the last pending transaction whose rows were read.
 	dependency *commit.Ticket
+	// deferredDependency is the last pending transaction that the changes derive from although no
+	// answer has depended on it yet. A read that could show those changes waits for it.
+	deferredDependency *commit.Ticket
+	// trial is nil except during TryCommittedVersion.
+	trial      *trialRow
 	savepoints []savepoint
 	statement  statementState
 }
@@ -80,6 +85,9 @@ type statementState struct {
 	// leadership was confirmed during the statement.
 	hasCurrentRead, isConfirmed bool
 	hasPassedGlobalLock         bool
+	// firstReadKey is the key of the first current read, and hasOtherRead is true after any other.
+	firstReadKey []byte
+	hasOtherRead bool
 }
 
 type savepoint struct {
@@ -239,11 +247,12 @@ func (t *Transaction) Mark() Mark { return Mark(len(t.changes.log)) }
 
 // RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
 func (t *Transaction) RollbackTo(mark Mark) {
-	if mark < t.Mark() {
+	if mark < t.Mark() && t.trial == nil {
 		t.changes.truncate(int(mark))
 		t.scope.changeCount.Store(int64(mark))
 		t.statement.start = min(t.statement.start, mark)
 		t.lastRead.key = nil
+		t.restoreDependency()
 	}
 }
 

@@ -38,6 +38,9 @@ func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowc
 // *DuplicateKeyError. The caller has read the row with LockExclusive. If no byte differs, it
 // changes nothing.
 func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryKey []byte, after rowcodec.Row) error {
+	if t.trial != nil {
+		return t.trial.checkUpdate(table, primaryKey, after)
+	}
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err != nil {
 		return t.handleError(err)
@@ -58,6 +61,10 @@ func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryK
 
 // Delete removes the row at primaryKey. The caller has read the row with LockExclusive.
 func (t *Transaction) Delete(ctx context.Context, table *catalog.Table, primaryKey []byte) error {
+	if t.trial != nil {
+		_, err := t.trial.getRow(primaryKey)
+		return err
+	}
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err == nil {
 		err = write.execute(ctx)
@@ -84,6 +91,7 @@ func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table,
 	}
 	if write.oldKey = t.lastRead.key; !bytes.Equal(key, write.oldKey) {
 		write.oldKey = bytes.Clone(key)
+		t.recordRead(write.oldKey)
 		if _, err := t.lockRow(ctx, write.state, key, modeExclusive, t.options.LockWaitTimeout); err != nil {
 			return write, err
 		}
@@ -219,6 +227,8 @@ func (w *rowWrite) lockNewKey(ctx context.Context) error {
 	}
 	var existing []byte
 	if err == nil && !table.HasRowID() {
+		t.recordRead(w.newKey)
+		t.statement.hasOtherRead = true
 		existing, err = t.readCurrentRow(ctx, w.newKey)
 	}
 	if existing != nil {

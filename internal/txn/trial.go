@@ -1,0 +1,92 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// A statement that changes a pending row normally waits for that row's commit while it holds the
+// row's lock, which limits a hot row to one transaction for each round trip to a quorum. The wait
+// protects only the statement's answer. If the same answer follows from the committed version of the
+// row, the client learns nothing uncommitted, and the wait moves to Transaction.deferredDependency.
+
+var errOutsideTrial = errors.New("a trial may only read and change its one row")
+
+// trialRow is the committed version of the row that a trial runs on.
+type trialRow struct{ key, row []byte }
+
+// TryCommittedVersion may spare EndStatement its wait for a pending row. Call it after a successful
+// statement that has no effect other than on rows.
+//
+// If the statement has read one pending row by Get and changed it, and has read nothing else, then
+// repeat is called. It executes the statement again, and reports whether the client's answer is the
+// same. During the call Get returns the row's committed version, its Update or Delete changes
+// nothing, and every other operation fails.
+func (t *Transaction) TryCommittedVersion(repeat func() bool) {
+	statement := &t.statement
+	if t.err != nil || t.options.Autocommit || t.dependency.IsCommitted() || statement.hasOtherRead || t.Mark() != statement.start+1 ||
+		!bytes.Equal(statement.firstReadKey, t.changes.log[statement.start].Key) {
+		return
+	}
+	view := t.manager.pipeline.Machine().View()
+	committed, found, err := view.Get(nil, statement.firstReadKey)
+	view.Close()
+	if err != nil || !found {
+		return
+	}
+	t.trial = &trialRow{key: statement.firstReadKey, row: committed}
+	defer func() { t.trial = nil }()
+	if repeat() {
+		t.deferredDependency, t.dependency = commit.SelectLater(t.deferredDependency, t.dependency), nil
+	}
+}
+
+// recordRead notes a current read of key, or of a range if key is nil.
+func (t *Transaction) recordRead(key []byte) {
+	// The transaction's own rows may derive from pending ones, unless it has deleted them.
+	if row, _ := getChangedRow(t.changes.tree, key); key == nil || row != nil {
+		t.restoreDependency()
+	}
+	if t.statement.firstReadKey == nil && key != nil {
+		t.statement.firstReadKey = key
+	} else {
+		t.statement.hasOtherRead = true
+	}
+}
+
+// restoreDependency makes the statement wait for the deferred dependency.
+func (t *Transaction) restoreDependency() {
+	if t.deferredDependency != nil {
+		t.dependency, t.deferredDependency = commit.SelectLater(t.dependency, t.deferredDependency), nil
+		t.statement.hasOtherRead = true
+	}
+}
+
+func (r *trialRow) getRow(key []byte) ([]byte, error) {
+	if !bytes.Equal(key, r.key) {
+		return nil, errOutsideTrial
+	}
+	return r.row, nil
+}
+
+// checkUpdate refuses an update whose outcome would depend on other rows.
+func (r *trialRow) checkUpdate(table *catalog.Table, key []byte, after rowcodec.Row) error {
+	encoded, err := r.getRow(key)
+	if err != nil {
+		return err
+	}
+	before, err := rowcodec.DecodeRow(nil, table, encoded)
+	if err != nil {
+		return err
+	}
+	for _, index := range table.ListStoredIndexes() {
+		if index.Unique && !rowcodec.EqualParts(index, before, after) {
+			return errOutsideTrial
+		}
+	}
+	return nil
+}
