@@ -99,7 +99,7 @@ func (c *connection) runQuery(ctx context.Context, encoded []byte) error {
 // parse is session.parse after the checks and settings that the login left for the first statement.
 func (c *connection) parse(ctx context.Context, text string, isPrepared bool) (statement, string, error) {
 	parsed, remainder, err := c.session.parse(text, isPrepared)
-	if err == nil && (c.passwordExpired || c.usedBootstrapPassword) {
+	if err == nil {
 		err = c.checkLoginRestrictions(ctx, &parsed)
 	}
 	if err == nil && c.isCollationPending && !parsed.keyword.Is(adminKeyword) {
@@ -167,8 +167,8 @@ func (c *connection) getTimeoutVariable(name string, fallback time.Duration) tim
 
 func (c *connection) selectDatabase(ctx context.Context, name string) error {
 	name, err := c.decodeText([]byte(name))
-	if err == nil && c.usedBootstrapPassword {
-		err = c.confirmBootstrapLogin(ctx, false)
+	if err == nil {
+		err = c.confirmLogin(ctx, false)
 	}
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -37,11 +38,12 @@ type connection struct {
 
 	idleTimeout, writeTimeout atomic.Int64
 
-	login                 mysqlwire.Login
-	usedBootstrapPassword bool
-	passwordExpired       bool
-	process               *process
-	session               *session
+	login mysqlwire.Login
+	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
+	unconfirmedAccount *accounts.Account
+	passwordExpired    bool
+	process            *process
+	session            *session
 	// isCollationPending is true until the handshake's collation has been applied to the session.
 	isCollationPending bool
 	// remote is the session on the leader, or nil.

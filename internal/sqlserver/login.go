@@ -72,25 +72,26 @@ func (c *connection) exchange(payload []byte) ([]byte, error) {
 	return c.readPacket(maxLoginPacketSize)
 }
 
-// refreshAccounts makes the local accounts current if a leader is reachable, so that a login follows every
-// acknowledged account statement. It also waits for the first leader to create root.
-func (s *Server) refreshAccounts(ctx context.Context) {
+// refreshAccounts reports whether it made the local accounts current, so that they reflect every acknowledged account
+// statement. It also waits for the first leader to create root.
+func (s *Server) refreshAccounts(ctx context.Context) bool {
 	if _, hasLeader := s.config.Cluster.Leader(); !hasLeader {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, accountRefreshTimeout)
 	defer cancel()
 	for s.config.Cluster.ReadIndex(ctx) == nil && ctx.Err() == nil {
 		if set, err := s.config.Accounts.Current(); err != nil || len(set.List()) > 0 {
-			return
+			return true
 		}
 		time.Sleep(accountPollInterval)
 	}
+	return false
 }
 
 // logIn authenticates the client and replaces the connection's session.
 func (c *connection) logIn(login mysqlwire.Login) error {
-	c.server.refreshAccounts(c.ctx)
+	isCurrent := c.server.refreshAccounts(c.ctx)
 	set, err := c.server.getAccounts()
 	if err != nil {
 		return err
@@ -105,7 +106,10 @@ func (c *connection) logIn(login mysqlwire.Login) error {
 		return c.server.refuseConnection()
 	}
 	c.closeSession()
-	c.login, c.usedBootstrapPassword, c.passwordExpired = login, set == c.server.bootstrapAccounts, account.PasswordExpired
+	c.login, c.passwordExpired = login, account.PasswordExpired
+	if c.unconfirmedAccount = account; isCurrent {
+		c.unconfirmedAccount = nil
+	}
 	c.process = &process{client: c, identity: identity{
 		ConnectionID: c.id, Account: account.Name, User: login.User, Host: c.address.String(), Capabilities: uint32(login.Capabilities),
 	}}
@@ -217,20 +221,24 @@ func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *stateme
 			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
 		}
 	}
-	if c.usedBootstrapPassword {
-		return c.confirmBootstrapLogin(ctx, parsed.keyword.Is(adminKeyword))
-	}
-	return nil
+	return c.confirmLogin(ctx, parsed.keyword.Is(adminKeyword))
 }
 
-// confirmBootstrapLogin checks the bootstrap password against the replicated accounts once this node has them,
-// because root's password may have changed since the cluster was created.
-func (c *connection) confirmBootstrapLogin(ctx context.Context, isAdmin bool) error {
-	if !isAdmin {
-		_, _, _ = c.server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
-		c.server.refreshAccounts(ctx)
+// confirmLogin checks a login that used stale accounts, or the bootstrap password, again once the accounts are current:
+// the password may have changed meanwhile. Until then the session can do only what needs no quorum.
+func (c *connection) confirmLogin(ctx context.Context, isAdmin bool) error {
+	used, server := c.unconfirmedAccount, c.server
+	if used == nil {
+		return nil
 	}
-	set, err := c.server.config.Accounts.Current()
+	isCurrent := false
+	if !isAdmin {
+		if set, _ := server.getAccounts(); set == server.bootstrapAccounts {
+			_, _, _ = server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
+		}
+		isCurrent = server.refreshAccounts(ctx)
+	}
+	set, err := server.config.Accounts.Current()
 	switch {
 	case err != nil:
 		return err
@@ -239,10 +247,18 @@ func (c *connection) confirmBootstrapLogin(ctx context.Context, isAdmin bool) er
 	case len(set.List()) == 0:
 		return errNoLeader
 	}
-	root := set.Lookup(accounts.Root)
-	if root == nil || root.Locked || root.RequiresTLS && c.tls == nil || !c.server.config.Accounts.VerifyPassword(root, c.server.config.BootstrapPassword) {
-		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user 'root'@'%s' (using password: YES)", c.address)}
+	account := set.Lookup(used.Name)
+	isValid := account != nil && !account.Locked && (!account.RequiresTLS || c.tls != nil)
+	if isValid && !bytes.Equal(account.Credential, used.Credential) {
+		// Each node salts the bootstrap password differently.
+		isValid = server.bootstrapAccounts != nil && used == server.bootstrapAccounts.Lookup(accounts.Root) &&
+			server.config.Accounts.VerifyPassword(account, server.config.BootstrapPassword)
 	}
-	c.usedBootstrapPassword = false
+	if !isValid {
+		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s'; the account has changed", c.login.User, c.address)}
+	}
+	if isCurrent {
+		c.unconfirmedAccount = nil
+	}
 	return nil
 }

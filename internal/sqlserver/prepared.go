@@ -70,7 +70,9 @@ func (c *connection) executePrepared(ctx context.Context, arguments []byte) erro
 	if parsed.parameters, err = prepared.parameters.Decode(decoder.ReadRemaining()); prepared.longDataErr != nil {
 		err = prepared.longDataErr
 	}
-	c.prepared.resetLongData(prepared)
+	if c.prepared.resetLongData(prepared); err == nil {
+		err = c.checkLoginRestrictions(ctx, &parsed)
+	}
 	if err != nil {
 		return err
 	}
