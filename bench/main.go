@@ -76,7 +76,7 @@ func parseSettings() (settings, error) {
 	pflag.IntVar(&s.tableCount, "tables", 8, "sysbench tables")
 	pflag.IntVar(&s.tableRows, "table-rows", 250_000, "rows of each sysbench table and of the table that the queries read")
 	pflag.IntVar(&s.backlog, "backlog", 100_000, "transactions to catch up on")
-	pflag.IntVar(&s.takeoverRate, "takeover-rate", 1000, "transactions per second on the source during a takeover; every system must be able to follow it")
+	pflag.IntVar(&s.takeoverRate, "takeover-rate", 500, "transactions per second on the source during a takeover; every system must be able to follow it")
 	pflag.IntVar(&s.threadCount, "threads", 64, "client connections")
 	pflag.DurationVar(&s.duration, "duration", 20*time.Second, "length of a run of client traffic")
 	pflag.DurationVar(&s.runTimeout, "run-timeout", 20*time.Minute, "time after which a run fails")

@@ -36,6 +36,9 @@ func (f *fixture) writeMysqldump(arguments ...string) string {
 func (f *fixture) createDumpContent() {
 	f.createEdgeValueTables()
 	f.createObjects()
+	// Partitions are dumped one after the other, so the keys do not ascend.
+	f.execute("CREATE TABLE unsorted (id INT PRIMARY KEY, filler TEXT, KEY (filler(9))) PARTITION BY HASH (id) PARTITIONS 3")
+	f.insertSeries("unsorted", "n, SHA2(n, 512)", 6000)
 	f.execute("CREATE TABLE marked (id INT PRIMARY KEY, note CHAR(9))", "INSERT INTO marked VALUES (1, 'dump')")
 }
 

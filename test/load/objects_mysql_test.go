@@ -164,10 +164,11 @@ func testPreflightNamesEachProblem(f *fixture) {
 		require.Regexp(f.t, pattern, text)
 	}
 
-	f.execute("CREATE USER limited IDENTIFIED BY 'limited password'", "GRANT SELECT ON "+f.database+".* TO limited")
+	f.execute("CREATE USER limited IDENTIFIED BY 'limited password' WITH MAX_USER_CONNECTIONS 5", "GRANT SELECT ON "+f.database+".* TO limited")
 	f.config.User, f.config.Password = "limited", "limited password"
 	_, text = run(preflight.Options{})
 	for _, pattern := range []string{
+		"error: connections: .*may open 5",
 		"error: REPLICATION SLAVE", "error: SHOW_ROUTINE", "error: DATABASE .*TRIGGER", "warning: accounts", "warning: SYSTEM_VARIABLES_ADMIN", "warning: XA_RECOVER_ADMIN",
 	} {
 		require.Regexp(f.t, pattern, text)

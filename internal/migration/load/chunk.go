@@ -16,7 +16,7 @@ const (
 	// maximumChunkBytes cuts a read that turns out larger than the scan aimed for.
 	maximumChunkBytes = 48 << 20
 	// sorterBudgetBytes is the memory in which a chunk sorts; beyond it the sort uses files.
-	sorterBudgetBytes = 64 << 20
+	sorterBudgetBytes = 24 << 20
 	rowIDBlockSize    = 1024
 	// maximumInlineBytes is the size up to which a chunk travels inside a log entry. Such chunks share
 	// a sync, whereas each ingestion needs several of its own.

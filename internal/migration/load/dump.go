@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	dumpFileConcurrency = 4
-	// dumpBatchConcurrency bounds the batches in memory, each with its text and its sort buffer.
-	dumpBatchConcurrency = 8
+	maximumDumpBatchCount = 8
+	// dumpBatchBytes allows for the text of a batch, its sort buffer, and a share of a file being read.
+	dumpBatchBytes = 80 << 20
 )
 
 // loadDump loads the whole dump and makes its set the load position. An interrupted attempt is
@@ -35,8 +35,9 @@ func (l *loader) loadDump(ctx context.Context, conn *source.Conn) error {
 	}
 	l.options.ReportRetry(nil)
 	batches, batchContext := errgroup.WithContext(ctx)
-	batches.SetLimit(dumpBatchConcurrency)
-	readError := content.Read(batchContext, dumpFileConcurrency, &dumpHandler{loader: l, batches: batches, batchContext: batchContext})
+	batchCount := min(maximumDumpBatchCount, scan.CountAffordableBuffers(dumpBatchBytes))
+	batches.SetLimit(batchCount)
+	readError := content.Read(batchContext, (batchCount+1)/2, &dumpHandler{loader: l, batches: batches, batchContext: batchContext})
 	if err := batches.Wait(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -41,10 +42,12 @@ func (l *loader) loadBatch(ctx context.Context, table *catalog.Table, batch *dum
 	if err != nil {
 		return err
 	}
-	c := newChunk(l.epoch, table, false)
-	defer c.close()
+	// Dumps usually list rows in key order, which needs no sort.
+	isSorted := true
+	c := newChunk(l.epoch, table, isSorted)
+	defer func() { c.close() }()
 	row := make(rowcodec.Row, len(table.Columns))
-	var key []byte
+	var key, previousKey []byte
 	var converter cellConverter
 	err = batch.VisitRows(func(cells []dump.Cell) error {
 		if len(cells) != len(positions) {
@@ -57,8 +60,17 @@ func (l *loader) loadBatch(ctx context.Context, table *catalog.Table, batch *dum
 				return fmt.Errorf("column %s: %w", catalog.QuoteIdentifier(column.Name), err)
 			}
 		}
-		if !table.HasRowID() {
-			key = rowcodec.AppendPrimaryKey(key[:0], table, row)
+		if table.HasRowID() {
+			return c.addRow(nil, row)
+		}
+		previousKey, key = key, rowcodec.AppendPrimaryKey(previousKey[:0], table, row)
+		if isSorted && bytes.Compare(key, previousKey) <= 0 {
+			if err := l.commitChunk(ctx, c, nil, nil, nil); err != nil {
+				return err
+			}
+			c.close()
+			isSorted = false
+			c = newChunk(l.epoch, table, isSorted)
 		}
 		return c.addRow(key, row)
 	})

@@ -98,7 +98,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	for _, check := range []func(context.Context) error{
-		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkTimeZone, c.checkAccounts, c.checkPrivilegesAndSchema, c.checkDump,
+		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkTimeZone,
+		c.checkAccounts, c.checkPrivilegesAndSchema, c.checkDump,
 	} {
 		if err := check(ctx); err != nil {
 			return nil, err

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 )
 
@@ -116,6 +118,24 @@ func (c *checker) checkReplication(ctx context.Context) error {
 	}
 	c.addWarning("replication", "the source is a replica, and a running applier bypasses the fence, so the cutover refuses it",
 		"before the cutover, point the migration at the primary with `transload migrate resume --source URL`, or run STOP REPLICA")
+	return nil
+}
+
+func (c *checker) checkConnectionLimit(ctx context.Context) error {
+	// These serve the lock, the stream, the watch for DDL and status.
+	const otherConnectionCount = 8
+	if c.conn.IsTransload() {
+		return nil
+	}
+	row, err := c.conn.QueryRow(ctx, "SELECT LEAST(@@global.max_connections, IF(@@max_user_connections, @@max_user_connections, ~0))", 1)
+	if err != nil {
+		return err
+	}
+	requiredCount := scan.GetDefaultConnectionCount() + otherConnectionCount
+	if limit, err := strconv.Atoi(row[0]); err == nil && limit < requiredCount {
+		c.addError("connections", fmt.Sprintf("the load needs %d, and the account may open %d", requiredCount, limit),
+			"raise max_connections, max_user_connections or the account's MAX_USER_CONNECTIONS")
+	}
 	return nil
 }
 

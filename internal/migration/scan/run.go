@@ -3,7 +3,9 @@ package scan
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +21,8 @@ const (
 	// DefaultPieceBytes amortizes the syncs of a commit and still ends within a fraction of a second.
 	DefaultPieceBytes = 32 << 20
 	minimumPieceBytes = 2 << 20
-	// maximumPieceRows bounds the index entries that a piece buffers.
-	maximumPieceRows = 250_000
+	// maximumPieceKeys bounds the rows and index entries of a piece, so that a chunk sorts in memory.
+	maximumPieceKeys = 400_000
 	// maximumPieceDuration bounds how long DDL on the source waits for a piece.
 	maximumPieceDuration = 2 * time.Second
 	defaultRowBytes      = 1024
@@ -28,7 +30,16 @@ const (
 
 // GetDefaultConnectionCount returns the number of connections that read the source in parallel.
 // A connection is idle while its chunk replicates, so there are more of them than busy cores.
-func GetDefaultConnectionCount() int { return min(max(2*runtime.GOMAXPROCS(0), 4), 16) }
+func GetDefaultConnectionCount() int {
+	const bytesPerConnection = 16 << 20
+	return min(max(2*runtime.GOMAXPROCS(0), 4), 16, CountAffordableBuffers(bytesPerConnection))
+}
+
+// CountAffordableBuffers returns how many buffers of bufferBytes fit a quarter of the process's
+// memory limit, and at least one.
+func CountAffordableBuffers(bufferBytes int64) int {
+	return int(max(1, min(debug.SetMemoryLimit(-1)/4/bufferBytes, math.MaxInt32)))
+}
 
 // Target is the part of one table that is to be read.
 type Target struct {
@@ -226,7 +237,7 @@ func (s *scheduler) chooseRowLimit(target *Target) int {
 	if s.options.Limiter != nil {
 		pieceBytes = min(pieceBytes, float64(s.options.Limiter.Limit())/float64(s.workerCount)*duration.Seconds()/2)
 	}
-	rowLimit := min(pieceBytes/rowBytes, maximumPieceRows)
+	rowLimit := min(pieceBytes/rowBytes, maximumPieceKeys/float64(1+len(target.Table.Indexes)))
 	if target.rowsPerSecond > 0 {
 		rowLimit = min(rowLimit, target.rowsPerSecond*duration.Seconds())
 	}
