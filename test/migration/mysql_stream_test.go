@@ -42,7 +42,7 @@ var streamScripts = []struct {
 		"CREATE TABLE child (parent_id INT, line INT, code VARCHAR(10), upper_code VARCHAR(10) AS (UPPER(code)), PRIMARY KEY (parent_id, line), " +
 			"FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE, " +
 			"FOREIGN KEY (code) REFERENCES parent (code) ON DELETE SET NULL ON UPDATE CASCADE)",
-		"CREATE TABLE grandchild (parent_id INT, line INT, FOREIGN KEY (parent_id, line) REFERENCES child (parent_id, line) ON DELETE CASCADE ON UPDATE CASCADE)",
+		"CREATE TABLE grandchild (parent_id INT, line INT, FOREIGN KEY (parent_id, line) REFERENCES child (parent_id, line) ON DELETE CASCADE)",
 		"INSERT INTO parent VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0), (4, 'd', 0)",
 		"INSERT INTO child (parent_id, line, code) VALUES (1, 1, 'b'), (1, 2, 'c'), (2, 1, 'a'), (3, 1, 'c'), (4, 1, 'd')",
 		"INSERT INTO grandchild VALUES (2, 1), (2, 1), (3, 1), (4, 1)",

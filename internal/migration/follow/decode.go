@@ -174,26 +174,23 @@ func prefetchRows(transactions []decodedTransaction, reader storage.Reader) {
 		}
 	}
 	slices.SortStableFunc(lookups, func(a, b lookup) int { return bytes.Compare(a.key, b.key) })
-	var buffer []byte
-	size := 0
-	for index, next := range lookups {
-		// A later change of the same key finds the first one among the pending rows.
-		if index > 0 && bytes.Equal(next.key, lookups[index-1].key) {
-			continue
-		}
-		var found bool
-		var err error
-		if buffer, found, err = reader.Get(buffer[:0], next.key); err != nil || size > maxPrefetchSize {
-			return
-		}
-		next.row.isPrefetched = true
-		switch {
-		case !found:
-			next.row.stored = nil
-		case bytes.Equal(buffer, next.row.before.encoded):
-			next.row.stored = next.row.before.encoded
-		default:
-			next.row.stored, size = bytes.Clone(buffer), size+len(buffer)
+	// A later change of the same key finds the first one among the pending rows.
+	lookups = slices.CompactFunc(lookups, func(a, b lookup) bool { return bytes.Equal(a.key, b.key) })
+	keys := func(yield func(int, []byte) bool) {
+		for position := 0; position < len(lookups) && yield(position, lookups[position].key); position++ {
 		}
 	}
+	size := 0
+	_ = storage.VisitKeys(reader, keys, func(position int, value []byte, found bool) bool {
+		switch row := lookups[position].row; {
+		case !found:
+			row.isPrefetched = true
+		case bytes.Equal(value, row.before.encoded):
+			row.stored, row.isPrefetched = row.before.encoded, true
+		default:
+			row.stored, row.isPrefetched = bytes.Clone(value), true
+			size += len(value)
+		}
+		return size <= maxPrefetchSize
+	})
 }

@@ -100,7 +100,7 @@ func (r *groupReader) dispatchGroup(ctx context.Context) {
 			view := r.epoch.Machine().View()
 			defer view.Close()
 			decodeTransactions(dispatched.transactions, &r.options, view.Catalog)
-			prefetchRows(dispatched.transactions, view)
+			prefetchRows(dispatched.transactions, view.Reader)
 		})
 	case <-ctx.Done():
 	}

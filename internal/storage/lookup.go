@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// VisitKeys looks up keys, best in ascending order, and calls visit with the position and value of each,
+// until visit returns false. A value is valid only during the call. On a Snapshot the lookups share one
+// iterator, which opens each sstable once instead of once per key.
+func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(position int, value []byte, found bool) bool) (err error) {
+	var buffer []byte
+	get := func(key []byte) (_ []byte, found bool, err error) {
+		buffer, found, err = reader.Get(buffer[:0], key)
+		return buffer, found, err
+	}
+	if snapshot, isSnapshot := reader.(*Snapshot); isSnapshot {
+		// Unlike Get, an iterator skips the filters of the last level by default.
+		iterator, openError := snapshot.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if openError != nil {
+			return openError
+		}
+		defer func() { err = errors.Join(err, iterator.Close()) }()
+		get = func(key []byte) ([]byte, bool, error) {
+			// A key is its own prefix, so this finds exactly key or nothing.
+			if !iterator.SeekPrefixGE(key) {
+				return nil, false, iterator.Error()
+			}
+			value, err := iterator.ValueAndErr()
+			return value, true, err
+		}
+	}
+	for position, key := range keys {
+		value, found, err := get(key)
+		if err != nil || !visit(position, value, found) {
+			return err
+		}
+	}
+	return nil
+}
