@@ -248,6 +248,7 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 	}
 	if isLeader && r.termStartIndex == 0 {
 		r.termStartIndex, r.termStartTick = entries[len(entries)-1].GetIndex(), r.tickCount
+		r.progressTick = r.tickCount
 		clear(r.responseTicks)
 		r.node.uploads.beginTerm(term)
 		r.node.proposals.setTerm(term)

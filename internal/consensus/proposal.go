@@ -33,8 +33,8 @@ type Proposal struct {
 }
 
 // Wait returns nil once the entry is applied on this node, or an error that
-// wraps ErrNotCommitted or ErrOutcomeUnknown. Unless this node still leads a
-// quorum, it returns within a few election timeouts.
+// wraps ErrNotCommitted or ErrOutcomeUnknown. Unless entries are being applied,
+// it returns within 20 election timeouts.
 func (p *Proposal) Wait(ctx context.Context) error {
 	select {
 	case <-p.done:
@@ -261,6 +261,12 @@ func (q *proposalQueue) abandonThrough(term uint64) {
 		}
 		return proposal.term <= term
 	})
+}
+
+func (q *proposalQueue) hasAppended() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.appended) > 0
 }
 
 func (q *proposalQueue) waitUntilResolved(ctx context.Context) {

@@ -72,7 +72,9 @@ func TestProposeRefusesInvalidRequests(t *testing.T) {
 }
 
 func TestProposeBlocksWhileTheWindowIsFull(t *testing.T) {
-	cluster := startTestCluster(t, 1, withoutListener, func(node *testNode) { node.config.segmentSize = 1 << 20 })
+	cluster := startTestCluster(t, 1, withoutListener, func(node *testNode) {
+		node.config.segmentSize, node.config.ElectionTimeout = 1<<20, 10*testElectionTimeout
+	})
 	leader, term := cluster.waitForLeader(cluster.nodes...)
 	leader.node().list.applyGate.Lock()
 	var err error
@@ -217,6 +219,38 @@ func TestElectionSucceedsWhenSyncsOutlastTheElectionTimeout(t *testing.T) {
 	leader, _ := cluster.waitForLeader(cluster.nodes...)
 	leader.kill()
 	cluster.requireConverged(cluster.listOthers(leader)...)
+}
+
+func TestProposalHasAnOutcomeWhenNothingIsApplied(t *testing.T) {
+	t.Parallel()
+	blockApply := func(node *testNode) func() {
+		node.node().list.applyGate.Lock()
+		return sync.OnceFunc(node.node().list.applyGate.Unlock)
+	}
+	for name, test := range map[string]struct {
+		nodeCount int
+		block     func(*testNode) (release func())
+	}{"apply": {3, blockApply}, "sync": {3, blockLogSyncs}, "apply on a lone member": {1, blockApply}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, test.nodeCount, func(node *testNode) { node.config.ElectionTimeout *= 2 })
+			leader, term := cluster.waitForLeader(cluster.nodes...)
+			var releases []func()
+			for _, node := range cluster.nodes {
+				releases = append(releases, test.block(node))
+				defer releases[len(releases)-1]()
+			}
+			proposal, err := leader.node().Propose(cluster.ctx, term, []byte("stuck"), nil)
+			require.NoError(t, err)
+			require.ErrorIs(t, proposal.Wait(cluster.ctx), ErrOutcomeUnknown)
+			require.NoError(t, cluster.ctx.Err())
+			_, err = leader.node().Propose(cluster.ctx, term, nil, nil)
+			require.ErrorIs(t, err, ErrNotLeader)
+			for _, release := range releases {
+				release()
+			}
+			cluster.requireConverged(cluster.nodes...)
+		})
+	}
 }
 
 func TestCloseHandsLeadershipOver(t *testing.T) {

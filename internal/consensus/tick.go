@@ -27,6 +27,9 @@ const (
 	backlogLimitTickCount = electionTickCount / 2
 	// stallTickCount is how long a leader may be unable to apply before it hands over.
 	stallTickCount = 4 * electionTickCount
+	// progressTickCount is how long proposals may wait while nothing is applied. It
+	// is well above the write stalls of a saturated state machine.
+	progressTickCount = 16 * electionTickCount
 	// windowTimeout, in election timeouts, bounds the wait for followers to apply.
 	windowTimeout = 4
 )
@@ -46,6 +49,8 @@ type timers struct {
 	// although later entries are committed, or it is unable to apply them.
 	stalledTickCount int
 	stalledIndex     uint64
+	// A leader has had proposals and the applied index progressIndex since progressTick.
+	progressIndex, progressTick uint64
 	// backlogTickCount counts from the time at which backlogIndex, which is not
 	// applied yet, was the last committed entry.
 	backlogTickCount int
@@ -61,6 +66,7 @@ func (r *replica) handleTick() {
 		r.silentTickCount = 0
 		r.rawNode.Tick()
 		r.checkQuorum()
+		r.checkProgress()
 		r.tickLeader()
 	} else {
 		r.tickFollower()
@@ -138,11 +144,37 @@ func (r *replica) checkQuorum() {
 		}
 	}
 	if activeCount < r.configuration.Quorum() {
-		// The first check clears the activity that Raft has recorded, so the second fails.
-		for range 2 {
-			_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
-		}
+		r.stepDown()
 	}
+}
+
+// stepDown makes a leader a follower in the same term. Raft has no call for that,
+// but its first quorum check clears the recorded activity, so the second fails.
+func (r *replica) stepDown() {
+	for range 2 {
+		_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
+	}
+}
+
+// checkProgress ends a leadership under which nothing gets applied, so that every
+// proposal has an outcome within a bounded time. A leader that is not established
+// has no proposals, and may take as long as its backlog needs.
+func (r *replica) checkProgress() {
+	appliedIndex := r.node.appliedIndex.Load()
+	if appliedIndex != r.progressIndex || !r.node.proposals.hasAppended() || !r.node.views.load().isEstablishedLeader() {
+		r.progressIndex, r.progressTick = appliedIndex, r.tickCount
+	}
+	if r.tickCount-r.progressTick < progressTickCount {
+		return
+	}
+	r.progressTick = r.tickCount
+	r.node.logger.Warn("ending this leadership, because its entries are not being applied",
+		"applied_index", appliedIndex, "commit_index", r.status.GetCommit(), "synced_index", r.node.loadLastEntry().Index)
+	if r.configuration.Quorum() == 1 {
+		// A lone voter never fails a quorum check, but it yields to a higher term.
+		_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, Term: new(r.status.GetTerm() + 1)})
+	}
+	r.stepDown()
 }
 
 func (r *replica) tickLeader() {
