@@ -24,12 +24,7 @@ func (n *Node) ReadIndex(ctx context.Context) error {
 	if batch == nil {
 		return err
 	}
-	select {
-	case <-batch.done:
-		return batch.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return batch.wait(ctx)
 }
 
 // ConfirmCaughtUp is ReadIndex until that has succeeded once since the start,
@@ -39,15 +34,6 @@ func (n *Node) ConfirmCaughtUp(ctx context.Context) error {
 		return nil
 	}
 	return n.ReadIndex(ctx)
-}
-
-// readBatch is a set of reads that share one read index. No read joins it after
-// its first probe, so any answer to its id, or to a later one, is fresh enough.
-type readBatch struct {
-	id, index uint64
-	deadline  time.Time
-	done      chan struct{}
-	err       error // readable once done is closed
 }
 
 // readCoordinator implements ReadIndex outside the Raft loop, on the goroutines
@@ -97,7 +83,7 @@ func (c *readCoordinator) unlock() {
 		c.send(id, effects.probe)
 	}
 	for _, batch := range effects.finished {
-		close(batch.done)
+		batch.wakeWaiters()
 	}
 }
 
@@ -119,7 +105,7 @@ func (c *readCoordinator) joinBatch() (*readBatch, error) {
 		c.markSucceeded()
 		return nil, nil
 	}
-	batch := &readBatch{deadline: time.Now().Add(readConfirmTimeout * c.electionTimeout), done: make(chan struct{})}
+	batch := &readBatch{deadline: time.Now().Add(readConfirmTimeout * c.electionTimeout)}
 	if c.open.Store(batch); len(c.probed) == 0 {
 		c.probeOpenBatch()
 		notify(c.activity)

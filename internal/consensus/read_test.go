@@ -39,14 +39,7 @@ func (h *readHarness) takeLastSignal(t *testing.T, to uint64, expected frameKind
 	return last.values
 }
 
-func isReadDone(batch *readBatch) bool {
-	select {
-	case <-batch.done:
-		return true
-	default:
-		return false
-	}
-}
+func isReadDone(batch *readBatch) bool { return batch.waiters.Load() == finishedMarker }
 
 func TestDelayedAnswersDoNotConfirmALaterRead(t *testing.T) {
 	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20, hasCommittedInTerm: true})

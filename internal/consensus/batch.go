@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// readBatch is a set of reads that share one read index. No read joins it after
+// its first probe, so any answer to its id, or to a later one, is fresh enough.
+type readBatch struct {
+	id, index uint64
+	deadline  time.Time
+	// waiters is a stack, until finishedMarker replaces it and err becomes readable.
+	waiters atomic.Pointer[readWaiter]
+	err     error
+}
+
+// readWaiter gives each read its own channel. Goroutines that select on a shared
+// one all take its lock again when they wake, which serializes them.
+type readWaiter struct {
+	wake chan struct{}
+	next *readWaiter
+}
+
+var (
+	finishedMarker = &readWaiter{}
+	waiterPool     = sync.Pool{New: func() any { return &readWaiter{wake: make(chan struct{}, 1)} }}
+)
+
+func (b *readBatch) wait(ctx context.Context) error {
+	waiter := waiterPool.Get().(*readWaiter)
+	for waiter.next = b.waiters.Load(); waiter.next != finishedMarker; waiter.next = b.waiters.Load() {
+		if !b.waiters.CompareAndSwap(waiter.next, waiter) {
+			continue
+		}
+		select {
+		case <-waiter.wake:
+		case <-ctx.Done():
+			return ctx.Err() // The waiter is still on the stack, so it is not reused.
+		}
+		break
+	}
+	waiter.next = nil
+	waiterPool.Put(waiter)
+	return b.err
+}
+
+func (b *readBatch) wakeWaiters() {
+	for waiter := b.waiters.Swap(finishedMarker); waiter != nil; {
+		next := waiter.next // The waiter may be reused once it is woken.
+		waiter.wake <- struct{}{}
+		waiter = next
+	}
+}
