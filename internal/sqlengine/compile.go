@@ -90,6 +90,8 @@ func (h writeHost) FireTrigger(ctx *sql.Context, trigger *catalog.Object, table 
 	return h.session.fireTrigger(ctx, trigger, table, before, after)
 }
 
+func (h writeHost) ClearWarnings() { h.session.clearWarnings() }
+
 // NewEvaluator returns the evaluator of generated columns, expression defaults and checks for schema changes.
 func (e *Engine) NewEvaluator() schemachange.Evaluator { return evaluator{e} }
 

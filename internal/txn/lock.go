@@ -264,7 +264,7 @@ func (s *lockScope) release() {
 	yieldPeriodically := func(count int) {
 		if count%releaseBatchSize == releaseBatchSize-1 {
 			mutex.Unlock()
-			mutex.Lock() //nolint:staticcheck // Unlocking lets waiting goroutines run.
+			mutex.Lock()
 		}
 	}
 	mutex.Lock()

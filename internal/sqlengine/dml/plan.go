@@ -36,9 +36,9 @@ func (p *Planner) Plan(ctx *sql.Context, bound sql.Node) (Statement, error) {
 		return p.planInsert(ctx, bound)
 	case *plan.Update:
 		source := bound.Child.(*plan.UpdateSource)
-		return p.planRowChange(ctx, source.Child, source.UpdateExprs.ExplicitUpdateExprs(), bound.Ignore)
+		return p.planRowChange(ctx, bound, source.Child, source.UpdateExprs.ExplicitUpdateExprs(), bound.Ignore)
 	case *plan.DeleteFrom:
-		return p.planRowChange(ctx, bound.Child, nil, p.IgnoresDeleteErrors)
+		return p.planRowChange(ctx, bound, bound.Child, nil, p.IgnoresDeleteErrors)
 	}
 	return nil, nil
 }
@@ -80,9 +80,10 @@ func splitAssignments(assignments []sql.Expression) []sql.Expression {
 	return parts
 }
 
-func (p *Planner) planRowChange(ctx *sql.Context, input sql.Node, assignments []sql.Expression, ignoresErrors bool) (Statement, error) {
+func (p *Planner) planRowChange(ctx *sql.Context, bound, input sql.Node, assignments []sql.Expression, ignoresErrors bool) (Statement, error) {
 	tables := map[string]*catalog.Table{}
 	findTargets(input, "", tables)
+	isPure := mysqlcompat.IsPure(ctx, bound)
 	input, parts, err := p.analyzeOver(ctx, input, splitAssignments(assignments))
 	if err != nil {
 		return nil, err
@@ -111,6 +112,9 @@ func (p *Planner) planRowChange(ctx *sql.Context, input sql.Node, assignments []
 	}
 	if len(change.targets) == 0 || assignedCount < len(assignments) {
 		return nil, sqlerror.NewUnsupported("changing the rows of a view, derived table or system table")
+	}
+	if isPure && len(tables) == 1 {
+		change.pureTarget = p.Targets[0]
 	}
 	return change, nil
 }

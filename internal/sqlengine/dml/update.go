@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine/access"
@@ -64,6 +65,8 @@ type rowChange struct {
 	ignoresErrors bool
 	// mayRepeat is true if a join can yield a row more than once.
 	mayRepeat bool
+	// pureTarget is the statement's only table if its expressions have no side effect, else nil.
+	pureTarget *catalog.Table
 }
 
 // IgnoresErrors implements Statement.
@@ -71,6 +74,18 @@ func (c *rowChange) IgnoresErrors() bool { return c.ignoresErrors }
 
 // Execute implements Statement.
 func (c *rowChange) Execute(ctx *sql.Context, writer *Writer) (Outcome, error) {
+	outcome, err := c.changeRows(ctx, writer)
+	if err == nil && c.pureTarget != nil && len(writer.Catalog.Triggers(c.pureTarget)) == 0 && ctx.WarningCount() == 0 {
+		writer.Transaction.TryCommittedVersion(func() bool {
+			defer writer.Host.ClearWarnings()
+			repeated, err := c.changeRows(ctx, writer)
+			return err == nil && repeated == outcome && ctx.WarningCount() == 0
+		})
+	}
+	return outcome, err
+}
+
+func (c *rowChange) changeRows(ctx *sql.Context, writer *Writer) (Outcome, error) {
 	writer.ignoresErrors = c.ignoresErrors
 	var matchedCount, changedCount uint64
 	var visited map[string]bool

@@ -24,6 +24,8 @@ type Host interface {
 	GetRules(ctx *sql.Context, table *catalog.Table) (*Rules, error)
 	// FireTrigger runs a trigger. before and after may be nil, and a BEFORE trigger may replace the cells of after.
 	FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error
+	// ClearWarnings discards the warnings of the statement.
+	ClearWarnings()
 }
 
 // Settings are the session variables that affect writes.
