@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,16 +15,27 @@ import (
 	"github.com/transload/transload/internal/storage"
 )
 
+const (
+	// maxReadAmplification is the number of overlapping sorted runs above which no more files are
+	// accepted. It is far below the number at which storage stalls all writes.
+	maxReadAmplification   = 200
+	compactionPollInterval = 20 * time.Millisecond
+)
+
 // NewFilePath returns an unused path for a file to pass to ReplicateFile. Its directory is also the
 // one for temporary files.
 func (e *Epoch) NewFilePath() string { return e.pipeline.log.NewFilePath() }
 
 // ReplicateFile takes over the closed sstable at path, even on failure, and returns once a quorum
-// has synced it. One transaction of this epoch may then list the result in its Files.
+// has synced it. One transaction of this epoch may then list the result in its Files. It blocks
+// while compaction is far behind.
 func (e *Epoch) ReplicateFile(ctx context.Context, path string) (command.FileReference, error) {
 	start, end, err := storage.ReadTableBounds(path)
 	if err == nil && start != nil && !isDataKey(start) {
 		err = fmt.Errorf("%w: sstable has metadata key %x", ErrInvalid, start)
+	}
+	if err == nil {
+		err = e.waitForCompaction(ctx)
 	}
 	if err != nil {
 		_ = os.Remove(path)
@@ -37,6 +49,21 @@ func (e *Epoch) ReplicateFile(ctx context.Context, path string) (command.FileRef
 	defer e.mutex.Unlock()
 	e.fileBounds[file.ID] = command.Span{Start: start, End: end}
 	return file, nil
+}
+
+// waitForCompaction is the backpressure of ingestion, which Pebble never stalls. It applies here and
+// not in apply, where it would delay every later entry too.
+func (e *Epoch) waitForCompaction(ctx context.Context) error {
+	for e.pipeline.machine.GetStatistics().ReadAmplification > maxReadAmplification {
+		select {
+		case <-time.After(compactionPollInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-e.ctx.Done():
+			return ErrNotLeader
+		}
+	}
+	return nil
 }
 
 // ReplicateFiles is ReplicateFile for several paths at once. After an error none of them remains.

@@ -2,13 +2,16 @@ package commit_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
@@ -232,6 +235,54 @@ func TestTransactionsThatWouldStopEveryMemberAreRefused(t *testing.T) {
 	defer reader.Close()
 	require.Len(t, listKeys(t, reader, getKey(0), getKey(999), false), 4)
 	require.ErrorIs(t, epoch.Commit(t.Context(), &command.Transaction{Files: files[:1]}), commit.ErrInvalid)
+}
+
+// gatedFS blocks the output of compactions until isOpen is closed, and skips the syncs of files.
+type gatedFS struct {
+	vfs.FS
+	isOpen chan struct{}
+}
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error     { return nil }
+func (unsyncedFile) SyncData() error { return nil }
+
+func (fs gatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-fs.isOpen
+	}
+	file, err := fs.FS.Create(name, category)
+	return unsyncedFile{file}, err
+}
+
+func TestFilesWaitWhileCompactionIsBehind(t *testing.T) {
+	fs := gatedFS{vfs.Default, make(chan struct{})}
+	node := committest.StartWithOptions(t, statemachine.Options{FS: fs})
+	resumeCompaction := sync.OnceFunc(func() { close(fs.isOpen) })
+	defer resumeCompaction()
+	epoch := node.WaitForEpoch(t)
+	ingest := func(ctx context.Context) error {
+		path := epoch.NewFilePath()
+		writer, err := storage.NewTableWriterOn(fs, path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(writer.Set(getKey(1), nil), writer.Close()))
+		file, err := epoch.ReplicateFile(ctx, path)
+		if err != nil {
+			return err
+		}
+		return epoch.Commit(t.Context(), &command.Transaction{Files: []command.FileReference{file}})
+	}
+	// With an ended context, ReplicateFile fails exactly if it has to wait.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for fileCount := 0; ingest(ended) == nil; fileCount++ {
+		require.Less(t, fileCount, 300, "ingestion has no backpressure")
+	}
+	require.Greater(t, node.Machine.GetStatistics().ReadAmplification, 100)
+	require.NoError(t, epoch.Commit(t.Context(), newSet(2)), "other transactions go on")
+	resumeCompaction()
+	require.NoError(t, ingest(t.Context()))
 }
 
 var integerType = catalog.Type{Kind: catalog.KindInt}
