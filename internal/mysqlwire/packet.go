@@ -38,20 +38,33 @@ func NewReader(source io.Reader) *Reader {
 // Read returns the raw bytes after the last packet, for a TLS handshake that has already been buffered.
 func (r *Reader) Read(destination []byte) (int, error) { return r.source.Read(destination) }
 
-// HasBufferedData reports whether bytes after the last packet have already arrived.
-func (r *Reader) HasBufferedData() bool { return r.source.Buffered() > 0 }
+// PeekSize waits for the next packet and returns its size, or maxSize if it has several frames.
+func (r *Reader) PeekSize(maxSize int) (int, error) {
+	size, err := r.peekHeader()
+	if size == maxFragmentSize {
+		size = maxSize
+	}
+	return size, err
+}
+
+func (r *Reader) peekHeader() (size int, err error) {
+	header, err := r.source.Peek(headerSize)
+	if err != nil {
+		return 0, err
+	}
+	r.Sequence = header[3]
+	return int(header[0]) | int(header[1])<<8 | int(header[2])<<16, nil
+}
 
 // ReadPacket returns the next payload, which is valid until the next call. A payload above maxSize is refused from its
 // header. Memory grows with the bytes that arrive, not with the size that a header claims.
 func (r *Reader) ReadPacket(maxSize int) ([]byte, error) {
 	var payload []byte
 	for {
-		header, err := r.source.Peek(headerSize)
+		size, err := r.peekHeader()
 		if err != nil {
 			return nil, err
 		}
-		size := int(header[0]) | int(header[1])<<8 | int(header[2])<<16
-		r.Sequence = header[3]
 		if len(payload)+size > maxSize {
 			return nil, fmt.Errorf("%w of %d bytes", ErrPacketTooLarge, maxSize)
 		}

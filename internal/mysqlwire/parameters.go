@@ -8,8 +8,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
-
-	"github.com/transload/transload/internal/sqlerror"
 )
 
 const unsignedParameterFlag = 0x80
@@ -23,15 +21,11 @@ type Parameters struct {
 }
 
 // AppendLongData adds the data of COM_STMT_SEND_LONG_DATA to a parameter.
-func (p *Parameters) AppendLongData(index int, data []byte) error {
-	if index >= p.Count {
-		return sqlerror.New(1210, "Incorrect arguments to mysqld_stmt_send_long_data")
-	}
+func (p *Parameters) AppendLongData(index int, data []byte) {
 	if p.longData == nil {
 		p.longData = map[int][]byte{}
 	}
 	p.longData[index] = append(p.longData[index], data...)
-	return nil
 }
 
 // ResetLongData discards the long data and returns its size.

@@ -20,7 +20,7 @@ const (
 // A literal can also be a column name (in the select list), a column position (ORDER BY 1), part of a type
 // (DECIMAL(10, 2)) or part of another literal (DATE '2020-01-01', _binary 'x'). So only these positions qualify: in
 // WHERE, SET and VALUES, before any subquery, an operand of a comparison, BETWEEN, + or -, or an element of an IN list
-// or a VALUES row.
+// or of a row.
 type normalizer struct {
 	template   []byte
 	parameters []sqltypes.Value
@@ -28,7 +28,7 @@ type normalizer struct {
 
 	inValueClause, inRows, sawSubquery bool
 	depth                              int
-	// listLevels has the bit for each open parenthesis that starts an IN list or a VALUES row.
+	// listLevels has the bit for each open parenthesis that starts an IN list, a VALUES row or a row of operands.
 	listLevels uint64
 }
 
@@ -115,7 +115,7 @@ func (n *normalizer) trackPosition(previous, token sqllexer.Token) {
 	switch {
 	case token.Is("("):
 		n.listLevels &^= 1 << n.depth
-		if previous.Is("IN") || n.inRows && n.depth == 0 {
+		if previous.Is("IN") || n.inRows && n.depth == 0 || n.expectsValue(previous) {
 			n.listLevels |= 1 << n.depth
 		}
 		n.depth++

@@ -14,7 +14,7 @@ func TestNormalizeReplacesOnlyValues(t *testing.T) {
 		{"SELECT c, 1 FROM t WHERE id=5 ORDER BY 1 LIMIT 2", "SELECT c, 1 FROM t WHERE id=? ORDER BY 1 LIMIT 2", "5"},
 		{"SELECT a FROM t WHERE a BETWEEN -1 AND 2.5 AND b IN ('x''y', -3)", "SELECT a FROM t WHERE a BETWEEN ? AND ? AND b IN (?, ?)", "-1|2.5|x'y|-3"},
 		{"UPDATE t SET k=k-1, c='' WHERE id = - 2", "UPDATE t SET k=k-?, c=? WHERE id = - ?", "1||2"},
-		{"INSERT INTO t (a) VALUES (1, f(2)), ('a', NULL) ON DUPLICATE KEY UPDATE a = (3)", "INSERT INTO t (a) VALUES (?, f(2)), (?, NULL) ON DUPLICATE KEY UPDATE a = (3)", "1|a"},
+		{"INSERT INTO t (a) VALUES (1, f(2)), ('a', NULL) ON DUPLICATE KEY UPDATE a = (3)", "INSERT INTO t (a) VALUES (?, f(2)), (?, NULL) ON DUPLICATE KEY UPDATE a = (?)", "1|a|3"},
 		{"SELECT 1 FROM t WHERE a = 1 AND b IN (SELECT 2 + 3) AND c = 4", "SELECT 1 FROM t WHERE a = ? AND b IN (SELECT 2 + 3) AND c = 4", "1"},
 		{"SELECT 1 FROM t WHERE a = 1 UNION SELECT 2 + 3", "SELECT 1 FROM t WHERE a = ? UNION SELECT 2 + 3", "1"},
 		{"SELECT 1 FROM t WHERE a = 'x' 'y' OR a = _binary'x' OR a = DATE '2020-01-01' OR a = 'x' COLLATE c OR a = N'x'", "", ""},

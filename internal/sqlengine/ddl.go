@@ -119,6 +119,11 @@ func (l schemaLocks) LockTables(ctx context.Context, tables []ddl.Name) (release
 	return l.session.locks.LockForSchemaChange(ctx, locks, l.session.settings.metadataLockTimeout)
 }
 
+// ExcludeGlobalReadLock waits for FLUSH TABLES WITH READ LOCK and excludes it until release, for a commit outside the engine.
+func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), err error) {
+	return s.locks.LockForSchemaChange(ctx, nil, s.settings.metadataLockTimeout)
+}
+
 // planQuery returns the columns of a query that a DDL statement contains.
 func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColumns, err error) {
 	query, err := syntax.ParseQuery(text, s.settings.syntaxMode)

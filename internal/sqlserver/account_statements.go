@@ -55,6 +55,11 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 	if err != nil {
 		return err
 	}
+	release, err := s.engine.ExcludeGlobalReadLock(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	for {
 		transaction, err := accounts.NewTransaction(epoch.State(), s.getAccountSession(), parsed)
 		if err != nil {

@@ -38,7 +38,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 		c.prepared.appendLongData(arguments)
 		return nil
 	case mysql.ComStmtClose:
-		c.prepared.close(c.server, arguments)
+		c.prepared.close(arguments)
 		return nil
 	case mysql.ComStmtReset:
 		return c.acknowledge(c.prepared.reset(arguments))

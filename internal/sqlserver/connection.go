@@ -65,6 +65,7 @@ func (s *Server) serveClient(socket net.Conn) {
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.address = address.AddrPort().Addr().Unmap()
 	}
+	c.prepared.server = s
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
 	defer c.cancel()
 	defer c.closeSession()
@@ -126,7 +127,7 @@ func (c *connection) openSession() {
 // resetSession discards all state of the session, here and on the leader.
 func (c *connection) resetSession() {
 	c.closeRemoteSession()
-	c.prepared.closeAll(c.server)
+	c.prepared.closeAll()
 	c.session.close()
 }
 
@@ -174,8 +175,33 @@ func (c *connection) inTransaction() bool {
 	return c.session.engine.InTransaction() || c.remote != nil && c.remote.inTransaction
 }
 
+// reservePacketMemory leaves the packet unread while it waits, so the client's data stays in the network.
+func (c *connection) reservePacketMemory(size int) error {
+	ctx, cancel := context.WithTimeout(c.ctx, packetMemoryTimeout)
+	defer cancel()
+	if c.server.packetMemory.Acquire(ctx, int64(size)) != nil {
+		c.writer.Sequence = c.reader.Sequence + 1
+		return fatalError{newPacketMemoryError()}
+	}
+	return nil
+}
+
+func newPacketMemoryError() error {
+	return sqlerror.New(1041, "Out of memory: the large statements and long data of this node's clients exceed %d MiB; nothing was executed", packetMemoryLimit>>20)
+}
+
 // serveCommand reads and answers one command, and reports whether the connection stays open.
 func (c *connection) serveCommand() bool {
+	size, err := c.reader.PeekSize(maxPacketSize)
+	if err != nil {
+		return false
+	}
+	if size >= largePacketSize {
+		if err := c.reservePacketMemory(size); err != nil {
+			return c.reply(err)
+		}
+		defer c.server.packetMemory.Release(int64(size))
+	}
 	payload, err := c.readPacket(maxPacketSize)
 	if err != nil {
 		return c.reply(err)

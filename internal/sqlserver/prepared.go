@@ -27,6 +27,7 @@ type preparedStatement struct {
 
 // preparedStatements are the open statements of one connection.
 type preparedStatements struct {
+	server       *Server
 	byID         map[uint32]*preparedStatement
 	lastID       uint32
 	longDataSize int
@@ -56,7 +57,7 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) error {
 			return err
 		}
 	}
-	id := c.prepared.add(server, prepared)
+	id := c.prepared.add(prepared)
 	return mysqlwire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, fields, c.getStatusFlags())
 }
 
@@ -70,7 +71,8 @@ func (c *connection) executePrepared(ctx context.Context, arguments []byte) erro
 	if parsed.parameters, err = prepared.parameters.Decode(decoder.ReadRemaining()); prepared.longDataErr != nil {
 		err = prepared.longDataErr
 	}
-	if c.prepared.resetLongData(prepared); err == nil {
+	defer c.prepared.resetLongData(prepared)
+	if err == nil {
 		err = c.checkLoginRestrictions(ctx, &parsed)
 	}
 	if err != nil {
@@ -86,7 +88,7 @@ func (c *connection) executePrepared(ctx context.Context, arguments []byte) erro
 	return c.runStatement(ctx, &parsed, false)
 }
 
-func (p *preparedStatements) add(server *Server, prepared *preparedStatement) uint32 {
+func (p *preparedStatements) add(prepared *preparedStatement) uint32 {
 	if p.byID == nil {
 		p.byID = map[uint32]*preparedStatement{}
 	}
@@ -95,8 +97,8 @@ func (p *preparedStatements) add(server *Server, prepared *preparedStatement) ui
 		p.lastID++
 	}
 	p.byID[p.lastID] = prepared
-	server.preparedCount.Add(1)
-	server.preparedSize.Add(int64(len(prepared.statement.text)))
+	p.server.preparedCount.Add(1)
+	p.server.preparedSize.Add(int64(len(prepared.statement.text)))
 	return p.lastID
 }
 
@@ -116,15 +118,24 @@ func (p *preparedStatements) appendLongData(arguments []byte) {
 		return
 	}
 	index, data := int(decoder.ReadUint(2)), decoder.ReadRemaining()
-	if p.longDataSize+len(data) > maxPacketSize {
+	switch {
+	case index >= prepared.parameters.Count:
+		prepared.longDataErr = sqlerror.New(1210, "Incorrect arguments to mysqld_stmt_send_long_data")
+	case p.longDataSize+len(data) > maxPacketSize:
 		prepared.longDataErr = sqlerror.New(1153, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes")
-	} else if prepared.longDataErr = prepared.parameters.AppendLongData(index, data); prepared.longDataErr == nil {
+	case !p.server.packetMemory.TryAcquire(int64(len(data))):
+		prepared.longDataErr = newPacketMemoryError()
+	default:
+		prepared.parameters.AppendLongData(index, data)
 		p.longDataSize += len(data)
 	}
 }
 
 func (p *preparedStatements) resetLongData(prepared *preparedStatement) {
-	p.longDataSize -= prepared.parameters.ResetLongData()
+	if size := prepared.parameters.ResetLongData(); size > 0 {
+		p.longDataSize -= size
+		p.server.packetMemory.Release(int64(size))
+	}
 	prepared.longDataErr = nil
 }
 
@@ -137,22 +148,22 @@ func (p *preparedStatements) reset(arguments []byte) error {
 	return err
 }
 
-func (p *preparedStatements) close(server *Server, arguments []byte) {
+func (p *preparedStatements) close(arguments []byte) {
 	decoder := mysqlwire.NewDecoder(arguments)
-	p.remove(server, uint32(decoder.ReadUint(4)))
+	p.remove(uint32(decoder.ReadUint(4)))
 }
 
-func (p *preparedStatements) closeAll(server *Server) {
+func (p *preparedStatements) closeAll() {
 	for id := range p.byID {
-		p.remove(server, id)
+		p.remove(id)
 	}
 }
 
-func (p *preparedStatements) remove(server *Server, id uint32) {
+func (p *preparedStatements) remove(id uint32) {
 	if prepared := p.byID[id]; prepared != nil {
 		p.resetLongData(prepared)
 		delete(p.byID, id)
-		server.preparedCount.Add(-1)
-		server.preparedSize.Add(-int64(len(prepared.statement.text)))
+		p.server.preparedCount.Add(-1)
+		p.server.preparedSize.Add(-int64(len(prepared.statement.text)))
 	}
 }

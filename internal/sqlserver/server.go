@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/accounts"
@@ -29,13 +30,18 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultMaxConnections     = 10_000
+	DefaultMaxConnections     = 4096
 	DefaultSlowQueryThreshold = time.Second
 )
 
 const (
 	// maxPacketSize is @@max_allowed_packet.
 	maxPacketSize = 64 << 20
+	// Commands of largePacketSize or more, and long data, share packetMemoryLimit. The wait for it has a timeout
+	// because its holders may wait for locks of the session that waits.
+	largePacketSize     = 128 << 10
+	packetMemoryLimit   = 256 << 20
+	packetMemoryTimeout = 30 * time.Second
 	// reservedConnectionCount connections above Config.MaxConnections are accepted for administrators.
 	reservedConnectionCount = 16
 	acceptRetryDelay        = 50 * time.Millisecond
@@ -91,6 +97,7 @@ type Server struct {
 	getRSAKey         func() (*rsa.PrivateKey, error)
 	planBudget        plancache.Budget
 	slowQueryLimiter  *rate.Limiter
+	packetMemory      *semaphore.Weighted
 
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Int64
@@ -114,6 +121,7 @@ func New(config Config) (*Server, error) {
 		startTime:        time.Now(),
 		processes:        newProcessList(),
 		getRSAKey:        sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, rsaKeyBits) }),
+		packetMemory:     semaphore.NewWeighted(packetMemoryLimit),
 		slowQueryLimiter: rate.NewLimiter(slowQueryLogRate, slowQueryLogRate),
 	}
 	var err error

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/go-mysql-org/go-mysql/client"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -177,6 +179,10 @@ func TestPreparedStatementLimitIsReleasedByClose(t *testing.T) {
 func TestIdleConnectionClosesAfterWaitTimeout(t *testing.T) {
 	server := startServer(t, Config{})
 	connect(t, server.root, "SET wait_timeout = 1")
+	server.waitUntilDisconnected(t)
+}
+
+func (server testServer) waitUntilDisconnected(t *testing.T) {
 	require.NoError(t, poll.WaitUntil(newContext(t), func() error {
 		if count := server.connectionCount.Load(); count != 0 {
 			return fmt.Errorf("%d connections are open", count)
@@ -244,4 +250,65 @@ func TestMetricsCountStatementsAndErrors(t *testing.T) {
 		}
 	}
 	require.Subset(t, totals, map[string]float64{"connections": 1, "statement_duration_seconds": 3, "statement_errors_total": 1})
+}
+
+func TestLargeCommandsWaitForTheirShareOfMemory(t *testing.T) {
+	server := startServer(t, Config{})
+	large, small := connect(t, server.root), connect(t, server.root)
+	require.True(t, server.packetMemory.TryAcquire(packetMemoryLimit-1))
+	finished := make(chan error)
+	go func() {
+		_, err := large.ExecContext(t.Context(), "DO '"+strings.Repeat("x", largePacketSize)+"'")
+		finished <- err
+	}()
+	// A waiter makes the semaphore refuse even the one byte that is free.
+	require.NoError(t, poll.WaitUntil(newContext(t), func() error {
+		if !server.packetMemory.TryAcquire(1) {
+			return nil
+		}
+		server.packetMemory.Release(1)
+		return errors.New("the large command does not wait")
+	}))
+	requireOutcome(t, 0, small, "DO 1")
+	server.packetMemory.Release(packetMemoryLimit - 1)
+	require.NoError(t, <-finished)
+	requireOutcome(t, 0, large, "DO 1")
+	require.True(t, server.packetMemory.TryAcquire(packetMemoryLimit))
+}
+
+// The result has 10 GB, so the first row arrives only if rows are sent as they are produced.
+func TestResultStreamsAndAClientThatStopsReadingIsClosed(t *testing.T) {
+	server := startServer(t, Config{})
+	root := connect(t, server.root, "CREATE DATABASE d", "CREATE TABLE d.t (v INT)", "INSERT INTO d.t VALUES (1)"+strings.Repeat(", (1)", 999), "SET net_write_timeout = 1")
+	rows, err := root.QueryContext(newContext(t), "SELECT REPEAT(a.v, 10000) FROM d.t a, d.t b")
+	require.NoError(t, err)
+	require.True(t, rows.Next())
+	server.waitUntilDisconnected(t)
+	require.Error(t, errors.Join(rows.Close(), rows.Err()))
+}
+
+func TestBinlogNeedsReplicationSlave(t *testing.T) {
+	server := startServer(t, Config{})
+	connect(t, server.root, "CREATE USER u IDENTIFIED BY 'p'", "GRANT SELECT, SUPER ON *.* TO u")
+	connection, err := client.Connect(server.root.Address, "u", "p", "")
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, command := range []byte{mysql.ComBinlogDump, mysql.ComBinlogDumpGTID} {
+		connection.ResetSequence()
+		require.NoError(t, connection.WritePacket([]byte{0, 0, 0, 0, command}))
+		_, err = connection.ReadOKPacket()
+		require.ErrorContains(t, err, "REPLICATION SLAVE")
+	}
+}
+
+func TestAccountStatementsObeyTheGlobalReadLockAndTheFence(t *testing.T) {
+	server := startServer(t, Config{})
+	holder, root := connect(t, server.root, "FLUSH TABLES WITH READ LOCK"), connect(t, server.root, "SET lock_wait_timeout = 1")
+	requireOutcome(t, 1205, root, "CREATE USER u")
+	requireOutcome(t, 0, holder, "UNLOCK TABLES")
+	requireOutcome(t, 0, holder, "SET GLOBAL super_read_only = ON")
+	requireOutcome(t, 1290, root, "CREATE USER u")
+	requireOutcome(t, 0, holder, "SET GLOBAL super_read_only = OFF")
+	requireOutcome(t, 0, holder, "SET GLOBAL read_only = OFF")
+	requireOutcome(t, 0, root, "CREATE USER u")
 }

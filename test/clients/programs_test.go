@@ -76,6 +76,9 @@ func testCommandLineClient(t *testing.T, endpoint sqlclient.Endpoint) {
 		`, "--skip-column-names")
 	require.Contains(t, output, "5\nid\tint\tNO\tPRI\tNULL\tauto_increment\nv\tvarchar(10)\tNO\t\tx\t\nNULL\t"+database+"\n")
 	require.Contains(t, output, "Threads: ")
+	user := createUser(t, endpoint, "caching_sha2_password")
+	connect(t, endpoint, "").execute("ALTER USER " + user.User + " PASSWORD EXPIRE")
+	require.Equal(t, "2\n", runMySQLProgram(t, user, "mysql", "SELECT 1;\nSET PASSWORD = 'second';\nSELECT 2;\n", "--connect-expired-password", "--force", "--skip-column-names"))
 	require.Contains(t, runMySQLProgram(t, endpoint, "mysqladmin", "", "ping", "processlist"), "mysqld is alive")
 }
 
