@@ -37,7 +37,9 @@ type StateMachine interface {
 	// Install replaces the state, atomically and durably, with the checkpoint
 	// in directory. It may move or link the files; the caller removes the rest.
 	Install(directory string) error
-	// Size returns the bytes that the state occupies on disk.
+	// Size returns the bytes that the state occupies on disk. If it is at least
+	// half of a snapshot's, and checkpoints are databases of package storage, only
+	// the keys that differ are transferred.
 	Size() int64
 }
 

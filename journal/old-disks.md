@@ -1,0 +1,27 @@
+# Old and empty disks
+
+## Problem
+
+Raft assumes that a node remembers its votes and acknowledgements. A restored directory breaks that and looks like a restart. `TestTrustingAnOldDiskLosesAcknowledgedWrites` shows the loss on three nodes with the check turned off.
+
+## Decisions
+
+**The witness stores a batch sequence, not term, vote and index.** A log can legitimately get shorter and older when a new leader truncates it, so comparing last entries would raise false alarms. A counter of synced batches only grows. A token, replaced at each start without a witness, keeps a copy from another history of the directory from matching.
+
+**One route without a witness, not two.** The design allowed either catching up with a confirmed leader or polling n − quorum + 1 voters. A leader that is confirmed without this node needs at least as many other nodes as the poll does, so the first route adds no availability. It is also harder: the node must not acknowledge anything before it knows the current term, or it could help a deposed leader commit. So an unverified node takes no part in Raft, and only polls. The poll must include a live leader, which may still count this node's forgotten acknowledgements.
+
+**A node that lost entries keeps its data.** Under a new id its log is just an old, valid log, so it catches up by replay. Wiping it would cost a 1.5 TB snapshot.
+
+**Entries carry the whole configuration**, with a version. A node can then adopt a newer one from a poll or a join reply and skip the entries that it supersedes. Joining, rejoining, bootstrap and missed changes all became one path.
+
+**Answers of unverified nodes count.** Otherwise five rebooted machines would wait for each other forever. The price is that two old disks without witnesses vouch for each other. Requiring all four answers in that case would close the gap, but one dead machine would then block every restart after a power failure. The limit is documented.
+
+## What the seeded fault test found
+
+200 schedules of 15 faults, on five nodes:
+
+- First run: 4 schedules hung. The test had destroyed a third disk, because it checked "is a voter" before a read during which an old disk turned into a learner. I reversed the two checks. No value was ever wrong.
+- Second run: 6 hung, all with two lost disks and a third node rebooted. That node needs three answers and only two voters exist. It had not appeared before because replacement was quick; I had just added a guard against a second process taking over a running member, and it delayed each replacement by an election timeout. The guard now looks at open connections, so the window is short again.
+- The state itself is inherent: the third node could be a third lost disk. Assuming at most a minority of lost disks would let it vote, and would lose data silently when the assumption is false. It waits, and the test now applies the operator's override in exactly that state and goes on checking. 200 of 200 then passed.
+
+A unit test also found that a lone member with an old disk retried forever instead of stopping: its final error wrapped the sentinel that means "rejoin".
