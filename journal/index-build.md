@@ -20,6 +20,10 @@ removed, `TestOnlineChangesKeepConcurrentWrites` fails. Removing the duplicate c
 release of abandoned IDs, fails a test too. Removing the check that a repeated plan still fits its work
 failed none, so a case was added.
 
+Under the race detector that test did not end in 150 s. Two changes together brought it to 56 s; they were
+not timed apart. The duplicate check had used an unbounded seek, which steps over all entries that the round
+has just deleted, and 16 rounds ran even when they did not shrink. Rounds now stop unless they shrink by a quarter.
+
 The sorter keeps the last value of a key, which would have dropped duplicates of a new primary key
 silently. Keys of unique indexes therefore carry the old key while they are sorted.
 

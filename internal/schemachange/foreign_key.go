@@ -42,14 +42,9 @@ func validateForeignKey(ctx context.Context, view *statemachine.View, child, par
 	if !isFound || index == nil {
 		return errRestart
 	}
-	parents, err := view.NewIterator(rowcodec.IndexBounds(index.ID))
-	if err != nil {
-		return err
-	}
-	defer parents.Close()
 	var row, values rowcodec.Row
 	var prefix []byte
-	return visitSpan(ctx, view, getIndexSpan(child.Primary), func(_, encoded []byte) error {
+	return visitSpan(ctx, view, getIndexSpan(child.Primary), func(_, encoded []byte) (err error) {
 		if row, err = rowcodec.DecodeRow(row, child, encoded); err != nil {
 			return err
 		}
@@ -61,7 +56,7 @@ func validateForeignKey(ctx context.Context, view *statemachine.View, child, par
 			values = append(values, row[position])
 		}
 		prefix = rowcodec.AppendIndexPrefix(prefix[:0], parent, index, values...)
-		if hasParent, err := hasPrefix(parents, prefix); err != nil || hasParent {
+		if hasParent, err := hasPrefix(view, prefix); err != nil || hasParent {
 			return err
 		}
 		return sqlerror.New(sqlerror.NoReferencedRow, "Cannot add or update a child row: a foreign key constraint fails (%s, %s)",

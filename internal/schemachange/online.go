@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -16,7 +17,6 @@ import (
 // they change. Each catch-up round then moves the indexes from the previous view to a newer one, by
 // replacing the entries of those keys. Writers wait only for the last round and the commit.
 const (
-	maxCatchUpRoundCount = 16
 	// finalKeyCount is the count of changed keys that is small enough for the last round.
 	finalKeyCount = 500
 	// changedKeyOverhead is the memory of one recorded key besides its bytes.
@@ -91,12 +91,16 @@ func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) 
 	if b.transformer, err = e.newTransformer(ctx, p); err != nil {
 		return nil, err
 	}
-	for range maxCatchUpRoundCount {
-		if keyCount, err := b.catchUp(ctx); err != nil {
+	// More rounds help only while they shrink.
+	for previousCount := math.MaxInt; ; {
+		keyCount, err := b.catchUp(ctx)
+		if err != nil {
 			return nil, err
-		} else if keyCount <= finalKeyCount {
+		}
+		if keyCount <= finalKeyCount || keyCount > previousCount-previousCount/4 {
 			break
 		}
+		previousCount = keyCount
 	}
 	release, err := e.lockTables(ctx, p)
 	if err != nil {
@@ -162,11 +166,6 @@ type writeBatch struct {
 func (b *onlineBuild) fillBatch(batch *writeBatch, keys *[]string, view, other *statemachine.View) error {
 	latest := b.epoch.Machine().View()
 	defer latest.Close()
-	built, err := latest.NewIterator(nil, nil)
-	if err != nil {
-		return err
-	}
-	defer built.Close()
 	var unchanged []entry
 	collect := func(e entry) error {
 		unchanged = append(unchanged, entry{e.index, bytes.Clone(e.key), bytes.Clone(e.value)})
@@ -183,7 +182,7 @@ func (b *onlineBuild) fillBatch(batch *writeBatch, keys *[]string, view, other *
 			isDuplicate := batch.uniquePrefixes[string(prefix)]
 			if prefix != nil && !isDuplicate {
 				batch.uniquePrefixes[string(prefix)] = true
-				isDuplicate, err = hasPrefix(built, prefix)
+				isDuplicate, err = hasPrefix(latest, prefix)
 			}
 			if err != nil {
 				return err

@@ -70,9 +70,15 @@ func readEdge(reader storage.Reader, span command.Span, isLast bool) (key, value
 	return key, value, iterator.Close()
 }
 
-// hasPrefix reports whether a key of iterator starts with prefix.
-func hasPrefix(iterator storage.Iterator, prefix []byte) (bool, error) {
-	return iterator.Seek(prefix) && bytes.HasPrefix(iterator.Key(), prefix), iterator.Err()
+// hasPrefix reports whether a key starts with prefix. An unbounded seek would step over every deleted
+// key after it.
+func hasPrefix(reader storage.Reader, prefix []byte) (bool, error) {
+	iterator, err := reader.NewIterator(prefix, storage.GetPrefixEnd(prefix))
+	if err != nil {
+		return false, err
+	}
+	isFound := iterator.Next()
+	return isFound, iterator.Close()
 }
 
 // minSplitSize is the size of a span below which a second goroutine gains nothing.
