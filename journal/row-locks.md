@@ -32,8 +32,22 @@ ordered after it in the same term, so it cannot commit without it. What remains 
 values must not reach a client: each read of the pending overlay records the ticket that it hit, and the
 statement waits for that ticket. An autocommit write skips the wait because its own commit implies it.
 
-An `UPDATE` inside an explicit transaction does wait, although only its affected-row count is exposed.
-That count can depend on the uncommitted value, so skipping the wait was rejected.
+At first an `UPDATE` inside an explicit transaction always waited, while holding the row's lock. That put
+one quorum round trip into every hold of a hot row, and sysbench with Pareto keys ran slower than one
+MySQL. Measured with `oltp_write_only`, five nodes, 64 clients, 8 tables of 50,000 rows, builds
+alternated on a busy 32-core machine:
+
+| Option | tx/s | Always waiting, same run |
+|---|---|---|
+| Never wait after a write (upper bound, not kept) | 2784, 2681 | 714, 692 |
+| Trial on the committed row (chosen) | 2149, 2916, 2671 | 1050, 1241, 980 |
+
+Never waiting is wrong: the affected-row count, or the absence of an error, can depend on the uncommitted
+value (`UPDATE ... SET balance = balance - 10 WHERE id = 1 AND balance >= 10`). So the statement runs a
+second time on the row's committed version, without effect. If the answer is the same, the client learns
+nothing uncommitted and the wait is deferred until the transaction reads its own changes or takes a
+snapshot. The second run happens only when the row is pending. p99 fell from 332 ms to 126 ms, and
+`oltp_read_write` rose from 882, 898, 871 to 1817, 2306, 1474 tx/s.
 
 ## Evidence
 

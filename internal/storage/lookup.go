@@ -3,8 +3,6 @@ package storage
 import (
 	"errors"
 	"iter"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // VisitKeys looks up keys, best in ascending order, and calls visit with the position and value of each,
@@ -17,8 +15,8 @@ func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(position i
 		return buffer, found, err
 	}
 	if snapshot, isSnapshot := reader.(*Snapshot); isSnapshot {
-		// Unlike Get, an iterator skips the filters of the last level by default.
-		iterator, openError := snapshot.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		// Like Get, the iterator skips the filters of the last level: they are too large to stay cached.
+		iterator, openError := snapshot.reader.NewIter(nil)
 		if openError != nil {
 			return openError
 		}

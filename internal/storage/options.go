@@ -63,7 +63,10 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.MemTableStopWritesThreshold = memtableCount
 	options.MaxOpenFiles = 16384
 
-	options.TargetFileSizes[0] = 16 << 20
+	// A lookup reads a file's whole filter, so files stay small at every level.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(16<<20)<<level, targetTableSize)
+	}
 	options.LBaseMaxBytes = 512 << 20
 	// Pebble compacts L0 at half this many sublevels. Merging eight at once instead of two rewrites
 	// the level below a quarter as often; see journal/storage-tuning.md.

@@ -100,6 +100,18 @@ func TestSplitWriterMakesOneIngestibleFilePerIndex(t *testing.T) {
 	}
 	require.NoError(t, iterator.Close())
 	require.Equal(t, []string{"AAAAB1=b", "AAAAA1=a"}, actual.lines)
+
+	snapshot := db.NewSnapshot()
+	defer snapshot.Close()
+	keys := [][]byte{[]byte("AAAAA"), []byte("AAAAA1"), []byte("AAAAA2"), []byte("AAAAB1"), []byte("AAAAA1")}
+	for _, reader := range []storage.Reader{db, &snapshot} {
+		var lookups []string
+		require.NoError(t, storage.VisitKeys(reader, slices.All(keys), func(position int, value []byte, found bool) bool {
+			lookups = append(lookups, fmt.Sprintf("%d %t %s", position, found, value))
+			return true
+		}))
+		require.Equal(t, []string{"0 false ", "1 true a", "2 false ", "3 true b", "4 true a"}, lookups)
+	}
 }
 
 func TestTableWriterRefusesUnsortedKeysAndRemovesItsFile(t *testing.T) {

@@ -70,9 +70,6 @@ func (w *TableWriter) recordError(err error) error {
 	return err
 }
 
-// KeyCount returns the number of calls of Set and Delete.
-func (w *TableWriter) KeyCount() int64 { return w.keyCount }
-
 // EstimateSize returns the approximate size of the file if it were closed now.
 func (w *TableWriter) EstimateSize() int64 { return int64(w.writer.Raw().EstimatedSize()) }
 

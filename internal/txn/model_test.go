@@ -275,7 +275,7 @@ func TestOneOfSimultaneousInsertsOfAUniqueValueSucceeds(t *testing.T) {
 	require.Equal(t, codeCount, len(f.listRows()), "rowCount")
 }
 
-func TestTableWithoutKeyChangesOneOfItsEqualRows(t *testing.T) {
+func TestTableWithoutKeyGetsNewRowIDsAfterALeaderChange(t *testing.T) {
 	table := newTable()
 	table.Columns[byID].AutoIncrement = false
 	table.Primary = &catalog.Index{ID: 3, Kind: catalog.IndexRowID}
@@ -284,11 +284,8 @@ func TestTableWithoutKeyChangesOneOfItsEqualRows(t *testing.T) {
 	f.ChangeLeader(t)
 	c := f.begin(repeatableRead)
 	require.NoError(t, c.insert(row{1, 2, 0}))
-	key, err := c.FindRow(t.Context(), table, row{1, 2, 0}.encode())
-	require.NoError(t, err)
-	require.NoError(t, c.Update(t.Context(), table, key, row{7, 7, 0}.encode()))
-	_, err = c.FindRow(t.Context(), table, row{1, 3, 0}.encode())
-	require.ErrorIs(t, err, txn.ErrRowNotFound)
+	require.NoError(t, c.Update(t.Context(), table, rowcodec.AppendRowIDKey(nil, table, 2), row{7, 7, 0}.encode()))
+	require.ErrorIs(t, c.Delete(t.Context(), table, rowcodec.AppendRowIDKey(nil, table, 5)), txn.ErrRowNotFound)
 	require.NoError(t, c.commit())
 	require.Equal(t, []row{{1, 1, 0}, {7, 7, 0}, {1, 2, 0}, {1, 2, 0}}, f.listRows())
 }

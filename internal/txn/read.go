@@ -8,7 +8,6 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/commit"
-	"github.com/transload/transload/internal/rowcodec"
 )
 
 // LockMode selects between a snapshot read and a current read under a row lock.
@@ -139,36 +138,4 @@ func (t *Transaction) readCurrentRow(ctx context.Context, key []byte) ([]byte, e
 	row, _, err := reader.Get(nil, key)
 	t.dependency = commit.SelectLater(t.dependency, reader.Dependency())
 	return row, err
-}
-
-// FindRow returns the primary key of a row that equals row, for Update and Delete. In a table with
-// hidden row IDs it locks one of the equal rows, and returns ErrRowNotFound if there is none.
-func (t *Transaction) FindRow(ctx context.Context, table *catalog.Table, row rowcodec.Row) ([]byte, error) {
-	if !table.HasRowID() {
-		return rowcodec.AppendPrimaryKey(nil, table, row), nil
-	}
-	isEqual := func(encoded []byte) bool {
-		candidate, err := rowcodec.DecodeRow(nil, table, encoded)
-		return err == nil && rowcodec.EqualRows(table, row, candidate)
-	}
-	if id, _ := rowcodec.DecodeIndexID(t.lastRead.key); id == table.Primary.ID && isEqual(t.lastRead.row) {
-		return t.lastRead.key, nil
-	}
-	prefix := rowcodec.AppendRowPrefix(nil, table, table.RowHashIndex(), row)
-	cursor, err := t.Scan(ctx, table, table.RowHashIndex(), ScanOptions{
-		ReadOptions: ReadOptions{Lock: LockExclusive, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer cursor.Close()
-	for cursor.Next(ctx) {
-		if isEqual(cursor.row) {
-			return cursor.primaryKey, nil
-		}
-	}
-	if err := cursor.Err(); err != nil {
-		return nil, err
-	}
-	return nil, ErrRowNotFound
 }

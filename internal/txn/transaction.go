@@ -109,9 +109,6 @@ func (t *Transaction) SetLockWaitTimeout(timeout time.Duration) {
 // IsActive is false after Commit, Rollback, ErrDeadlock and ErrLeaderChanged.
 func (t *Transaction) IsActive() bool { return t.err == nil }
 
-// ChangeCount returns the number of row changes that Commit would write.
-func (t *Transaction) ChangeCount() int { return len(t.changes.log) }
-
 // BeginStatement starts a top-level statement. A nested one uses Mark and RollbackTo.
 func (t *Transaction) BeginStatement() error {
 	t.statement = statementState{start: t.Mark()}

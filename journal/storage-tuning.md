@@ -1,0 +1,51 @@
+# Tuning Pebble
+
+## Problem
+
+Five nodes apply every change, so storage CPU is paid five times. In a profile of a catch-up, memtable
+skiplist searches were the largest single cost, about a quarter of the nodes' CPU time. In the
+single-process benchmark, flushes and compactions took about 40%.
+
+The floor for an update of a 200 B row is one copy of the row and three keys, well under 1 µs. The
+measured 12 µs (without the read) is cache misses in the skiplist and the per-key cost of compaction. On
+this virtual machine a random 200 B copy from a 64 MB buffer took about 0.6 µs by itself.
+
+## Options
+
+`BenchmarkUpstreamUpdates`, each option alone against the first row, on an otherwise idle 32-core machine
+with eight variants running at once on 4 cores each. CPU µs, three runs each. "Later" is the compaction
+that followed the run, median for each update.
+
+| Option | 200 B update | Later | 200 B load | 3,750 B update | Later | 3,750 B load |
+|---|---|---|---|---|---|---|
+| 256 MB memtable, 16 KB blocks, Snappy, L0 at 2 sublevels | 32.2, 22.6, 23.9 | 5.2 | 6.4 | 62.5, 60.5, 59.7 | 30.9 | 26.0 |
+| **L0 at 8 sublevels (kept)** | 31.4, 22.9, 22.4 | 4.1 | 4.1 | 55.5, 53.4, 53.5 | 0 | 19.5 |
+| 64 MB memtable | 40.2, 28.9, 28.2 | 4.3 | 6.4 | 91.5, 85.4, 80.1 | 31.7 | 26.0 |
+| 4 KB blocks | 35.2, 25.4, 25.1 | 7.9 | 7.3 | 68.9, 63.2, 62.3 | 13.0 | 30.4 |
+| Row-oriented blocks | 31.5, 22.4, 21.9 | 3.6 | 6.2 | 63.4, 60.0, 59.9 | 18.7 | 24.2 |
+| Uncompressed L0 | 32.0, 22.4, 22.2 | 5.8 | 6.4 | 60.2, 56.9, 55.8 | 14.2 | 25.8 |
+| MinLZ | 31.4, 22.4, 22.5 | 5.5 | 6.5 | 65.1, 62.6, 62.1 | 36.0 | 28.0 |
+| 4 KB index blocks | 32.2, 23.0, 22.7 | 5.2 | 6.6 | | | |
+| Value separation from 1 KB | | | | 64.9, 61.7, 60.8 | 21.9 | 26.2 |
+
+- Compacting L0 later is the only clear gain, mostly in the load, whose index files all overlap. Part of
+  the gain for large rows is work not yet done: that run ended with L0 uncompacted, 590 MB instead of
+  423 MB on disk, and its reads afterward cost 33 µs instead of 12 µs. Small rows read as before.
+- Wrong guess: a smaller memtable, to keep the skiplist in the CPU cache. In a first run that read only
+  one old row in 50, it doubled the rate of the single apply goroutine. With every old row read, as the
+  stream does, it cost 25% to 40% more CPU, because fewer updates coalesce before a flush.
+- Row-oriented blocks gain a few percent, but that table format has no footer checksum.
+- Value separation gained nothing at this size. To imitate a deep tree, memtable and base level were cut
+  to 16 MB, with 1.6 million updates: 3,712 bytes written for each update against 3,705, and twice the
+  disk space. It stays off, and was not crash-tested.
+- Transparent huge pages for the Go heap, by `madvise` on its address range, took effect and gained
+  nothing: 19.1 and 18.0 µs against 17.0 and 16.8 µs without, on a busy machine.
+- A real load of 1.2 GB on five nodes wrote 1.01 bytes for each byte ingested. Row files go straight to
+  the last level, so nothing is left to gain there.
+
+## Not measured
+
+- File sizes are capped at 64 MB on every level. With Pebble's doubling, a file in the second-to-last
+  level of a terabyte store would have a filter of several megabytes, read whole on each cache miss.
+- A client's before image is logged as its difference from the after image. For an update of one small
+  column in a 3,750 B row that halves the entry; the effect on throughput was not measured.
