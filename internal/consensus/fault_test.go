@@ -223,9 +223,10 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 		for _, node := range stopped {
 			node.kill()
 			node.disk, oldDisks[node] = oldDisks[node], node.copyDisk()
-			if kind == 6 {
+			switch kind {
+			case 6:
 				node.wipe()
-			} else if kind == 7 {
+			case 7:
 				node.removeWitness()
 			}
 		}

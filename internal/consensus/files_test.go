@@ -131,3 +131,21 @@ func TestLeaderSendsALargeFileOnce(t *testing.T) {
 	// A follower that applies the entry before its transfer has started may fetch from the leader.
 	require.Less(t, sentChunkCount.Load(), int64(2*4*fileSize/chunkSize))
 }
+
+func TestStalledRelayDoesNotBlockTheQuorum(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	stalled := cluster.listOthers(leader)[0]
+	ctx, release := context.WithCancel(cluster.ctx)
+	defer release()
+	stalled.setInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "/files/") {
+			<-ctx.Done()
+		}
+		return nil
+	})
+	// The relay rotates, so one of these files passes through the stalled node.
+	cluster.writeTo(cluster.listOthers(stalled), 2, minimumRelaySize, true)
+	release()
+	cluster.requireConverged(cluster.nodes...)
+}

@@ -108,7 +108,7 @@ func (n *Node) openResources() (err error) {
 			return err
 		}
 	}
-	if err := n.store.prepareForStart(n.machine); err != nil {
+	if err := n.prepareForStart(n.machine); err != nil {
 		return err
 	}
 	index, _, _ := n.machine.Applied()
@@ -137,7 +137,7 @@ func (n *Node) closeResources() error {
 		n.files.Close()
 	}
 	if n.store != nil {
-		return n.store.close()
+		return n.closeStore()
 	}
 	return nil
 }

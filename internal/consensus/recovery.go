@@ -42,7 +42,7 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	if err != nil {
 		return Recovery{}, err
 	}
-	defer func() { err = errors.Join(err, opened.close()) }()
+	defer func() { err = errors.Join(err, opened.closeStore()) }()
 
 	recovery := Recovery{ClusterID: rand.Text()}
 	self := Member{ID: newMemberID(), PeerAddress: config.PeerAddress, SQLAddress: config.SQLAddress}

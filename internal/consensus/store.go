@@ -91,7 +91,7 @@ func openStore(config Config) (*store, error) {
 	return opened, nil
 }
 
-func (s *store) close() error {
+func (s *store) closeStore() error {
 	if s.witness != nil {
 		s.witness.Close()
 	}

@@ -7,7 +7,7 @@
 // it ingests into its own checkpoint once every range is done.
 //
 //	chunk   is last u8, end key, hashes (8 bytes each)
-//	answer  S2-compressed frames of operations; the last operation is opEnd
+//	answer  Snappy-compressed frames of operations; the last operation is opEnd
 //
 // Keys and values are preceded by their lengths, as unsigned varints.
 package delta

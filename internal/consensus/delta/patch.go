@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
+	"github.com/golang/snappy"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/consensus/transport"
@@ -189,7 +189,7 @@ func (p *patcher) applyAnswer(sent *chunk) (err error) {
 
 func (p *patcher) readOperations() (_ []byte, err error) {
 	if p.frame, err = transport.ReadFrame(p.stream, p.frame, maximumFrameSize); err == nil {
-		p.operations, err = s2.Decode(p.operations[:cap(p.operations)], p.frame)
+		p.operations, err = snappy.Decode(p.operations[:cap(p.operations)], p.frame)
 	}
 	return p.operations, err
 }

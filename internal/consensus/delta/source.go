@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
+	"github.com/golang/snappy"
 
 	"github.com/transload/transload/internal/consensus/transport"
 	"github.com/transload/transload/internal/storage"
@@ -149,9 +149,9 @@ func (c *comparison) announceKept() {
 }
 
 func (c *comparison) sendOperations() error {
-	size := transport.FrameHeaderSize + s2.MaxEncodedLen(len(c.operations))
+	size := transport.FrameHeaderSize + snappy.MaxEncodedLen(len(c.operations))
 	c.frame = slices.Grow(c.frame[:0], size)[:size]
-	compressed := s2.Encode(c.frame[transport.FrameHeaderSize:], c.operations)
+	compressed := snappy.Encode(c.frame[transport.FrameHeaderSize:], c.operations)
 	c.frame, c.operations = c.frame[:transport.FrameHeaderSize+len(compressed)], c.operations[:0]
 	transport.SealFrame(c.frame)
 	_, err := c.stream.Write(c.frame)
