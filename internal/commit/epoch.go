@@ -243,9 +243,6 @@ func (t *Ticket) size() int { return len(t.header) + len(t.body) }
 // State returns the pending state directly after the transaction.
 func (t *Ticket) State() *statemachine.State { return t.state }
 
-// Done is closed when Wait no longer blocks.
-func (t *Ticket) Done() <-chan struct{} { return t.done }
-
 // IsCommitted reports whether Wait would return nil at once. It is true for a nil Ticket.
 func (t *Ticket) IsCommitted() bool {
 	if t == nil {

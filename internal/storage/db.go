@@ -144,12 +144,10 @@ type Statistics struct {
 	// TableBytes is the size of the live files.
 	TableBytes int64
 	// WrittenBytes counts the output of flushes and compactions.
-	WrittenBytes        uint64
-	CompactionDebtBytes uint64
+	WrittenBytes uint64
 	// ReadAmplification is the number of sorted runs that a read may consult.
 	ReadAmplification      int
 	RunningCompactionCount int64
-	CacheHits, CacheMisses int64
 }
 
 // GetStatistics returns the current Statistics.
@@ -158,11 +156,8 @@ func (d *DB) GetStatistics() Statistics {
 	total := metrics.Total()
 	statistics := Statistics{
 		TableBytes:             total.TablesSize + int64(metrics.BlobFiles.LiveSize),
-		CompactionDebtBytes:    metrics.Compact.EstimatedDebt,
 		ReadAmplification:      metrics.ReadAmp(),
 		RunningCompactionCount: metrics.Compact.NumInProgress,
-		CacheHits:              metrics.BlockCache.Hits,
-		CacheMisses:            metrics.BlockCache.Misses,
 	}
 	for _, level := range metrics.Levels {
 		statistics.WrittenBytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -61,6 +62,8 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.CacheSize = o.MemoryBudget
 	options.MemTableSize = uint64(min(max(o.MemoryBudget/(2*memtableCount), 256<<10), 256<<20))
 	options.MemTableStopWritesThreshold = memtableCount
+	// The space of a dropped table is reclaimed only after its range deletion is flushed.
+	options.FlushDelayDeleteRange = 10 * time.Second
 	options.MaxOpenFiles = 16384
 
 	// A lookup reads a file's whole filter, so files stay small at every level.
