@@ -32,3 +32,14 @@ for each account statement, which the 4 MiB limit bounds.
 Copying the source's `root`@`localhost` would hide the cluster's `root`@`%` for local connections, and lock the operator
 out in the middle of a migration. `root` and `mysql.*` are therefore never copied, and statements on them stay out of the
 binlog, where they could break the old server's replication.
+
+## Checking a query
+
+My first plan was to walk the bound plan. A walk that misses one kind of node fails open, so the check starts instead
+from the names that the binder resolves: no table can enter a plan without passing there. Columns are found by name in
+the syntax tree, and only for an account that lacks the privilege on the whole table. That can require too much, never
+too little. Running the same tests on MySQL showed three statements that it allows and we refuse, all with a column that
+is used only in `USING`, a natural join or an unused output of a common table expression.
+
+Views and routines with `DEFINER = root@localhost` are the common case on a real source, and that account is not copied.
+They run as the cluster's root.

@@ -33,5 +33,15 @@ whether the client has seen any of it. `routing.go` derives the error from those
   its row locks on the leader indefinitely.
 - Lost named or table locks close the client's connection. With 1213 the application would retry its transaction in the
   belief that it still holds the lock.
+- A shutdown cancels running statements, and the fault harness saw the resulting 1317 on writes. An error that the end
+  of a connection or link causes is no longer sent.
 - Wrong at first: I retried every error that wraps "not the leader". A commit that is refused because the epoch has just
   ended wraps it too, but that statement has run and may have changed user variables. It now gets 1213.
+
+## Cost
+
+`ROW_COUNT()` changes with most statements, so at first each one exported and imported the whole state as JSON: 10% of
+a follower's CPU. Three counters now travel in the message itself. sysbench `oltp_write_only` through a follower, 64
+clients, three alternating runs: 6,790, 7,300 and 7,150 tx/s before, 7,160, 7,350 and 7,240 after, which is within the
+noise. The CPU of all five nodes for one transaction fell from 2,460-2,770 µs to 2,340-2,410 µs, and p99 from 16-17 ms
+to 14 ms.
