@@ -34,7 +34,7 @@ func TestBackupUnderLoadRestoresOneCommittedState(t *testing.T) {
 	cluster := clustertest.Start(t, 3)
 	traffic := startTraffic(t, cluster.Endpoints()...)
 	backupDirectory, start := filepath.Join(t.TempDir(), "backup"), time.Now()
-	runCLI(t, "backup", "--cluster", cluster.Followers()[0].Address, "--output", backupDirectory)
+	clustertest.RunCLI(t, "backup", "--cluster", cluster.Followers()[0].Address, "--output", backupDirectory)
 	end := time.Now()
 	traffic.waitForProgress()
 	traffic.Stop()
@@ -42,7 +42,7 @@ func TestBackupUnderLoadRestoresOneCommittedState(t *testing.T) {
 
 	restored := clustertest.New(t, 3)
 	restoreArguments := withNodeFlags(t, restored.Nodes[0], "restore", "--input", backupDirectory)
-	runCLI(t, restoreArguments...)
+	clustertest.RunCLI(t, restoreArguments...)
 	requireCLIFailure(t, "is not empty", restoreArguments...)
 	restored.StartNodes()
 	waitForVoters(t, restored, 3)
@@ -67,7 +67,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	upstream := clustertest.StartUpstream(t)
 	clustertest.Execute(t, clustertest.Connect(t, upstream.Endpoint, ""), "CREATE DATABASE d")
 	original := filepath.Join(t.TempDir(), "backup")
-	runCLI(t, "backup", "--cluster", upstream.Address, "--output", original)
+	clustertest.RunCLI(t, "backup", "--cluster", upstream.Address, "--output", original)
 	flipBit := func(path string) error {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -103,7 +103,7 @@ func TestRecoveryFromTheLossOfAMajority(t *testing.T) {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	}
 	requireCLIFailure(t, "--accept-data-loss", withNodeFlags(t, survivor, "recover")...)
-	runCLI(t, withNodeFlags(t, survivor, "recover", "--accept-data-loss")...)
+	clustertest.RunCLI(t, withNodeFlags(t, survivor, "recover", "--accept-data-loss")...)
 	cluster.StartNodes()
 	waitForVoters(t, cluster, 3)
 	traffic.stopAndCheck(cluster.Endpoints()...)
@@ -112,8 +112,8 @@ func TestRecoveryFromTheLossOfAMajority(t *testing.T) {
 func TestNodesAndCLIUseTLS(t *testing.T) {
 	t.Parallel()
 	directory, foreignDirectory := t.TempDir(), t.TempDir()
-	runCLI(t, "certificates", "--output", directory, "127.0.0.1")
-	runCLI(t, "certificates", "--output", foreignDirectory, "127.0.0.1")
+	clustertest.RunCLI(t, "certificates", "--output", directory, "127.0.0.1")
+	clustertest.RunCLI(t, "certificates", "--output", foreignDirectory, "127.0.0.1")
 	cluster := clustertest.Start(t, 3, "--tls-dir", filepath.Join(directory, "127.0.0.1"))
 	cluster.RunCLI("member", "check", "--tls-ca", filepath.Join(directory, "127.0.0.1", "ca.crt"))
 	requireCLIFailure(t, "certificate", "status", "--cluster", cluster.FormatAddresses(), "--tls-ca", filepath.Join(foreignDirectory, "127.0.0.1", "ca.crt"))

@@ -96,7 +96,7 @@ func TestBadCommandLinesNameTheCause(t *testing.T) {
 	configPath := filepath.Join(directory, "transload.toml")
 	require.NoError(t, os.WriteFile(configPath, []byte("\ufeffmemroy = '1GiB'\r\n"), 0o600))
 	for expectedMessage, arguments := range map[string][]string{
-		"unknown command":        {"migrate", "strat"},
+		"unknown command":        {"migrate", "begin"},
 		`"cluster" not set`:      {"status"},
 		"expected HOST:PORT":     {"status", "--cluster", "localhost"},
 		"expected a size":        {"node", "--data-dir", directory, "--memory", "much"},
@@ -113,6 +113,6 @@ func TestConfigFileSuppliesFlags(t *testing.T) {
 	cluster := clustertest.Start(t, 1)
 	configPath := filepath.Join(t.TempDir(), "transload.toml")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, "cluster = [%q]\njson = true\nmemory = '1GiB'\n", cluster.Nodes[0].Address), 0o600))
-	require.True(t, json.Valid([]byte(runCLI(t, "status", "--config", configPath))))
-	require.Contains(t, runCLI(t, "status", "--config", configPath, "--json=false"), "Leader "+cluster.Nodes[0].Address)
+	require.True(t, json.Valid([]byte(clustertest.RunCLI(t, "status", "--config", configPath))))
+	require.Contains(t, clustertest.RunCLI(t, "status", "--config", configPath, "--json=false"), "Leader "+cluster.Nodes[0].Address)
 }

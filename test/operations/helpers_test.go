@@ -64,13 +64,6 @@ func fetchURL(t *testing.T, url string) (statusCode int, body string) {
 	return response.StatusCode, string(content)
 }
 
-func runCLI(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := clustertest.TryCLI(t, arguments...)
-	require.NoError(t, err, output)
-	return output
-}
-
 func requireCLIFailure(t *testing.T, expectedMessage string, arguments ...string) {
 	t.Helper()
 	output, err := clustertest.TryCLI(t, arguments...)

@@ -199,8 +199,14 @@ func (c *Cluster) TryCLI(arguments ...string) (string, error) {
 // RunCLI is TryCLI for a command that must succeed.
 func (c *Cluster) RunCLI(arguments ...string) string {
 	c.t.Helper()
-	output, err := c.TryCLI(arguments...)
-	require.NoError(c.t, err, "transload %v:\n%s", arguments, output)
+	return RunCLI(c.t, append(arguments, "--cluster", c.FormatAddresses())...)
+}
+
+// RunCLI is TryCLI for a command that must succeed.
+func RunCLI(t testing.TB, arguments ...string) string {
+	t.Helper()
+	output, err := TryCLI(t, arguments...)
+	require.NoError(t, err, "transload %v:\n%s", arguments, output)
 	return output
 }
 
