@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/memo"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
@@ -14,12 +13,16 @@ import (
 var droppedRules = []string{
 	// Wrong results: these fold constants, hash and order values by go-mysql-server's comparison, or remove needed sorts.
 	"simplifyFilters", "pushNotFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",
+	// Moves conditions out of subqueries past aggregates and outer joins.
+	"hoistOutOfScopeFilters",
+	// Replaced by copyConditions. The stock rule confuses computed columns that have the same name.
+	"pushdownSubqueryAliasFilters",
 	// Replaced by checkGrouping. The stock rule matches columns by name and knows few functional dependencies.
 	"validateGroupBy",
 	// Each expression checks the column counts of its own operands, and rewriteAnalyzedNode those of the nodes.
 	"validateOperands",
 	// Replaced by the access planner, whose ranges can depend on parameters.
-	"applyIndexesFromOuterScope", "insertTopNNodes", "validateOffsetAndLimit",
+	"optimizeJoins", "applyIndexesFromOuterScope", "insertTopNNodes", "validateOffsetAndLimit",
 	// Replaced by the executors of INSERT, UPDATE and DELETE.
 	"resolveInsertRows", "modifyUpdateExprsForJoin", "processTruncate", "applyForeignKeys", "applyTriggers", "loadTriggers",
 	"validateDeleteFrom", "validateReadOnlyTransaction", "validateReadOnlyDatabase",
@@ -34,12 +37,7 @@ var droppedRules = []string{
 
 // AccessPlanner chooses how tables are read.
 type AccessPlanner interface {
-	// Coster prices the alternatives of a join.
-	memo.Coster
-	// EstimateFilters lowers the row counts that filtered tables report, before joins are ordered. It handles one query
-	// block: the analyzer calls it again for each subquery.
-	EstimateFilters(ctx *sql.Context, node sql.Node) (sql.Node, error)
-	// ChoosePaths picks the index ranges of all tables of a plan, and removes the sorts that they make redundant.
+	// ChoosePaths picks the order of joins and the index ranges of all tables of a plan, and removes the sorts that they make redundant.
 	ChoosePaths(ctx *sql.Context, node sql.Node) (sql.Node, error)
 }
 
@@ -52,7 +50,6 @@ type Analyzer struct {
 // NewAnalyzer returns an analyzer for the tables of provider.
 func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, planner AccessPlanner) *Analyzer {
 	a := &Analyzer{Analyzer: analyzer.NewBuilder(provider).AddOverrides(overrides).Build(), isDropped: map[analyzer.RuleId]bool{}}
-	a.Coster = planner
 	for _, batch := range a.Batches {
 		var rules []analyzer.Rule
 		for _, rule := range batch.Rules {
@@ -60,8 +57,8 @@ func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, p
 			case slices.Contains(droppedRules, name):
 				a.isDropped[rule.Id] = true
 				continue
-			case name == "optimizeJoins":
-				rule.Apply = prependStep(planner.EstimateFilters, rule.Apply)
+			case name == "eraseProjection":
+				rule.Apply = skipJoins(rule.Apply)
 			case name == "assignExecIndexes":
 				rule.Apply = prependStep(planner.ChoosePaths, rule.Apply)
 			}
@@ -70,6 +67,17 @@ func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, p
 		batch.Rules = rules
 	}
 	return a
+}
+
+// skipJoins keeps a rule away from plans with joins, whose columns the access planner reorders later.
+func skipJoins(apply analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, node sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		if transform.InspectUp(ctx, node, func(_ *sql.Context, node sql.Node) bool { _, isJoin := node.(*plan.JoinNode); return isJoin }) {
+			return node, transform.SameTree, nil
+		}
+		return apply(ctx, a, node, scope, selector, flags)
+	}
 }
 
 func prependStep(step func(*sql.Context, sql.Node) (sql.Node, error), apply analyzer.RuleFunc) analyzer.RuleFunc {

@@ -113,6 +113,8 @@ func replacePredicate(ctx *sql.Context, e sql.Expression) (sql.Expression, error
 	switch e := e.(type) {
 	case *expression.InTuple:
 		return newInList(ctx, e.Left(), e.Right().(expression.Tuple))
+	case *scalarSubquery:
+		return e.Unwrap(), nil
 	case *plan.InSubquery:
 		return newQuantified(ctx, Equal, e.LeftChild, e.RightChild)
 	case *plan.ExistsSubquery:

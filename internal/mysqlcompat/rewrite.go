@@ -61,13 +61,36 @@ func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (
 }
 
 // BoundRewriter prepares a plan for the analyzer.
-var BoundRewriter = PlanRewriter{Expression: rewriteBoundExpression}
+var BoundRewriter = PlanRewriter{Node: rewriteBoundNode, Expression: rewriteBoundExpression}
 
 // ExactRewriter replaces the expressions that the analyzer had to recognize by ones that follow MySQL.
 var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replacePredicate}
 
 // GetParameterName returns the bind variable that the parser gives to the placeholder with the given index.
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
+
+func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	switch node := node.(type) {
+	case *plan.Filter:
+		return copyConditions(ctx, node)
+	case *plan.Sort:
+		if _, isDistinct := node.Child.(*plan.Distinct); isDistinct {
+			return referToAliases(ctx, node)
+		}
+	}
+	return node, nil
+}
+
+// referToAliases corrects a sort that the binder has moved above DISTINCT, where the operands of an alias are out of scope.
+func referToAliases(ctx *sql.Context, sort *plan.Sort) (sql.Node, error) {
+	keys := sort.Expressions()
+	for i, key := range keys {
+		if alias, isAlias := key.(*expression.Alias); isAlias {
+			keys[i] = expression.NewGetField(0, alias.Type(ctx), alias.Name(), true).WithId(alias.Id())
+		}
+	}
+	return sort.WithExpressions(ctx, keys...)
+}
 
 func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
@@ -86,8 +109,15 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 			return expression.NewNot(exact), err
 		}
 	case *plan.ExistsSubquery:
-		if !canUnnest(ctx, e.Query.Query) {
+		if !canUnnest(ctx, e.Query) {
 			return newCall(ctx, "truth", e)
+		}
+	case expression.Comparer:
+		// The analyzer would turn a comparison with a scalar subquery into a semi join, which accepts several rows.
+		if subquery, ok := e.Right().(*plan.Subquery); ok && types.IsTuple(subquery.Type(ctx)) {
+			return replacePredicate(ctx, e)
+		} else if ok {
+			return e.WithChildren(ctx, e.Left(), &scalarSubquery{expression.WrapExpression(subquery)})
 		}
 	case *expression.Interval:
 		return nil, sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near 'INTERVAL'")
@@ -97,13 +127,25 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 	return replaceCount(ctx, e)
 }
 
-// canUnnest reports whether the analyzer may turn EXISTS (query) into a join. It would move conditions past these nodes.
-func canUnnest(ctx *sql.Context, query sql.Node) (isPlain bool) {
+// scalarSubquery hides a subquery from the analyzer's patterns.
+type scalarSubquery struct{ *expression.Wrapper }
+
+func (*scalarSubquery) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &scalarSubquery{expression.WrapExpression(children[0])}, nil
+}
+
+// canUnnest reports whether the analyzer may turn EXISTS (query) into a join. It would move conditions past these
+// nodes, and it finds outer references only in WHERE.
+func canUnnest(ctx *sql.Context, query *plan.Subquery) (isPlain bool) {
 	isPlain = true
-	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
-		switch node.(type) {
+	transform.InspectWithOpaque(ctx, query.Query, func(_ *sql.Context, node sql.Node) bool {
+		switch node := node.(type) {
 		case *plan.GroupBy, *plan.Having, *plan.Window, *plan.Limit, *plan.Offset, *plan.SetOp:
 			isPlain = false
+		case *plan.JoinNode:
+			isPlain = isPlain && (node.Filter == nil || !ListColumns(ctx, node.Filter).Intersects(query.Correlated()))
+		case *plan.SubqueryAlias:
+			isPlain = isPlain && node.Correlated.Empty()
 		}
 		return isPlain
 	})

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,10 +21,8 @@ const (
 // expressions are the operands of condition, so the analyzer resolves their references to outer rows.
 type path struct {
 	index
-	condition conjunction
-	isReverse bool
-	// rechecked holds the equalities of a join, which no filter repeats.
-	rechecked    []term
+	condition    conjunction
+	isReverse    bool
 	operandCount int
 	// isFilterColumn, if not nil, marks the columns of the table's schema that the filter above needs.
 	isFilterColumn []bool
@@ -66,14 +65,32 @@ type candidate struct {
 	equalityCount          int
 	isRestricted, isUnique bool
 	givesOrder, isReverse  bool
+	isSecondary            bool
 	rowCount               float64
+}
+
+func (c candidate) getScanCost() float64 {
+	if c.isSecondary {
+		return c.rowCount * secondaryRowCost
+	}
+	return c.rowCount
+}
+
+// findCheapest returns the candidate that reads all matching rows at the lowest cost.
+func (r *restriction) findCheapest(ctx *sql.Context) (candidate, error) {
+	candidates := r.listCandidates(nil)
+	_, err := r.estimateCandidates(ctx, candidates)
+	if first := candidates[0]; first.equalityCount > 0 && len(candidates) == 2 && !candidates[1].isRestricted {
+		return first, err
+	}
+	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.getScanCost(), b.getScanCost()) }), err
 }
 
 func (r *restriction) listCandidates(order []orderColumn) []candidate {
 	primary := r.table.Definition.Primary
 	var candidates []candidate
 	for _, index := range r.table.listUsableIndexes() {
-		c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique}
+		c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique, isSecondary: index != primary}
 		for _, part := range index.Parts {
 			equality := r.findEquality(part.Column)
 			if c.isUnique = c.isUnique && equality != nil && equality.operator == "="; equality == nil {
@@ -152,7 +169,7 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 			cost = min(cost, limit*c.rowCount/matchingRowCount)
 		}
 		// A small table costs little either way, so prefer the range, which locks fewer rows.
-		if c.index != r.table.Definition.Primary {
+		if c.isSecondary {
 			cost *= secondaryRowCost
 		} else if !c.isRestricted {
 			cost += 100
@@ -168,6 +185,7 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 // estimateCandidates sets the row count of each candidate, and returns the smallest.
 func (r *restriction) estimateCandidates(ctx *sql.Context, candidates []candidate) (smallest float64, err error) {
 	if len(candidates) == 1 && candidates[0].isUnique {
+		candidates[0].rowCount = 1
 		return 1, nil
 	}
 	getState(ctx).UsedStatistics = true

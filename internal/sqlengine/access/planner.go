@@ -69,37 +69,6 @@ func (r tableReference) newRestriction(ctx *sql.Context) *restriction {
 	return restriction
 }
 
-// EstimateFilters implements mysqlcompat.AccessPlanner.
-func (*Planner) EstimateFilters(ctx *sql.Context, root sql.Node) (sql.Node, error) {
-	hasJoin := false
-	transform.Inspect(root, func(node sql.Node) bool {
-		_, isJoin := node.(*plan.JoinNode)
-		hasJoin = hasJoin || isJoin
-		return !hasJoin
-	})
-	if !hasJoin {
-		return root, nil
-	}
-	getState(ctx).UsedStatistics = true
-	root, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		reference, ok := matchTableReference(node)
-		if !ok || reference.filter == nil {
-			return node, transform.SameTree, nil
-		}
-		restriction := reference.newRestriction(ctx)
-		rowCount, err := restriction.estimateCandidates(ctx, restriction.listCandidates(nil))
-		if err != nil {
-			return nil, transform.SameTree, err
-		}
-		// The memo multiplies the count by a selectivity below 1 and truncates it, and 0 would hide the other tables' costs.
-		table, resolved := *reference.table, *reference.node
-		table.estimatedRowCount, resolved.Table = uint64(rowCount)+1, &table
-		node, err = reference.replaceTable(ctx, &resolved)
-		return node, transform.NewTree, err
-	})
-	return root, err
-}
-
 // request is what the nodes above ask of a subtree.
 type request struct {
 	// order is nil unless a sort above could be removed.
@@ -114,9 +83,9 @@ func (*Planner) ChoosePaths(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	return root, err
 }
 
-// choosePaths also reports whether the rows of the result come in the requested order.
-func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, isOrdered bool, err error) {
-	node, _, err = transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+// chooseSubqueryPaths plans the subqueries in the expressions of node itself.
+func chooseSubqueryPaths(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	node, _, err := transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		subquery, ok := e.(*plan.Subquery)
 		if !ok {
 			return e, transform.SameTree, nil
@@ -124,18 +93,23 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 		query, _, err := choosePaths(ctx, subquery.Query, request{})
 		return subquery.WithQuery(query), transform.NewTree, err
 	})
-	if err != nil {
+	return node, err
+}
+
+// choosePaths also reports whether the rows of the result come in the requested order.
+func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, isOrdered bool, err error) {
+	if isReorderable(node) {
+		return chooseJoin(ctx, node, above)
+	}
+	if node, err = chooseSubqueryPaths(ctx, node); err != nil {
 		return nil, false, err
 	}
 	if reference, ok := matchTableReference(node); ok {
-		return reference.choosePath(ctx, above)
+		return reference.applyRestriction(ctx, reference.newRestriction(ctx), above)
 	}
 	// The first child inherits below. Other children, and those of nodes not listed here, get an empty request.
 	var below request
 	switch node := node.(type) {
-	case *plan.IndexedTableAccess:
-		converted, err := convertJoinLookup(ctx, node)
-		return converted, false, err
 	case *plan.Sort:
 		return chooseSort(ctx, node, above)
 	case *plan.GroupBy:
@@ -154,10 +128,6 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 		below = request{order: resolveAliases(above.order, node.Projections), counts: above.counts}
 	case *plan.Filter:
 		if above.order != nil {
-			below = above
-		}
-	case *plan.JoinNode:
-		if above.order != nil && !node.Op.IsFullOuter() && !node.Op.IsRightOuter() {
 			below = above
 		}
 	}
@@ -262,8 +232,7 @@ func (r tableReference) toNode() sql.Node {
 	return r.node
 }
 
-func (r tableReference) choosePath(ctx *sql.Context, above request) (sql.Node, bool, error) {
-	restriction := r.newRestriction(ctx)
+func (r tableReference) applyRestriction(ctx *sql.Context, restriction *restriction, above request) (sql.Node, bool, error) {
 	limit, err := mysqlcompat.EvaluateCount(ctx, above.counts...)
 	if err != nil {
 		return nil, false, err
@@ -303,31 +272,4 @@ func (r *restriction) markColumns(ctx *sql.Context, e sql.Expression) []bool {
 		return nil
 	}
 	return isUsed
-}
-
-// convertJoinLookup turns the analyzer's index lookup into a path. The analyzer has removed the equalities from the join's
-// condition, so the scan checks them on each row.
-func convertJoinLookup(ctx *sql.Context, lookup *plan.IndexedTableAccess) (sql.Node, error) {
-	chosen, ok := lookup.Index().(*index)
-	if !ok {
-		return lookup, nil
-	}
-	table := lookup.Table.(*Table)
-	converted := &path{index: index{table: table, definition: chosen.definition}}
-	for i, operand := range lookup.Expressions() {
-		equality := term{column: chosen.definition.Parts[i].Column, operator: mysqlcompat.Equal, operand: i}
-		if lookup.NullMask()[i] {
-			equality.operator = mysqlcompat.NullSafeEqual
-		}
-		column := table.fullSchema[equality.column]
-		var err error
-		if equality.comparator, err = mysqlcompat.NewComparator(ctx, "=", expression.NewGetField(0, column.Type, column.Name, true), operand); err != nil {
-			return nil, err
-		}
-		converted.rechecked = append(converted.rechecked, equality)
-		if equality.comparator.CanUseIndex(&table.Definition.Columns[equality.column].Type, true) {
-			converted.condition.terms = append(converted.condition.terms, equality)
-		}
-	}
-	return converted.newNode(ctx, lookup.TableNode, lookup.Expressions())
 }

@@ -37,14 +37,13 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 
 type scanIterator struct {
 	*path
-	state    *State
-	values   *mysqlcompat.State
-	options  txn.ReadOptions
-	operands []any
-	spans    []span
-	filter   sql.Expression
-	cursor   *txn.Cursor
-	cells    rowcodec.Row
+	state   *State
+	values  *mysqlcompat.State
+	options txn.ReadOptions
+	spans   []span
+	filter  sql.Expression
+	cursor  *txn.Cursor
+	cells   rowcodec.Row
 	// row is reused until it is returned.
 	row sql.Row
 }
@@ -52,10 +51,11 @@ type scanIterator struct {
 func newScanIterator(ctx *sql.Context, chosen *path, operands []sql.Expression, outer sql.Row) (_ sql.RowIter, err error) {
 	scan := &scanIterator{path: chosen, state: getState(ctx), values: mysqlcompat.GetState(ctx)}
 	scan.options = scan.state.getReadOptions(&chosen.table.Options)
-	if scan.operands, err = evaluateOperands(ctx, make([]any, 0, len(operands)), operands, outer); err != nil {
+	values, err := evaluateOperands(ctx, make([]any, 0, len(operands)), operands, outer)
+	if err != nil {
 		return nil, err
 	}
-	builder := spanBuilder{ctx: ctx, table: chosen.table.Definition, index: chosen.definition, operands: scan.operands}
+	builder := spanBuilder{ctx: ctx, table: chosen.table.Definition, index: chosen.definition, operands: values}
 	if scan.spans, err = builder.build(&chosen.condition); err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 	for {
 		if s.cursor != nil {
 			if s.cursor.Next(ctx) {
-				if len(s.table.positions) > 0 || s.rechecked != nil {
+				if len(s.table.positions) > 0 {
 					encoded, err = s.cursor.Row()
 				}
 				return s.cursor.PrimaryKey(), encoded, err
@@ -167,11 +167,6 @@ func (s *scanIterator) match(ctx *sql.Context, encoded []byte) (_ bool, err erro
 			return false, err
 		}
 	}
-	for i := range s.rechecked {
-		if isEqual, err := s.recheck(ctx, &s.rechecked[i]); !isEqual || err != nil {
-			return false, err
-		}
-	}
 	if s.filter == nil {
 		return true, nil
 	}
@@ -180,19 +175,6 @@ func (s *scanIterator) match(ctx *sql.Context, encoded []byte) (_ bool, err erro
 	}
 	result, err := s.filter.Eval(ctx, s.row)
 	return result == sqlvalue.NewBoolean(true), err
-}
-
-func (s *scanIterator) recheck(ctx *sql.Context, equality *term) (bool, error) {
-	cell, operand := s.cells[equality.column], s.operands[equality.operand]
-	if cell == nil || operand == nil {
-		return cell == nil && operand == nil && equality.operator == mysqlcompat.NullSafeEqual, nil
-	}
-	value, err := s.values.Decode(&s.table.Definition.Columns[equality.column].Type, cell)
-	if err != nil {
-		return false, err
-	}
-	order, err := equality.comparator.Compare(ctx, value, operand)
-	return order == 0, err
 }
 
 // decodeColumns decodes either the columns of the filter or the remaining ones.

@@ -66,15 +66,12 @@ type Table struct {
 	fullSchema, schema sql.Schema
 	positions          []int
 	projections        []string
-	// estimatedRowCount, if not 0, is the number of rows that the table's filter selects.
-	estimatedRowCount uint64
 }
 
 var (
-	_ sql.IndexSearchableTable = (*Table)(nil)
-	_ sql.ProjectedTable       = (*Table)(nil)
-	_ sql.StatisticsTable      = (*Table)(nil)
-	_ sql.PrimaryKeyTable      = (*Table)(nil)
+	_ sql.IndexAddressableTable = (*Table)(nil)
+	_ sql.ProjectedTable        = (*Table)(nil)
+	_ sql.PrimaryKeyTable       = (*Table)(nil)
 )
 
 // NewSchema returns the columns of a table.
@@ -179,33 +176,11 @@ func (t *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, erro
 	return &projected, nil
 }
 
-// RowCount implements sql.StatisticsTable. The count is an estimate.
-func (t *Table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err error) {
-	if t.estimatedRowCount != 0 {
-		return t.estimatedRowCount, false, nil
-	}
-	count, err = t.planner.EstimateRowCount(t.Definition)
-	return max(count, 1), false, err
-}
-
-// DataLength implements sql.StatisticsTable.
-func (t *Table) DataLength(*sql.Context) (uint64, error) {
-	return t.planner.EstimateIndexSize(t.Definition.Primary)
-}
-
 // IndexedAccess implements sql.IndexAddressable.
 func (t *Table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable { return t }
 
 // PreciseMatch implements sql.IndexAddressable.
 func (*Table) PreciseMatch() bool { return false }
-
-// SkipIndexCosting implements sql.IndexSearchable: Planner chooses ranges, and the analyzer only the lookups of joins.
-func (*Table) SkipIndexCosting() bool { return true }
-
-// LookupForExpressions implements sql.IndexSearchable.
-func (*Table) LookupForExpressions(*sql.Context, ...sql.Expression) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
-	return sql.IndexLookup{}, nil, nil, false, nil
-}
 
 // GetIndexes implements sql.IndexAddressable.
 func (t *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {

@@ -122,6 +122,9 @@ func (c *cursor) translateQuery(query *Query) {
 				text.replace(c.Token, c.Token, "")
 				c.Advance()
 			}
+		case first.Is("select") && c.Token.Kind == sqllexer.String:
+			// The parser panics on SELECT'' without a space.
+			text.replace(first, first, first.Text+" ")
 		case first.Is("distinctrow"):
 			text.replace(first, first, "DISTINCT")
 		case first.Is("from"), first.Is("table"):
