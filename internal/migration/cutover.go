@@ -250,6 +250,11 @@ func enableWrites(current *record, transaction *command.Transaction, state *stat
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &command.Gate{Mode: command.GateOpen}
 	current.Phase, current.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: final.String(), Notes: current.Attempt.Notes}
 	if current.Attempt.StartsReverseStream {
+		// The condition keeps DDL on other databases from committing between Skipped and the scope that refuses it.
+		transaction.Conditions.CatalogVersion = &state.Catalog.Version
+		if err := refuseClusterOnlyTables(state); err != nil {
+			return err
+		}
 		current.Reverse = &reverseStream{Password: generatePassword(), Skipped: state.ExecutedGTIDSet().Subtract(final)}
 	}
 	taken.addToTransaction(transaction, state.Catalog)

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/statemachine"
 )
 
@@ -91,7 +92,13 @@ func (r *record) addToTransaction(transaction *command.Transaction, state *state
 	if err != nil {
 		return err
 	}
-	transaction.Records = append(transaction.Records, command.RecordWrite{Name: recordName, Value: encoded})
+	scope := command.RecordWrite{Name: schemachange.ScopeRecordName}
+	if r.Reverse != nil {
+		if scope.Value, err = schemachange.EncodeScope(r.Databases, source.ListSystemDatabases()); err != nil {
+			return err
+		}
+	}
+	transaction.Records = append(transaction.Records, command.RecordWrite{Name: recordName, Value: encoded}, scope)
 	transaction.Conditions.Records = append(transaction.Conditions.Records, command.RecordWrite{Name: recordName, Value: state.Record(recordName)})
 	return nil
 }

@@ -155,7 +155,7 @@ func (s channelState) getError() error {
 // checkReverseStream has the source really connect to this node as a replica. The probe asks for a
 // binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
 func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err error) {
-	if err := t.refuseClusterOnlyTables(); err != nil {
+	if err := refuseClusterOnlyTables(t.machine.State()); err != nil {
 		return err
 	}
 	password, probe := generatePassword(), channel{conn, probeChannel}
@@ -196,13 +196,12 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 	}
 }
 
-// refuseClusterOnlyTables refuses tables that were created on the cluster during the migration:
-// the source could not apply later writes to them.
-func (t *term) refuseClusterOnlyTables() error {
-	state := t.machine.State()
-	for _, database := range state.Catalog.Databases() {
-		if state.Gate.GetMode(database.Name) == command.GateOpen && len(state.Catalog.Tables(database.Name)) > 0 {
-			return fmt.Errorf("database %s has tables that exist only on the cluster", catalog.QuoteIdentifier(database.Name))
+// refuseClusterOnlyTables refuses tables that were created on the cluster during the migration: the
+// source would apply later writes to them to a table of its own, or stop.
+func refuseClusterOnlyTables(state *statemachine.State) error {
+	for _, table := range state.Catalog.AllTables() {
+		if state.Gate.GetMode(table.Database) == command.GateOpen {
+			return fmt.Errorf("table %s was created on the cluster, outside the migrated databases", table.QualifiedName())
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@
 package schemachange
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
 )
 
 // Evaluator compiles the expressions of generated columns, defaults, checks and partitions.
@@ -224,7 +226,10 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 				return nil, errRestart
 			}
 		}
-		transaction := e.newTransaction(current)
+		transaction, scope := e.newTransaction(current), e.epoch.State().Record(ScopeRecordName)
+		if err := e.checkScope(transaction, scope); err != nil {
+			return nil, err
+		}
 		if listCounters != nil {
 			counters, err := listCounters(current.Work.New)
 			if err != nil {
@@ -241,6 +246,9 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 		}
 		ticket, err := e.epoch.Submit(ctx, transaction)
 		if errors.Is(err, catalog.ErrVersionMismatch) && current.base.Version != e.epoch.State().Catalog.Version {
+			continue
+		}
+		if errors.Is(err, statemachine.ErrConditionFailed) && !bytes.Equal(scope, e.epoch.State().Record(ScopeRecordName)) {
 			continue
 		}
 		if err != nil {

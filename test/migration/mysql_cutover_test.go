@@ -206,6 +206,7 @@ func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
 	})
 	k.requireSameData()
 	k.RunCLI("migrate", "finish")
+	clustertest.Execute(t, pool, "DROP VIEW IF EXISTS sys.absent")
 	k.requireNoReplicationChannel()
 	k.requireOnlyClusterWritable()
 	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
@@ -245,4 +246,28 @@ func TestReverseStreamMovesToNewLeaderInsideTransaction(t *testing.T) {
 
 	k.RunCLI("migrate", "rollback")
 	require.Equal(t, "100", queryValue(t, k.source, "SELECT COUNT(*) FROM files"))
+}
+
+func TestReverseStreamSparesDatabasesThatWereNotMigrated(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE DATABASE other", "CREATE TABLE other.kept (id INT PRIMARY KEY)", "INSERT INTO other.kept VALUES (1)")
+	k.follow("--databases", database)
+	pool := k.connect(k.Nodes[0])
+	clustertest.Execute(t, pool, "CREATE DATABASE other", "CREATE TABLE other.kept (id INT PRIMARY KEY)")
+	k.requireRefusal("was created on the cluster", "migrate", "cutover")
+	clustertest.Execute(t, pool, "DROP DATABASE other")
+	k.RunCLI("migrate", "cutover")
+
+	for _, statement := range []string{
+		"DROP DATABASE IF EXISTS other", "CREATE DATABASE IF NOT EXISTS other", "DROP TABLE IF EXISTS totals, other.kept",
+		"DROP VIEW IF EXISTS other.v", "DROP DATABASE IF EXISTS sys", "DROP TABLE IF EXISTS mysql.time_zone",
+	} {
+		_, err := pool.ExecContext(t.Context(), statement)
+		require.Error(t, err, statement)
+	}
+	clustertest.Execute(t, pool, "ALTER TABLE totals ADD COLUMN note TEXT")
+	k.RunCLI("migrate", "rollback")
+	k.requireSameData()
+	require.Equal(t, "1", queryValue(t, k.source, "SELECT id FROM other.kept"))
 }

@@ -12,9 +12,14 @@ import (
 	"github.com/transload/transload/internal/gtid"
 )
 
+// ListSystemDatabases returns the names of MySQL's own databases.
+func ListSystemDatabases() []string {
+	return []string{"mysql", "sys", "information_schema", "performance_schema"}
+}
+
 // IsSystemDatabase reports whether name is one of MySQL's own databases, which are never migrated.
 func IsSystemDatabase(name string) bool {
-	return slices.Contains([]string{"mysql", "sys", "information_schema", "performance_schema"}, strings.ToLower(name))
+	return slices.Contains(ListSystemDatabases(), strings.ToLower(name))
 }
 
 // ReadVariable returns the global value of a system variable. Booleans are "0" and "1".
