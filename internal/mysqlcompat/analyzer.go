@@ -15,8 +15,8 @@ var droppedRules = []string{
 	"simplifyFilters", "pushNotFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",
 	// Moves conditions out of subqueries past aggregates and outer joins.
 	"hoistOutOfScopeFilters",
-	// Replaced by copyConditions. The stock rule confuses computed columns that have the same name.
-	"pushdownSubqueryAliasFilters",
+	// Replaced by copyConditions and mergeDerivedTables. The stock rules identify columns by name.
+	"pushdownSubqueryAliasFilters", "replaceSubqueries",
 	// Replaced by checkGrouping. The stock rule matches columns by name and knows few functional dependencies.
 	"validateGroupBy",
 	// Each expression checks the column counts of its own operands, and rewriteAnalyzedNode those of the nodes.

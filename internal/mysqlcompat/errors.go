@@ -2,6 +2,7 @@ package mysqlcompat
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -35,6 +36,8 @@ var errorNumbers = []struct {
 	{analyzererrors.ErrValidationGroupByOrderBy, 1055}, {sql.ErrAggregationUnsupported, 1111}, {sql.ErrWindowUnsupported, 3593},
 	{analyzererrors.ErrValidationOrderBy, 1111}, {analyzererrors.ErrUnionSchemasMatch, 1222},
 	{sql.ErrUnknownWindowName, 3579},
+	// The binder also reports this for WITH RECURSIVE in front of any EXCEPT or INTERSECT.
+	{sql.ErrRecursiveCTENotUnion, 1235},
 	{sql.ErrCollationUnknown, 1273}, {sql.ErrCharSetUnknown, 1115}, {sql.ErrCollationInvalidForCharSet, 1253},
 	{sql.ErrInvalidTimeZone, 1298}, {plan.ErrInsertIntoNotSupported, 1288}, {plan.ErrUpdateForTableNotSupported, 1288},
 }
@@ -55,6 +58,9 @@ func ConvertError(err error) *sqlerror.Error {
 		if entry.kind.Is(err) {
 			return sqlerror.New(entry.number, "%w", err)
 		}
+	}
+	if strings.HasPrefix(err.Error(), "expected insert destination") {
+		return sqlerror.NewUnsupported("INSERT into a view")
 	}
 	converted := sql.CastSQLError(err)
 	return sqlerror.New(uint16(converted.Num), "%s", converted.Message)

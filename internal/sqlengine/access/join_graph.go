@@ -2,6 +2,7 @@ package access
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -52,6 +53,7 @@ func isReorderable(node sql.Node) bool {
 func newJoinGraph(ctx *sql.Context, root sql.Node) *joinGraph {
 	graph := &joinGraph{}
 	graph.addNode(ctx, root)
+	graph.addRecursiveColumns(ctx, root)
 	// A condition that rejects the NULL row of an outer join makes it an inner one, whose conditions may do so in turn.
 	for _, input := range slices.Backward(graph.inputs) {
 		if input.kind == plan.JoinTypeLeftOuter && slices.ContainsFunc(graph.conditions, input.rejectsNullRow) {
@@ -61,6 +63,33 @@ func newJoinGraph(ctx *sql.Context, root sql.Node) *joinGraph {
 		}
 	}
 	return graph
+}
+
+// addRecursiveColumns finds the ids of a recursive table's columns by name, because the binder does not store them in the node.
+func (g *joinGraph) addRecursiveColumns(ctx *sql.Context, root sql.Node) {
+	for _, input := range g.inputs {
+		var name string
+		transform.Inspect(input.node, func(node sql.Node) bool {
+			table := node
+			if alias, ok := node.(*plan.TableAlias); ok {
+				table = alias.Child
+			}
+			if _, ok := table.(*plan.RecursiveTable); ok {
+				name = node.(sql.Nameable).Name()
+			}
+			return name == "" && !sql.IsOpaque(node)
+		})
+		if name == "" {
+			continue
+		}
+		transform.InspectExpressions(ctx, root, func(_ *sql.Context, e sql.Expression) bool {
+			if field, ok := e.(*expression.GetField); ok && strings.EqualFold(field.Table(), name) {
+				input.columns.Add(field.Id())
+				g.columns.Add(field.Id())
+			}
+			return true
+		})
+	}
 }
 
 func (i *joinInput) rejectsNullRow(condition joinCondition) bool {
@@ -128,7 +157,7 @@ func splitConditions(ctx *sql.Context, conjunction sql.Expression) (conditions [
 // listProvidedColumns returns the columns of the tables below root, and those that it computes.
 func listProvidedColumns(ctx *sql.Context, root sql.Node) (columns sql.ColSet) {
 	if table, ok := root.(plan.TableIdNode); ok && !table.Columns().Empty() {
-		return table.Columns()
+		return table.Columns().Copy()
 	}
 	if projector, ok := root.(sql.Projector); ok {
 		for _, e := range projector.ProjectedExprs() {

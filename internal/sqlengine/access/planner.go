@@ -59,10 +59,6 @@ func (r tableReference) replaceTable(ctx *sql.Context, node sql.Node) (_ sql.Nod
 
 func (r tableReference) newRestriction(ctx *sql.Context) *restriction {
 	restriction := &restriction{table: r.table, columns: r.node.Columns()}
-	if r.alias != nil {
-		// The analyzer turns (SELECT * FROM t) AS a into an alias that keeps the derived table's column ids.
-		restriction.columns = r.alias.Columns()
-	}
 	if r.filter != nil {
 		restriction.addCondition(ctx, &restriction.conjunction, r.filter.Expression)
 	}
