@@ -182,6 +182,38 @@ func TestDeadlockAbortsTheTransactionWithFewestChanges(t *testing.T) {
 	require.Equal(t, []row{{10, 105, 1}, {20, 205, 2}, {id: 30}}, f.listRows())
 }
 
+func TestFreeRowGoesToTheWaiterThatBlocksOthersButNoneStarves(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	holder, oldest := f.begin(readCommitted), f.begin(readCommitted)
+	require.NoError(t, holder.add(10, 1))
+	oldestResult := f.startBlocked(func() error { return oldest.add(10, 1) })
+	var behindHolder <-chan error
+	for bypassCount := 0; ; bypassCount++ {
+		blocker, id := f.begin(readCommitted), 100+bypassCount
+		require.NoError(t, blocker.insert(row{id: id}))
+		behindBlocker := f.startBlocked(func() error { return f.begin(readCommitted).lock(id, txn.LockShared) })
+		blockerResult := f.startBlocked(func() error { return blocker.add(10, 1) })
+		holder.Rollback()
+		if behindHolder != nil {
+			require.NoError(t, <-behindHolder)
+		}
+		select {
+		case err := <-blockerResult:
+			require.NoError(t, err)
+			require.Less(t, bypassCount, 100, "the oldest request starves")
+			holder, behindHolder = blocker, behindBlocker
+		case err := <-oldestResult:
+			require.NoError(t, err)
+			require.Equal(t, 16, bypassCount)
+			oldest.Rollback()
+			require.NoError(t, <-blockerResult)
+			blocker.Rollback()
+			require.NoError(t, <-behindBlocker)
+			return
+		}
+	}
+}
+
 func TestDeadlockThroughAQueuedRequestIsFound(t *testing.T) {
 	f := newFixture(t, twoRows...)
 	a, b, c := f.begin(repeatableRead), f.begin(repeatableRead), f.begin(repeatableRead)

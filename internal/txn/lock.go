@@ -41,7 +41,7 @@ func (s modeSet) getConflicts() (conflicts modeSet) {
 // covers reports whether holding s already excludes everything that mode excludes.
 func (s modeSet) covers(mode modeSet) bool { return mode.getConflicts()&^s.getConflicts() == 0 }
 
-// The first bytes of lock keys other than storage keys.
+// The first bytes of lock keys other than storage keys. Keys from uniqueLockPrefix on belong to rows.
 const (
 	globalLockKey    = "\x00"
 	tableLockPrefix  = "\x01"
@@ -61,13 +61,16 @@ type lockTable struct {
 	waiting map[*Session]*waiter
 }
 
-// lock grants requests in arrival order, except that a session that holds it already goes first.
+// lock grants requests in arrival order, except that a session that holds it already goes first, and
+// that a free row goes to the request that blocks the most others; see promoteWaiter.
 type lock struct {
 	// key is empty for a lockScope.completion, which is not in the table.
-	key         string
-	holders     []holder
-	waiters     []*waiter
-	firstHolder [1]holder
+	key     string
+	holders []holder
+	waiters []*waiter
+	// countedWaiters is what the lock adds to the blockedCount of each holder.
+	countedWaiters int
+	firstHolder    [1]holder
 }
 
 type holder struct {
@@ -80,6 +83,8 @@ type waiter struct {
 	scope     *lockScope
 	mode      modeSet
 	isUpgrade bool
+	// bypassCount is the number of later requests that were promoted while this one was first.
+	bypassCount int
 	// result has capacity 1. It receives nil when the lock is granted, or ErrDeadlock.
 	result chan error
 }
@@ -91,6 +96,8 @@ type lockScope struct {
 	held    []*lock
 	// changeCount is the work that a rollback loses; a deadlock aborts the scope with the least.
 	changeCount atomic.Int64
+	// blockedCount is the number of requests that wait on the locks in held.
+	blockedCount int
 	// completion is held until the scope is released. Inserts wait on it for the scope's gap locks.
 	completion *lock
 	gapTables  []*tableLocks
@@ -123,6 +130,39 @@ func (l *lock) addHolder(scope *lockScope, mode modeSet) {
 	}
 	l.holders = append(l.holders, holder{scope, mode})
 	scope.held = append(scope.held, l)
+	scope.blockedCount += l.countedWaiters
+}
+
+// updateBlockedCounts is called after l.waiters has changed.
+func (l *lock) updateBlockedCounts() {
+	if change := len(l.waiters) - l.countedWaiters; change != 0 {
+		for _, h := range l.holders {
+			h.scope.blockedCount += change
+		}
+		l.countedWaiters = len(l.waiters)
+	}
+}
+
+// maxBypassCount bounds how often the oldest request of a row is passed over, so that none starves.
+const maxBypassCount = 16
+
+// promoteWaiter moves the request whose transaction blocks the most others to the front, as InnoDB's
+// contention-aware scheduling does. In arrival order, the holder of one hot row waits through the whole
+// queue of another, and both rows are idle for most of the time. The row must be free: the request is
+// then granted at once, so the new order closes no cycle.
+func (l *lock) promoteWaiter() {
+	best := 0
+	for i, w := range l.waiters {
+		if w.scope.blockedCount > l.waiters[best].scope.blockedCount {
+			best = i
+		}
+	}
+	if best > 0 && l.waiters[0].bypassCount < maxBypassCount {
+		l.waiters[0].bypassCount++
+		promoted := l.waiters[best]
+		copy(l.waiters[1:], l.waiters[:best])
+		l.waiters[0] = promoted
+	}
 }
 
 // grant identifies an acquisition, so that it can be undone. The zero value changed nothing.
@@ -164,6 +204,7 @@ func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet,
 	}
 	w := &waiter{lock: l, scope: s, mode: mode, isUpgrade: own != 0, result: make(chan error, 1)}
 	l.waiters = append(l.waiters, w)
+	l.updateBlockedCounts()
 	table.waiting[s.session] = w
 	table.resolveDeadlocks(w)
 	table.mutex.Unlock()
@@ -203,6 +244,9 @@ func (t *lockTable) cancelWait(w *waiter, err error) {
 
 // grantWaiters grants every request that has become possible, and forgets an unused lock.
 func (t *lockTable) grantWaiters(l *lock) {
+	if len(l.holders) == 0 && l.key >= uniqueLockPrefix {
+		l.promoteWaiter()
+	}
 	// queued holds the modes of the earlier requests that still wait.
 	var queued modeSet
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
@@ -218,6 +262,7 @@ func (t *lockTable) grantWaiters(l *lock) {
 		queued |= w.mode
 		return false
 	})
+	l.updateBlockedCounts()
 	if len(l.holders)+len(l.waiters) == 0 {
 		delete(t.locks, l.key)
 	}
@@ -231,6 +276,7 @@ func (s *lockScope) setModes(l *lock, modes modeSet) {
 		last := len(l.holders) - 1
 		l.holders[position], l.holders[last] = l.holders[last], holder{}
 		l.holders = l.holders[:last]
+		s.blockedCount -= l.countedWaiters
 	}
 	s.table.grantWaiters(l)
 }
