@@ -25,3 +25,7 @@ Raft assumes that a node remembers its votes and acknowledgements. A restored di
 - The state itself is inherent: the third node could be a third lost disk. Assuming at most a minority of lost disks would let it vote, and would lose data silently when the assumption is false. It waits, and the test now applies the operator's override in exactly that state and goes on checking. 200 of 200 then passed.
 
 A unit test also found that a lone member with an old disk retried forever instead of stopping: its final error wrapped the sentinel that means "rejoin".
+
+## Can the tests fail?
+
+Six bugs were planted one at a time, and each failed its test: no log sync, no poll, no floor for votes, a read without a quorum, no pin during a snapshot, and compaction past the flushed index.
