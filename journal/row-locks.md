@@ -49,6 +49,25 @@ nothing uncommitted and the wait is deferred until the transaction reads its own
 snapshot. The second run happens only when the row is pending. p99 fell from 332 ms to 126 ms, and
 `oltp_read_write` rose from 882, 898, 871 to 1817, 2306, 1474 tx/s.
 
+## Grant order
+
+On separate machines, with 256 clients 2 ms away and Pareto keys, writes ran at 390 tx/s against 880 for
+Group Replication. The hottest row of a table is in 7.6% of the transactions and is held for three round
+trips, which allows about 2,000 tx/s. The rest was a convoy: in arrival order, the holder of one hot row
+waits through the whole queue of another.
+
+A free row now goes to the waiter whose own locks have the most waiters, counted directly and not
+transitively. `BenchmarkHotRows` reproduces the case in one process:
+
+| Order | tx/s | p99 | Deadlocks for each transaction |
+|---|---|---|---|
+| Arrival | 265, 270, 270 | 4.8 to 5.1 s | 0.09 |
+| Most blocking, oldest passed over at most 16 times (kept) | 962, 1211, 1199 | 0.8 to 0.9 s | 0.004 |
+| At most 4 times, 64 times, no limit (one run each) | 920, 926, 929 | 1.0, 1.3, 1.1 s | 0.003 |
+
+On five local nodes, `oltp_write_only` with 256 clients rose from 1119, 1011, 932 to 3027, 3686, 4439 tx/s.
+Table, global and named locks keep arrival order, so that writers cannot pass a schema change.
+
 ## Evidence
 
 `TestConcurrentSerializableTransactionsEqualTheirSerialExecution` runs 4,000 random transactions on 40
