@@ -35,7 +35,7 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 	b := &tableBuilder{planner: p, old: old, table: copyTable(old), change: change}
 	for _, step := range []func(){
 		b.buildOptions, b.resolveDropConstraints, b.buildColumns, b.buildIndexes, b.buildChecks, b.buildForeignKeys,
-		b.checkColumns, b.buildPartitioning, b.planStorage, b.renameReferencedColumns,
+		b.checkColumns, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.renameReferencedColumns,
 	} {
 		if step(); p.err != nil {
 			return nil

@@ -93,16 +93,27 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 		if strings.EqualFold(rename.From, catalog.PrimaryKeyName) || strings.EqualFold(rename.To, catalog.PrimaryKeyName) {
 			b.fail(1280, "Incorrect index name 'PRIMARY'")
 		} else if i := b.findExistingIndex(remaining, rename.From); i >= 0 {
+			b.requireParts(indexes[i])
 			indexes[i].Name, indexes[i].Implicit = rename.To, false
 			remaining[i] = &catalog.Index{}
 		}
 	}
 	for _, visibility := range b.change.IndexVisibilities {
 		if i := b.findExistingIndex(remaining, visibility.Name); i >= 0 {
+			if b.requireParts(indexes[i]); remaining[i].Name == b.old.Primary.Name {
+				b.failForClient(3522, "A primary key index cannot be invisible")
+			}
 			indexes[i].Invisible = visibility.Invisible
 		}
 	}
 	return slices.DeleteFunc(indexes, func(index *catalog.Index) bool { return len(index.Parts) == 0 })
+}
+
+// requireParts rejects a clause that names an index whose columns are all dropped.
+func (b *tableBuilder) requireParts(index *catalog.Index) {
+	if len(index.Parts) == 0 {
+		b.failForClient(1176, "Key '%s' doesn't exist in table '%s'", index.Name, b.old.Name)
+	}
 }
 
 func (b *tableBuilder) findExistingIndex(indexes []*catalog.Index, name string) int {

@@ -71,6 +71,10 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	}
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL = text
+	// A replica would stop at an ALGORITHM or LOCK that InnoDB lacks for the change.
+	for _, value := range slices.Backward(statement.MethodValues) {
+		p.result.BinlogSQL = p.result.BinlogSQL[:value.Offset] + "DEFAULT" + p.result.BinlogSQL[value.EndOffset():]
+	}
 	p.planStatement()
 	if err := cmp.Or(p.err, p.deferredErr); err != nil {
 		return nil, err

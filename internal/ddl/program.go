@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl/syntax"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 func (p *planner) planProgram() {
@@ -109,6 +110,9 @@ func (p *planner) putView() {
 	if existing != nil && program.Security == "" {
 		view.SecurityInvoker = existing.SecurityInvoker
 	}
+	if p.session.ExpandWildcards != nil {
+		view.Body = p.session.ExpandWildcards(view)
+	}
 	view.SQL = formatCreateView(view, program.Algorithm)
 	p.putObjects(view)
 }
@@ -163,6 +167,7 @@ func (p *planner) createTrigger() {
 		p.failUnlessConditional(1359, "Trigger already exists")
 		return
 	}
+	p.checkRowReferences(table)
 	trigger := p.newObject(nil)
 	trigger.Table, trigger.Timing, trigger.Event, trigger.Body = table.Name, program.Timing, program.Event, program.Body
 	trigger.SQL = formatCreateTrigger(trigger)
@@ -189,6 +194,26 @@ func (p *planner) createTrigger() {
 	p.putObjects(group...)
 }
 
+// checkRowReferences checks each NEW.column and OLD.column in the body of a trigger on table.
+func (p *planner) checkRowReferences(table *catalog.Table) {
+	program, mode := &p.statement.Program, sqllexer.ParseMode(p.session.SQLMode)
+	for c := sqllexer.NewCursor(program.Body, mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		row := strings.ToUpper(c.Token.Text)
+		// After these words, NEW or OLD is the name of a database.
+		isName := slices.ContainsFunc([]string{".", "@", "from", "join", "into", "update", "call"}, c.Previous.Is)
+		if (row != "NEW" && row != "OLD") || isName || !c.Peek().Is(".") {
+			continue
+		}
+		c.Advance()
+		switch column := c.Peek().Unquote(mode); {
+		case (row == "OLD" && program.Event == "INSERT") || (row == "NEW" && program.Event == "DELETE"):
+			p.failForClient(1363, "There is no %s row in on %s trigger", row, program.Event)
+		case table.FindColumn(column) < 0:
+			p.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", column, row)
+		}
+	}
+}
+
 func formatCreateTrigger(trigger *catalog.Object) string {
 	return "CREATE " + formatDefiner(trigger) + " TRIGGER " + catalog.QuoteIdentifier(trigger.Name) + " " + trigger.Timing + " " + trigger.Event +
 		" ON " + catalog.QuoteIdentifier(trigger.Table) + " FOR EACH ROW " + trigger.Body
@@ -201,7 +226,12 @@ func (p *planner) createRoutine() {
 		p.failUnlessConditional(1304, "%s %s already exists", kind, name.Name)
 		return
 	}
-	p.putRoutine(p.newObject(nil), &p.statement.Program)
+	program := &p.statement.Program
+	if sql := p.result.BinlogSQL; kind == catalog.ObjectFunction && !program.IsSafeForBinlog {
+		// A replica without log_bin_trust_function_creators requires this declaration, which has no other effect.
+		p.result.BinlogSQL = sql[:program.BodyStart] + " READS SQL DATA " + sql[program.BodyStart:]
+	}
+	p.putRoutine(p.newObject(nil), program)
 }
 
 func (p *planner) alterRoutine() {

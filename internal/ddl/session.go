@@ -58,6 +58,9 @@ type Session struct {
 	// SelectColumns are the result columns of the query of CREATE TABLE ... SELECT. Plan creates the
 	// empty table, and the caller inserts the rows.
 	SelectColumns []catalog.Column
+	// ExpandWildcards, if set, returns the body of a new view with each * replaced by its columns, so
+	// that later columns of its tables stay out.
+	ExpandWildcards func(view *catalog.Object) string
 }
 
 func (s *Session) hasMode(names ...string) bool {

@@ -70,8 +70,12 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	for _, name := range e.Columns {
 		position := b.table.FindColumn(name)
 		isReplaced := isOld && position >= 0 && b.sources[position] != NewColumn && b.sources[position] != b.old.FindColumn(name)
+		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
+		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
+			return edit.NewName != "" && strings.EqualFold(edit.Name, name)
+		})
 		switch {
-		case (position < 0 && isOld) || isReplaced:
+		case (position < 0 && isOld) || isReplaced || isRenamed:
 			b.fail(context.oldReference, "Column '%s' is used by %s '%s' and cannot be dropped or renamed.", name, context.description, owner)
 		case position < 0:
 			b.fail(sqlerror.UnknownColumn, "Unknown column '%s' in '%s %s'", name, context.description, owner)

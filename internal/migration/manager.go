@@ -7,15 +7,17 @@ import (
 	"sync/atomic"
 
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/statemachine"
 )
 
 // Config holds the dependencies of a Manager.
 type Config struct {
-	Pipeline  *commit.Pipeline
-	Machine   *statemachine.Machine
-	Evaluator schemachange.Evaluator
+	Pipeline    *commit.Pipeline
+	Machine     *statemachine.Machine
+	Evaluator   schemachange.Evaluator
+	Definitions preflight.DefinitionChecker
 	// DataDirectory is the node's directory. The preflight checks its free space.
 	DataDirectory string
 	// SQLAddress is where the old source reaches this node for the reverse stream, with TLS if SQLUsesTLS.

@@ -38,7 +38,7 @@ func (m *Manager) Check(ctx context.Context, request StartRequest) (*preflight.R
 func (m *Manager) runPreflight(ctx context.Context, requested record) (*preflight.Report, error) {
 	return preflight.Run(ctx, preflight.Options{
 		Source: requested.Source, Databases: requested.Databases, DumpPath: requested.DumpPath,
-		DataDirectory: m.config.DataDirectory, MaxBytesPerSecond: requested.MaxBytesPerSecond,
+		DataDirectory: m.config.DataDirectory, MaxBytesPerSecond: requested.MaxBytesPerSecond, Definitions: m.config.Definitions,
 	})
 }
 

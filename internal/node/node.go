@@ -165,7 +165,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{
-		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(),
+		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,
 		SQLAddress: n.Consensus.SQLAddress, SQLUsesTLS: n.ClientTLS != nil, Logger: n.Logger,
 	})
 	adminServer, err := n.newAdminServer()

@@ -23,12 +23,15 @@ import (
 	"github.com/transload/transload/internal/statemachine"
 )
 
-// Evaluator compiles the expressions of generated columns, defaults, checks and partitions.
+// Evaluator compiles the expressions of generated columns, defaults, checks and partitions, and binds views.
 type Evaluator interface {
 	// Compile returns a function that evaluates expression on a row of table and assigns the result to
 	// target as INSERT would. The function is used by one goroutine, and its result by the caller only
 	// until the next call.
 	Compile(ctx context.Context, session ddl.Session, table *catalog.Table, expression string, target *catalog.Column) (func(rowcodec.Row) (rowcodec.Value, error), error)
+	// ExpandWildcards returns the body of view with the columns that each * has in schema. It leaves
+	// a body that does not bind as it is.
+	ExpandWildcards(ctx context.Context, schema *catalog.Catalog, view *catalog.Object) string
 }
 
 // Locks excludes the writers of tables.
@@ -49,7 +52,7 @@ type Request struct {
 	Evaluator Evaluator
 	// Locks is nil if the caller is the only writer of the tables.
 	Locks Locks
-	// Validate, if set, may reject a plan, or complete the objects in it. It runs at least once.
+	// Validate, if set, may reject a plan. It runs at least once.
 	Validate func(*ddl.Result) error
 	// MemoryBudget bounds the sort buffers, and again the keys changed during an online build. Zero
 	// means DefaultMemoryBudget.
@@ -114,9 +117,13 @@ type plan struct {
 	base *catalog.Catalog
 }
 
-func (e *execution) makePlan() (plan, error) {
+func (e *execution) makePlan(ctx context.Context) (plan, error) {
 	base := e.epoch.State().Catalog
-	result, err := ddl.PlanWithIDs(base, e.Session, e.SQL, e.reservedIDs)
+	session := e.Session
+	if e.Evaluator != nil {
+		session.ExpandWildcards = func(view *catalog.Object) string { return e.Evaluator.ExpandWildcards(ctx, base, view) }
+	}
+	result, err := ddl.PlanWithIDs(base, session, e.SQL, e.reservedIDs)
 	if err == nil && e.Validate != nil {
 		err = e.Validate(result)
 	}
@@ -124,7 +131,7 @@ func (e *execution) makePlan() (plan, error) {
 }
 
 func (e *execution) runAttempt(ctx context.Context) (*ddl.Result, error) {
-	first, err := e.makePlan()
+	first, err := e.makePlan(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -219,7 +226,7 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 	for current := first; ; {
 		if current.base.Version != e.epoch.State().Catalog.Version {
 			var err error
-			if current, err = e.makePlan(); err != nil {
+			if current, err = e.makePlan(ctx); err != nil {
 				return nil, err
 			}
 			if !current.canReplace(first) {

@@ -184,4 +184,8 @@ func (e hookEvaluator) Compile(_ context.Context, _ ddl.Session, _ *catalog.Tabl
 	return func(rowcodec.Row) (rowcodec.Value, error) { return rowcodec.AppendInt(nil, &target.Type, 1), e.hook() }, nil
 }
 
+func (hookEvaluator) ExpandWildcards(_ context.Context, _ *catalog.Catalog, view *catalog.Object) string {
+	return view.Body
+}
+
 func formatPair(i int) string { return fmt.Sprintf("%d|%d", i, 1000-i) }

@@ -85,6 +85,11 @@ func (o *oracle) Compile(_ context.Context, _ ddl.Session, table *catalog.Table,
 	}, nil
 }
 
+// ExpandWildcards implements schemachange.Evaluator. The tests create no view.
+func (*oracle) ExpandWildcards(_ context.Context, _ *catalog.Catalog, view *catalog.Object) string {
+	return view.Body
+}
+
 func (o *oracle) readRows(table *catalog.Table) (rows []rowcodec.Row) {
 	expressions := make([]string, len(table.Columns))
 	for position, column := range table.Columns {
@@ -267,7 +272,7 @@ func TestRandomAlterTableMatchesMySQL(t *testing.T) {
 }
 
 // compareAlter requires that both sides apply or reject sql, unless the node refuses it with error
-// 1235, or none of the algorithms of MySQL can execute it.
+// 1235, or it renames a column of a foreign key in a table that MySQL would have to copy.
 func (p pair) compareAlter(sql, sqlMode string, origin ddl.Origin) (outcome string) {
 	context := fmt.Sprintf("%s\nsql_mode=%q origin=%d\n%s", sql, sqlMode, origin, p.oracle.showCreateTable())
 	expectedErr, actualErr := p.alter(sql, sqlMode, origin)
@@ -275,7 +280,7 @@ func (p pair) compareAlter(sql, sqlMode string, origin ddl.Origin) (outcome stri
 	case sqlerror.HasNumber(actualErr, sqlerror.NotSupportedYet):
 		p.t.Logf("refused: %v", actualErr)
 		return "refused"
-	case expectedNumber == 1846 && actualErr == nil:
+	case expectedNumber == 1846 && actualErr == nil && strings.Contains(expectedErr.Error(), "Columns participating in a foreign key are renamed"):
 		return "beyond MySQL's algorithms"
 	case (expectedErr == nil) != (actualErr == nil):
 		p.t.Fatalf("expected %v\nactual %v\n%s", expectedErr, actualErr, context)

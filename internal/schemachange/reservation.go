@@ -49,7 +49,7 @@ func (e *execution) reserveIDs(ctx context.Context, p plan) error {
 		if !errors.Is(err, catalog.ErrVersionMismatch) {
 			return err
 		}
-		if current, err = e.makePlan(); err != nil {
+		if current, err = e.makePlan(ctx); err != nil {
 			return err
 		}
 		if !current.canReplace(p) {

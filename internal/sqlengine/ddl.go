@@ -143,26 +143,22 @@ func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColum
 	return columns, err
 }
 
-// validateViews binds each new view, and fixes the columns of one that uses *, so that later columns of its tables stay out.
+// validateViews binds each new view with the privileges of the session.
 func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error {
 	for _, view := range change.PutObjects {
 		columns, err := s.planQuery(ctx, view.Body)
 		if err != nil {
 			return err
 		}
-		names, isUsed := make([]string, len(columns.fields)), map[string]bool{}
-		for i, field := range columns.fields {
-			names[i] = field.Name
+		isUsed := map[string]bool{}
+		for _, field := range columns.fields {
 			if isUsed[strings.ToLower(field.Name)] && len(view.ColumnNames) == 0 {
 				return sqlerror.New(1060, "Duplicate column name '%s'", field.Name)
 			}
 			isUsed[strings.ToLower(field.Name)] = true
 		}
-		if len(view.ColumnNames) > 0 && len(view.ColumnNames) != len(names) {
+		if len(view.ColumnNames) > 0 && len(view.ColumnNames) != len(columns.fields) {
 			return sqlerror.New(1353, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
-		}
-		if len(isUsed) == len(names) && syntax.HasWildcard(view.Body, s.settings.syntaxMode) {
-			view.Body = fmt.Sprintf("SELECT %s FROM (%s\n) AS %s", joinIdentifiers(names), view.Body, catalog.QuoteIdentifier(view.Name))
 		}
 	}
 	return nil

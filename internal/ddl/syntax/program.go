@@ -119,6 +119,7 @@ func (p *parser) parseRoutine() {
 	}
 	program.Signature = p.GetTextSince(start)
 	p.parseCharacteristics()
+	program.BodyStart = p.Token.Offset
 	program.Body = p.parseRemainder()
 }
 
@@ -131,8 +132,9 @@ func (p *parser) parseCharacteristics() {
 				p.statement.Unsupported = "routines in a language other than SQL"
 			}
 			p.Advance()
-		case p.acceptSecurity(), p.Accept("deterministic"), p.Accept("not", "deterministic"), p.Accept("contains", "sql"),
-			p.Accept("no", "sql"), p.Accept("reads", "sql", "data"), p.Accept("modifies", "sql", "data"):
+		case p.Accept("deterministic"), p.Accept("no", "sql"), p.Accept("reads", "sql", "data"):
+			p.statement.Program.IsSafeForBinlog = true
+		case p.acceptSecurity(), p.Accept("not", "deterministic"), p.Accept("contains", "sql"), p.Accept("modifies", "sql", "data"):
 		default:
 			p.statement.Program.Characteristics = p.GetTextSince(start)
 			return

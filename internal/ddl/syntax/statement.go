@@ -2,7 +2,10 @@
 // statements their meaning. The bodies of views, triggers and routines stay text.
 package syntax
 
-import "github.com/transload/transload/internal/catalog"
+import (
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqllexer"
+)
 
 // Name is a database-qualified name. For a database itself, Name is empty.
 type Name struct{ Database, Name string }
@@ -45,6 +48,8 @@ type Statement struct {
 	Select string
 	// Program is the content of a view, trigger or routine.
 	Program Program
+	// MethodValues are the values of the ALGORITHM and LOCK clauses.
+	MethodValues []sqllexer.Token
 	// Unsupported describes a clause that is valid in MySQL and that the other fields omit.
 	Unsupported string
 }
@@ -232,4 +237,8 @@ type Program struct {
 	// Signature is the parameter list and RETURNS clause of a routine.
 	Signature       string
 	Characteristics string
+	// BodyStart is the offset of a routine's Body.
+	BodyStart int
+	// IsSafeForBinlog tells that a routine is declared DETERMINISTIC, NO SQL or READS SQL DATA.
+	IsSafeForBinlog bool
 }

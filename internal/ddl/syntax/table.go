@@ -119,6 +119,7 @@ func (p *parser) acceptAlgorithmOrLock() bool {
 	default:
 		return false
 	}
+	p.statement.MethodValues = append(p.statement.MethodValues, p.Previous)
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 )
 
@@ -74,6 +75,13 @@ type Options struct {
 	DataDirectory string
 	// MaxBytesPerSecond is the throttle of the load. Zero is unlimited.
 	MaxBytesPerSecond int64
+	// Definitions is nil to skip the check of expressions, views and stored programs.
+	Definitions DefinitionChecker
+}
+
+// DefinitionChecker finds the definitions that the cluster stores but cannot execute.
+type DefinitionChecker interface {
+	FindUnsupportedDefinitions(ctx context.Context, schema *catalog.Catalog, report func(kind, database, name string, cause error))
 }
 
 type checker struct {
@@ -98,7 +106,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	for _, check := range []func(context.Context) error{
-		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkTimeZone,
+		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkTimeZone, c.checkUncarriedSettings,
 		c.checkAccounts, c.checkPrivilegesAndSchema, c.checkDump,
 	} {
 		if err := check(ctx); err != nil {

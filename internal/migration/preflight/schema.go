@@ -40,7 +40,22 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 			}
 		}
 	}
+	if c.options.Definitions != nil {
+		c.options.Definitions.FindUnsupportedDefinitions(ctx, plan.Catalog, c.reportUnsupportedDefinition)
+	}
 	return c.checkSize(ctx, schema, plan.Catalog)
+}
+
+func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause error) {
+	effect := "statements that use it"
+	switch kind {
+	case "TABLE":
+		effect = "INSERT and UPDATE of its rows"
+	case string(catalog.ObjectTrigger):
+		effect = "writes that fire it"
+	}
+	c.addWarning(kind+" "+catalog.QuoteIdentifier(database)+"."+catalog.QuoteIdentifier(name),
+		"it is copied, but the cluster refuses "+effect+": "+cause.Error(), "change or drop it on the source before the cutover")
 }
 
 // readSchema starts over if an object is dropped between its listing and its definition.

@@ -51,7 +51,9 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]Account, error) {
 }
 
 // settingNames are the global variables that change the results of an application's statements.
-var settingNames = []string{"sql_mode", "time_zone", "collation_server", "transaction_isolation"}
+var settingNames = strings.Fields(`sql_mode time_zone collation_server transaction_isolation autocommit foreign_key_checks
+	auto_increment_increment auto_increment_offset explicit_defaults_for_timestamp group_concat_max_len div_precision_increment
+	default_week_format sql_select_limit max_execution_time innodb_lock_wait_timeout lock_wait_timeout wait_timeout`)
 
 // SystemTimeZone is the value of time_zone that stands for the zone of the operating system.
 const SystemTimeZone = "SYSTEM"

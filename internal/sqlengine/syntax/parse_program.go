@@ -37,6 +37,7 @@ func (c *cursor) parseProgramDefinition() *Program {
 	c.skipCreateAndDefiner()
 	program := &Program{DataAccess: "CONTAINS SQL"}
 	kind := c.Advance()
+	program.allowsResults = !kind.Is("function") && !kind.Is("trigger")
 	c.Accept("if", "not", "exists")
 	c.parseName()
 	switch {

@@ -10,6 +10,9 @@ type Program struct {
 	IsDeterministic     bool
 	Body                Command
 	BodyText            string
+
+	// allowsResults is true for a procedure or event, which may also commit and run dynamic SQL.
+	allowsResults bool
 }
 
 // Parameter is a parameter of a procedure or function.

@@ -195,16 +195,6 @@ func (c *cursor) parseExpressionText(text string) *Query {
 	return query
 }
 
-// HasWildcard reports whether a select list in text has * or table.*.
-func HasWildcard(text string, mode Mode) bool {
-	for c := newCursor(text, mode); c.Token.Kind != sqllexer.End; c.Advance() {
-		if c.Token.Is("*") && (c.Peek().Is(",") || c.Peek().Is("from")) {
-			return true
-		}
-	}
-	return false
-}
-
 // textEditor copies source from left to right, replacing runs of tokens.
 type textEditor struct {
 	source string

@@ -78,8 +78,9 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 		tokens = append(tokens, token)
 	}
 	for _, token := range slices.Backward(tokens[max(len(tokens)-2, 0):]) {
-		// The parser reserves more words than MySQL, and takes the unit of an interval only as an identifier.
-		if token.Kind == sqllexer.Word && (!ddlsyntax.IsReserved(token.Text) || compoundUnitPattern.MatchString(token.Text)) {
+		// The parser reserves more words than MySQL, and takes the unit of an interval, or the primary key in an
+		// index hint, only as an identifier.
+		if token.Kind == sqllexer.Word && (isHintedPrimaryKey(tokens, token) || !ddlsyntax.IsReserved(token.Text) || compoundUnitPattern.MatchString(token.Text)) {
 			candidates = append(candidates, text[:token.Offset]+formatQuotedWord(token.Text)+text[token.EndOffset():])
 		}
 	}
@@ -92,6 +93,11 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 		candidates = append(candidates, text[:tokens[0].EndOffset()]+" "+alias.Text+text[tokens[0].EndOffset():])
 	}
 	return candidates
+}
+
+// isHintedPrimaryKey reports whether token is PRIMARY in a query that has an index hint before it.
+func isHintedPrimaryKey(tokens []sqllexer.Token, token sqllexer.Token) bool {
+	return token.Is("primary") && slices.ContainsFunc(tokens, func(earlier sqllexer.Token) bool { return earlier.Is("index") || earlier.Is("key") })
 }
 
 func (q *Query) convertParserError(err error) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // declaredName is a name in one of a program's namespaces.
@@ -11,7 +12,7 @@ type declaredName struct{ namespace, name string }
 
 // validator makes the checks that MySQL makes when a program is created. A MySQL replica stops at a program that fails them.
 type validator struct {
-	isFunction, hasReturn bool
+	isFunction, allowsResults, hasReturn bool
 	// visible holds the declarations in scope. Those from blockStart on belong to the innermost block.
 	visible    []declaredName
 	blockStart int
@@ -20,7 +21,7 @@ type validator struct {
 
 // Validate checks the names and the placement of statements in a program.
 func (p *Program) Validate() error {
-	v := validator{isFunction: p.ReturnType != ""}
+	v := validator{isFunction: p.ReturnType != "", allowsResults: p.allowsResults}
 	for _, parameter := range p.Parameters {
 		v.declare("variable", parameter.Name, 1330)
 	}
@@ -72,6 +73,14 @@ func (v *validator) checkCondition(condition Condition) {
 	v.failIf(condition.Name != "" && !v.isVisible("condition", condition.Name), 1319, "Undefined CONDITION: %s", condition.Name)
 }
 
+func (v *validator) checkResultSet(returnsRows bool) {
+	v.failIf(returnsRows && !v.allowsResults, 1415, "Not allowed to return a result set from a %s", "function or trigger")
+}
+
+func (v *validator) checkCommit(commits bool) {
+	v.failIf(commits && !v.allowsResults, 1422, "Explicit or implicit commit is not allowed in %s.", "stored function or trigger")
+}
+
 func (v *validator) check(statement Command) {
 	switch statement := statement.(type) {
 	case *Block:
@@ -109,6 +118,17 @@ func (v *validator) check(statement Command) {
 	case *Return:
 		v.hasReturn = true
 		v.failIf(!v.isFunction, 1313, "RETURN is only allowed in a FUNCTION%s", "")
+	case *Query:
+		v.checkResultSet(!statement.Writes && statement.Into == nil && !statement.DiscardsRows)
+	case *Show, *ShowCreate, *Explain, *Maintenance:
+		v.checkResultSet(true)
+	case *Begin, *EndTransaction:
+		v.checkCommit(true)
+	case *DDL:
+		c := sqllexer.NewCursor(statement.Text, sqllexer.Mode{})
+		v.checkCommit(!c.Peek().Is("temporary"))
+	case *Prepare, *Execute, *Deallocate:
+		v.failIf(!v.allowsResults, 1336, "%s is not allowed in stored function or trigger", "Dynamic SQL")
 	case *Use:
 		v.failIf(true, 1314, "%s is not allowed in stored procedures", "USE")
 	case *LockTables, *UnlockTables:

@@ -1,0 +1,123 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// The limits of MySQL's storage engines do not apply to this storage. A client's statement must obey
+// them all the same, because a MySQL replica stops at a statement that it cannot execute.
+
+const (
+	// maxRecordSize is half of InnoDB's default page, less its headers.
+	maxRecordSize = 8126
+	// maxInlinePartSize limits an index part in the row formats COMPACT and REDUNDANT.
+	maxInlinePartSize = 767
+	maxMyISAMKeySize  = 1000
+)
+
+func (b *tableBuilder) getOption(name string) string {
+	if i := slices.IndexFunc(b.table.Options, func(option catalog.TableOption) bool { return option.Name == name }); i >= 0 {
+		return b.table.Options[i].Value
+	}
+	return ""
+}
+
+func (b *tableBuilder) checkEngineLimits() {
+	if !b.session.isClient() {
+		return
+	}
+	hasColumn := func(test func(column catalog.Column) bool) bool { return slices.ContainsFunc(b.table.Columns, test) }
+	switch b.table.Engine {
+	case innoDB:
+		b.checkInnoDBLimits()
+	case "MyISAM":
+		if slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return sumSizes(b.listPartSizes(index)) > maxMyISAMKeySize }) {
+			b.fail(1071, "Specified key was too long; max key length is %d bytes", maxMyISAMKeySize)
+		}
+	case "MEMORY":
+		if hasColumn(func(column catalog.Column) bool { return isLargeObject(&column.Type) }) {
+			b.fail(1163, "The used table type doesn't support BLOB/TEXT columns")
+		}
+	case "CSV":
+		if len(b.indexes) > 0 {
+			b.fail(1069, "Too many keys specified; max 0 keys allowed")
+		} else if hasColumn(func(column catalog.Column) bool { return column.Nullable }) {
+			b.fail(1178, "The storage engine for the table doesn't support nullable columns")
+		}
+	case "ARCHIVE":
+		if len(b.indexes) > 1 || (len(b.indexes) == 1 && b.table.FindAutoIncrementColumn() < 0) {
+			b.fail(1069, "Too many keys specified; max 1 keys allowed")
+		}
+	}
+}
+
+func (b *tableBuilder) checkInnoDBLimits() {
+	format := b.getOption("ROW_FORMAT")
+	if format == "FIXED" || (b.getOption("KEY_BLOCK_SIZE") != "" && cmp.Or(format, "COMPRESSED") != "COMPRESSED") {
+		b.deferForClient(1031, "Table storage engine for '%s' doesn't have this option", b.table.Name)
+	}
+	if format == "COMPACT" || format == "REDUNDANT" {
+		for _, index := range b.indexes {
+			if slices.ContainsFunc(b.listPartSizes(index), func(size int) bool { return size > maxInlinePartSize }) {
+				b.fail(1071, "Specified key was too long; max key length is %d bytes", maxInlinePartSize)
+			}
+		}
+	}
+	// A table of the source may exceed the limit, if it was created with innodb_strict_mode=OFF.
+	if getRecordSize(b.table) >= maxRecordSize && (b.isCreate() || getRecordSize(b.old) < maxRecordSize) {
+		b.deferForClient(1118, "Row size too large (> %d). Changing some columns to TEXT or BLOB may help.", maxRecordSize)
+	}
+}
+
+// listPartSizes returns the byte counts of the parts of an ordered index.
+func (b *tableBuilder) listPartSizes(index *catalog.Index) (sizes []int) {
+	if index.Kind != catalog.IndexOrdered {
+		return nil
+	}
+	for _, part := range index.Parts {
+		if t := &b.table.Columns[part.Column].Type; part.PrefixLength > 0 {
+			sizes = append(sizes, part.PrefixLength*t.Collation.MaxBytesPerCharacter())
+		} else {
+			sizes = append(sizes, t.MaxSize())
+		}
+	}
+	return sizes
+}
+
+func sumSizes(sizes []int) (total int) {
+	for _, size := range sizes {
+		total += size
+	}
+	return total
+}
+
+// getRecordSize returns the largest size of a clustered index record whose long values are off the page.
+func getRecordSize(table *catalog.Table) int {
+	const (
+		headerSize, transactionFieldsSize, rowIDSize = 5, 13, 6
+		// maxLocalSize is the longest value that InnoDB never moves off the page.
+		maxLocalSize = 40
+	)
+	size, nullableCount := headerSize+transactionFieldsSize, 0
+	if table.Primary.Kind == catalog.IndexRowID {
+		size += rowIDSize
+	}
+	for i := range table.Columns {
+		column := &table.Columns[i]
+		if isVirtual(column) {
+			continue
+		}
+		if t := &column.Type; t.FixedSize() > 0 || (t.Kind == catalog.KindChar && t.Collation.MaxBytesPerCharacter() == 1) {
+			size += t.MaxSize()
+		} else {
+			size += min(t.MaxSize(), maxLocalSize) + 1
+		}
+		if column.Nullable {
+			nullableCount++
+		}
+	}
+	return size + (nullableCount+7)/8
+}

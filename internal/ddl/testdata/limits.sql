@@ -1,0 +1,22 @@
+CREATE TABLE w0 (c0 binary(255) not null,c1 binary(255) not null,c2 binary(255) not null,c3 binary(255) not null,c4 binary(255) not null,c5 binary(255) not null,c6 binary(255) not null,c7 binary(255) not null,c8 binary(255) not null,c9 binary(255) not null,c10 binary(255) not null,c11 binary(255) not null,c12 binary(255) not null,c13 binary(255) not null,c14 binary(255) not null,c15 binary(255) not null,c16 binary(255) not null,c17 binary(255) not null,c18 binary(255) not null,c19 binary(255) not null,c20 binary(255) not null,c21 binary(255) not null,c22 binary(255) not null,c23 binary(255) not null,c24 binary(255) not null,c25 binary(255) not null,c26 binary(255) not null,c27 binary(255) not null,c28 binary(255) not null,c29 binary(255) not null,c30 binary(255) not null,z binary(196) not null)
+CREATE TABLE w1 (c0 binary(255) not null,c1 binary(255) not null,c2 binary(255) not null,c3 binary(255) not null,c4 binary(255) not null,c5 binary(255) not null,c6 binary(255) not null,c7 binary(255) not null,c8 binary(255) not null,c9 binary(255) not null,c10 binary(255) not null,c11 binary(255) not null,c12 binary(255) not null,c13 binary(255) not null,c14 binary(255) not null,c15 binary(255) not null,c16 binary(255) not null,c17 binary(255) not null,c18 binary(255) not null,c19 binary(255) not null,c20 binary(255) not null,c21 binary(255) not null,c22 binary(255) not null,c23 binary(255) not null,c24 binary(255) not null,c25 binary(255) not null,c26 binary(255) not null,c27 binary(255) not null,c28 binary(255) not null,c29 binary(255) not null,c30 binary(255) not null,z binary(197) not null)
+CREATE TABLE w2 (c0 char(255) charset latin1,c1 char(255) charset latin1,c2 char(255) charset latin1,c3 char(255) charset latin1,c4 char(255) charset latin1,c5 char(255) charset latin1,c6 char(255) charset latin1,c7 char(255) charset latin1,c8 char(255) charset latin1,c9 char(255) charset latin1,c10 char(255) charset latin1,c11 char(255) charset latin1,c12 char(255) charset latin1,c13 char(255) charset latin1,c14 char(255) charset latin1,c15 char(255) charset latin1,c16 char(255) charset latin1,c17 char(255) charset latin1,c18 char(255) charset latin1,c19 char(255) charset latin1,c20 char(255) charset latin1,c21 char(255) charset latin1,c22 char(255) charset latin1,c23 char(255) charset latin1,c24 char(255) charset latin1,c25 char(255) charset latin1,c26 char(255) charset latin1,c27 char(255) charset latin1,c28 char(255) charset latin1,c29 char(255) charset latin1,c30 char(255) charset latin1,z binary(198) primary key)
+CREATE TABLE w3 (c0 char(255) charset latin1,c1 char(255) charset latin1,c2 char(255) charset latin1,c3 char(255) charset latin1,c4 char(255) charset latin1,c5 char(255) charset latin1,c6 char(255) charset latin1,c7 char(255) charset latin1,c8 char(255) charset latin1,c9 char(255) charset latin1,c10 char(255) charset latin1,c11 char(255) charset latin1,c12 char(255) charset latin1,c13 char(255) charset latin1,c14 char(255) charset latin1,c15 char(255) charset latin1,c16 char(255) charset latin1,c17 char(255) charset latin1,c18 char(255) charset latin1,c19 char(255) charset latin1,c20 char(255) charset latin1,c21 char(255) charset latin1,c22 char(255) charset latin1,c23 char(255) charset latin1,c24 char(255) charset latin1,c25 char(255) charset latin1,c26 char(255) charset latin1,c27 char(255) charset latin1,c28 char(255) charset latin1,c29 char(255) charset latin1,c30 char(255) charset latin1,z binary(199) primary key)
+CREATE TABLE a (a int) KEY_BLOCK_SIZE=8 ROW_FORMAT=DYNAMIC
+CREATE TABLE a (a int) ROW_FORMAT=FIXED
+CREATE TABLE a (a varchar(192), KEY (a)) ROW_FORMAT=COMPACT
+CREATE TABLE b (a varchar(191), b text, c blob, KEY (a, b(191), c(767))) ROW_FORMAT=COMPACT
+CREATE TABLE a (a varchar(251), KEY (a)) ENGINE=MyISAM
+CREATE TABLE c (a varchar(250) NOT NULL, KEY (a)) ENGINE=MyISAM
+CREATE TABLE a (a text) ENGINE=MEMORY
+CREATE TABLE a (a int PRIMARY KEY) ENGINE=CSV
+CREATE TABLE a (a int) ENGINE=CSV
+CREATE TABLE d (a int NOT NULL, b int, c int AS (b), e int CHECK (e > 0), UNIQUE KEY (a), KEY (e))
+ALTER TABLE d ALTER INDEX a INVISIBLE, ADD PRIMARY KEY (a)
+ALTER TABLE d RENAME COLUMN b TO b
+ALTER TABLE d RENAME COLUMN e TO e
+ALTER TABLE d ALTER INDEX e INVISIBLE, DROP e
+ALTER TABLE d RENAME INDEX e TO f, DROP e
+CREATE TRIGGER t BEFORE INSERT ON d FOR EACH ROW SET NEW.missing = 1
+CREATE TRIGGER t BEFORE INSERT ON d FOR EACH ROW SET NEW.a = OLD.a
+CREATE TRIGGER t BEFORE DELETE ON d FOR EACH ROW SET @a = NEW.a

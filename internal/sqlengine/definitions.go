@@ -1,0 +1,124 @@
+package sqlengine
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
+)
+
+// definitionBinder binds stored definitions in a catalog that need not be committed. It reads no row and checks no privilege.
+type definitionBinder struct {
+	session *Session
+	ctx     *sql.Context
+}
+
+func (e *Engine) newDefinitionBinder(ctx context.Context, schema *catalog.Catalog) definitionBinder {
+	session := New(Config{Pipeline: e.config.Pipeline, Transactions: e.config.Transactions, Logger: e.config.Logger}).NewSession(SessionOptions{})
+	session.statement.catalog = schema
+	return definitionBinder{session, session.NewContext(ctx)}
+}
+
+func (b definitionBinder) run(body func() error) error {
+	if err := b.session.runRecovering(body); err != nil {
+		return mysqlcompat.ConvertError(err)
+	}
+	return nil
+}
+
+// listFields returns the columns of the query in text, under the default database and sql_mode of view.
+func (b definitionBinder) listFields(view *catalog.Object, text string) (fields []*querypb.Field, err error) {
+	b.session.SetCurrentDatabase(view.DefaultDatabase)
+	b.session.variables["sql_mode"] = view.SQLMode
+	b.session.refreshSettings()
+	err = b.run(func() error {
+		query, err := syntax.ParseQuery(text, b.session.settings.syntaxMode)
+		if err != nil {
+			return err
+		}
+		columns, err := b.session.describeQuery(b.ctx, query)
+		if err == nil {
+			fields = columns.fields
+		}
+		return err
+	})
+	return fields, err
+}
+
+// ExpandWildcards implements schemachange.Evaluator.
+func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog, view *catalog.Object) string {
+	body, binder := view.Body, e.engine.newDefinitionBinder(ctx, schema)
+	for _, wildcard := range slices.Backward(syntax.ListWildcards(body, syntax.ParseMode(view.SQLMode))) {
+		// A wildcard stays if its tables do not bind alone, as in a recursive or lateral reference.
+		fields, err := binder.listFields(view, wildcard.Query)
+		if err != nil {
+			continue
+		}
+		names := make([]string, len(fields))
+		for i, field := range fields {
+			if names[i] = catalog.QuoteIdentifier(field.Name); field.Table != "" {
+				names[i] = catalog.QuoteIdentifier(field.Table) + "." + names[i]
+			}
+		}
+		expanded := body[:wildcard.Start] + " " + strings.Join(names, ", ") + " " + body[wildcard.End:]
+		if _, err := binder.listFields(view, expanded); err == nil {
+			body = expanded
+		}
+	}
+	return body
+}
+
+// FindUnsupportedDefinitions calls report for each table of schema whose rows no statement can change, and for each view and
+// stored program that is known to be refused when it is used. kind is "TABLE" or a catalog.ObjectKind.
+func (e *Engine) FindUnsupportedDefinitions(ctx context.Context, schema *catalog.Catalog, report func(kind, database, name string, cause error)) {
+	binder := e.newDefinitionBinder(ctx, schema)
+	for _, table := range schema.AllTables() {
+		if err := binder.checkTable(table); err != nil {
+			report("TABLE", table.Database, table.Name, err)
+		}
+	}
+	for _, object := range schema.AllObjects() {
+		if err := binder.checkObject(object); err != nil {
+			report(string(object.Kind), object.Database, object.Name, err)
+		}
+	}
+}
+
+func (b definitionBinder) checkTable(table *catalog.Table) error {
+	return b.run(func() error {
+		_, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) { return b.session.compileRowExpression(b.ctx, table, text) })
+		return err
+	})
+}
+
+// checkObject binds a view. A stored program binds only while it runs, so its syntax and the names of its functions are checked.
+func (b definitionBinder) checkObject(object *catalog.Object) error {
+	if object.Kind == catalog.ObjectView {
+		_, err := b.listFields(object, object.Body)
+		return err
+	}
+	mode := syntax.ParseMode(object.SQLMode)
+	program, err := syntax.ParseProgram(object.SQL, mode)
+	if err != nil {
+		return err
+	}
+	for c := sqllexer.NewCursor(program.BodyText, mode.Mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.IsAt("temporary") && c.Peek().Is("table") && c.Previous.Is("create") {
+			return sqlerror.NewUnsupported("temporary tables")
+		}
+		isCall := c.Token.Kind == sqllexer.Word && c.Peek().Is("(") && !slices.ContainsFunc([]string{".", "into", "call"}, c.Previous.Is)
+		if name := strings.ToLower(c.Token.Text); isCall && b.session.engine.functions[name] == nil && isNativeFunction(name) {
+			return sqlerror.NewUnsupported("the function %s", name)
+		}
+	}
+	return nil
+}
