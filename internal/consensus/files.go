@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/consensus/bulk"
@@ -33,7 +34,9 @@ func (r *replica) downloadFiles(index uint64, missing []command.FileReference) {
 			missing = append(missing, file)
 		}
 	}
+	hasWaitedForReports := time.Since(r.startTime) > 2*node.config.ElectionTimeout
 	peers := node.listReachablePeers()
+	hasAllReports := hasWaitedForReports || len(peers) == len(node.Members())-1
 	var first *bulk.Download
 	for _, file := range missing[:min(len(missing), prefetchFileCount)] {
 		if download := node.files.StartDownload(file, orderSources(peers, index)); first == nil {
@@ -41,12 +44,17 @@ func (r *replica) downloadFiles(index uint64, missing []command.FileReference) {
 		}
 	}
 	err := first.Wait(r.ctx)
+	if errors.Is(err, bulk.ErrNotFound) {
+		// That attempt may have begun earlier, as a prefetch with fewer sources.
+		err = node.files.StartDownload(missing[0], orderSources(peers, index)).Wait(r.ctx)
+	}
 	if err == nil {
 		return
 	}
 	r.fileFailure.Store(new(fmt.Sprintf("a peer to supply the file %s of entry %d", missing[0].ID, index)))
-	// A peer that applied the entry and lacks the file has compacted it away.
-	if errors.Is(err, bulk.ErrNotFound) && slices.ContainsFunc(peers, func(other reachablePeer) bool { return other.appliedIndex >= index }) {
+	// A peer that applied the entry and lacks the file has compacted it away. That
+	// is worth a snapshot only if every running peer was asked.
+	if errors.Is(err, bulk.ErrNotFound) && hasAllReports && slices.ContainsFunc(peers, func(other reachablePeer) bool { return other.appliedIndex >= index }) {
 		r.requireSnapshot(index)
 	}
 	node.logger.Debug("file download failed", "index", index, "error", err)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,11 +35,12 @@ var (
 
 // replica is one run of Raft under one id: the loop and its workers.
 type replica struct {
-	node    *Node
-	id      uint64
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	workers sync.WaitGroup
+	node      *Node
+	id        uint64
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	workers   sync.WaitGroup
+	startTime time.Time
 
 	inbox chan *raftpb.Message
 	tasks chan func()
@@ -81,7 +83,7 @@ func (n *Node) loadLastEntry() entryID {
 // why it ended. voteFloor is nil if the disk is known to be current.
 func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running := &replica{
-		node: n, id: n.identity.ID, inbox: make(chan *raftpb.Message, inboxCapacity), tasks: make(chan func()),
+		node: n, id: n.identity.ID, startTime: time.Now(), inbox: make(chan *raftpb.Message, inboxCapacity), tasks: make(chan func()),
 		wakeApplier: make(chan struct{}, 1), wakeFetcher: make(chan struct{}, 1),
 	}
 	running.ctx, running.stop = context.WithCancelCause(n.ctx)
