@@ -69,6 +69,7 @@ func newCall(ctx *sql.Context, name string, operands ...sql.Expression) (sql.Exp
 		return nil, err
 	}
 	created.computeKnown(ctx)
+	GetState(ctx).recordParameterContexts(ctx, name, operands)
 	return created.wrapIfVolatile(), nil
 }
 
@@ -129,6 +130,8 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 		switch operand := operand.(type) {
 		case *constant:
 			argument.Known = &operand.value
+		case *Parameter, *expression.BindVar:
+			argument.IsParameter = GetState(ctx).ParameterContexts != nil
 		case *call:
 			argument.Known, argument.IsComputed = operand.known, argument.IsConstant
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -203,6 +204,15 @@ func listColumns(ctx *sql.Context, e sql.Expression) []sql.Expression {
 	return columns
 }
 
+// ComparesAlikeInRow reports whether two elements of rows compare as they do alone. Within rows, MySQL does not convert a
+// constant to the type of a TIME or YEAR column.
+func ComparesAlikeInRow(ctx *sql.Context, left, right sql.Expression) bool {
+	return !slices.ContainsFunc(slices.Concat(listColumns(ctx, left), listColumns(ctx, right)), func(e sql.Expression) bool {
+		kind := GetType(e.Type(ctx)).Kind
+		return kind == catalog.KindTime || kind == catalog.KindYear
+	})
+}
+
 func newRowComparator(ctx *sql.Context, operation string, left, right sql.Expression) (rows rowComparator, err error) {
 	leftColumns, rightColumns := listColumns(ctx, left), listColumns(ctx, right)
 	if len(leftColumns) != len(rightColumns) {
@@ -210,6 +220,10 @@ func newRowComparator(ctx *sql.Context, operation string, left, right sql.Expres
 	}
 	rows = make(rowComparator, len(leftColumns))
 	for i := 0; i < len(rows) && err == nil; i++ {
+		if len(rows) > 1 && !ComparesAlikeInRow(ctx, leftColumns[i], rightColumns[i]) {
+			leftColumns[i] = expression.NewGetField(i, leftColumns[i].Type(ctx), "", true)
+			rightColumns[i] = expression.NewGetField(i, rightColumns[i].Type(ctx), "", true)
+		}
 		rows[i], err = NewComparator(ctx, operation, leftColumns[i], rightColumns[i])
 	}
 	return rows, err

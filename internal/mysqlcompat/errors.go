@@ -31,8 +31,8 @@ var errorNumbers = []struct {
 	{sql.ErrColumnCountMismatch, 1353}, {sql.ErrInvalidOperandColumns, 1241},
 	{sql.ErrExpectedSingleRow, 1242}, {sql.ErrUnknownSystemVariable, 1193}, {sql.ErrSystemVariableReadOnly, 1238},
 	{sql.ErrSystemVariableGlobalOnly, 1229}, {sql.ErrSystemVariableSessionOnly, 1228}, {sql.ErrInvalidSystemVariableValue, 1231},
-	{sql.ErrCteRecursionLimitExceeded, 3636}, {sql.ErrInvalidRefInView, 1356}, {sql.ErrUnresolvedTableLock, 3568},
-	{sql.ErrNonAggregatedColumnWithoutGroupBy, 1140}, {analyzererrors.ErrValidationGroupBy, 1055},
+	{sql.ErrInvalidRefInView, 1356}, {sql.ErrUnresolvedTableLock, 3568},
+	{analyzererrors.ErrValidationGroupBy, 1055},
 	{analyzererrors.ErrValidationGroupByOrderBy, 1055}, {sql.ErrAggregationUnsupported, 1111}, {sql.ErrWindowUnsupported, 3593},
 	{analyzererrors.ErrValidationOrderBy, 1111}, {analyzererrors.ErrUnionSchemasMatch, 1222},
 	{sql.ErrUnknownWindowName, 3579},
@@ -53,6 +53,9 @@ func ConvertError(err error) *sqlerror.Error {
 			break
 		}
 		cause = wrapper.Cause()
+	}
+	if sql.ErrNonAggregatedColumnWithoutGroupBy.Is(err) { // The binder uses it for nothing else.
+		return sqlerror.NewUnsupported(windowWithGrouping)
 	}
 	for _, entry := range errorNumbers {
 		if entry.kind.Is(err) {

@@ -32,6 +32,8 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		})
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outer)
+	case *plan.RecursiveCte:
+		return buildRecursion(ctx, builder, node, outer)
 	case *plan.Project:
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
 			return &projectIterator{RowIter: child, projections: node.Projections}, nil

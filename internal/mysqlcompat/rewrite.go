@@ -95,8 +95,7 @@ func referToAliases(ctx *sql.Context, sort *plan.Sort) (sql.Node, error) {
 func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
 	case *expression.BindVar:
-		number, err := strconv.Atoi(e.Name[1:])
-		return &Parameter{Index: number - 1, ValueType: e.Typ}, err
+		return &Parameter{Index: getParameterIndex(e), ValueType: e.Typ}, nil
 	case *expression.SystemVar:
 		definition, _, _ := sql.SystemVariables.GetGlobal(e.Name)
 		scope, _ := e.Scope.(*sql.MysqlScope)
@@ -108,13 +107,18 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 			exact, err := newQuantified(ctx, Equal, in.LeftChild, in.RightChild)
 			return expression.NewNot(exact), err
 		}
+	case *plan.InSubquery:
+		if !comparesInOwnTypes(ctx, e.LeftChild, e.RightChild) {
+			return newQuantified(ctx, Equal, e.LeftChild, e.RightChild)
+		}
 	case *plan.ExistsSubquery:
 		if !canUnnest(ctx, e.Query) {
 			return newCall(ctx, "truth", e)
 		}
 	case expression.Comparer:
 		// The analyzer would turn a comparison with a scalar subquery into a semi join, which accepts several rows.
-		if subquery, ok := e.Right().(*plan.Subquery); ok && types.IsTuple(subquery.Type(ctx)) {
+		// It would also take a correlated subquery for the key of a join.
+		if subquery, ok := e.Right().(*plan.Subquery); ok && isRow(ctx, subquery) || slices.ContainsFunc(e.Children(), isCorrelatedSubquery) {
 			return replacePredicate(ctx, e)
 		} else if ok {
 			return e.WithChildren(ctx, e.Left(), &scalarSubquery{expression.WrapExpression(subquery)})
@@ -125,31 +129,6 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 		return nil, sqlerror.NewUnsupported("DEFAULT(column)")
 	}
 	return replaceCount(ctx, e)
-}
-
-// scalarSubquery hides a subquery from the analyzer's patterns.
-type scalarSubquery struct{ *expression.Wrapper }
-
-func (*scalarSubquery) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &scalarSubquery{expression.WrapExpression(children[0])}, nil
-}
-
-// canUnnest reports whether the analyzer may turn EXISTS (query) into a join. It would move conditions past these
-// nodes, and it finds outer references only in WHERE.
-func canUnnest(ctx *sql.Context, query *plan.Subquery) (isPlain bool) {
-	isPlain = true
-	transform.InspectWithOpaque(ctx, query.Query, func(_ *sql.Context, node sql.Node) bool {
-		switch node := node.(type) {
-		case *plan.GroupBy, *plan.Having, *plan.Window, *plan.Limit, *plan.Offset, *plan.SetOp:
-			isPlain = false
-		case *plan.JoinNode:
-			isPlain = isPlain && (node.Filter == nil || !ListColumns(ctx, node.Filter).Intersects(query.Correlated()))
-		case *plan.SubqueryAlias:
-			isPlain = isPlain && node.Correlated.Empty()
-		}
-		return isPlain
-	})
-	return isPlain
 }
 
 // convertConditions makes the conditions of node 1, 0 or NULL, which go-mysql-server's executors test correctly.

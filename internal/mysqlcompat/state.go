@@ -21,7 +21,9 @@ type State struct {
 	ResultCollation catalog.Collation
 	// Parameters are the values of the running statement's placeholders and stored-program variables.
 	Parameters []any
-	Memory     MemoryAccount
+	// ParameterContexts is filled while a prepared statement is planned, and is nil otherwise.
+	ParameterContexts ParameterContexts
+	Memory            MemoryAccount
 
 	idleFrames []*callFrame
 }

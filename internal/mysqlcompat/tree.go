@@ -50,6 +50,7 @@ type TreePreparer struct {
 	err                                error
 	unqualifiedTables, qualifiedTables []*sqlparser.AliasedTableExpr
 	commonTableNames                   []string
+	block                              blockCalls
 }
 
 // Prepare modifies tree in place.
@@ -94,7 +95,13 @@ func (p *TreePreparer) walk(value reflect.Value) {
 			if item, ok := value.Interface().(*sqlparser.AliasedExpr); ok {
 				p.nameVariable(item)
 			}
+			before := p.block
+			if _, isBlock := value.Interface().(*sqlparser.Select); isBlock {
+				defer func() { p.block = before }()
+				p.block = blockCalls{}
+			}
 			p.walk(value.Elem())
+			p.countCalls(value.Interface(), before)
 			p.prepareNode(value.Interface())
 		}
 	case reflect.Struct:
@@ -153,12 +160,16 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.refuseIf(node.Into != nil, "INTO in this position")
 		// The comments hold go-mysql-server's join hints, which could force an algorithm that coster rules out.
 		node.Comments = nil
+		p.refuseIf(p.block.windowCount > 0 && len(node.GroupBy) > 0, windowWithGrouping)
 		p.applyLock(node.From, node.Lock)
 		for i := range node.GroupBy {
 			restoreInteger(&node.GroupBy[i])
 		}
 	case *sqlparser.AliasedExpr:
 		node.InputExpression = syntax.RemoveMarkers(node.InputExpression)
+		if literal := getLiteral(node.Expr); literal != nil && literal.Type == sqlparser.StrVal && len(literal.Val) > 0 && node.InputExpression != "" {
+			node.InputExpression = string(literal.Val)
+		}
 	case *sqlparser.Order:
 		restoreInteger(&node.Expr)
 	case *sqlparser.Limit:

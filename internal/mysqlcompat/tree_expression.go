@@ -222,6 +222,9 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 		return negateIf(operator == sqlparser.NotRegexpStr, injectCall("regexp_like", e.Left, e.Right))
 	}
 	quantifier, _ := e.Right.(*sqlparser.FuncExpr)
+	if quantifier != nil && quantifier.Name.String() == syntax.MemberMarker {
+		return injectCall("member of", e.Left, p.listArguments(quantifier.Exprs)[0])
+	}
 	if quantifier == nil || quantifier.Name.String() != syntax.AnyMarker && quantifier.Name.String() != syntax.AllMarker {
 		return nil
 	}

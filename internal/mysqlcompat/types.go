@@ -116,7 +116,7 @@ func (t exactType) Equals(other sql.Type) bool {
 // Promote gives the type of a column of a recursive common table expression: that of its first query block.
 func (t exactType) Promote() sql.Type {
 	return exactType{t.exact.With(func(promoted *sqlvalue.Type) {
-		promoted.IsColumn, promoted.IsBitLiteral, promoted.IsBoolean = false, false, false
+		promoted.IsColumn, promoted.IsBitLiteral, promoted.IsBoolean, promoted.TruncatesToInteger = false, false, false, false
 	})}
 }
 

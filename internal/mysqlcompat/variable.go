@@ -121,13 +121,25 @@ func ToParameter(ctx *sql.Context, datum any, t sql.Type) (parameter sqltypes.Va
 	case class == sqlvalue.ClassDouble:
 		wireType, v.Type = sqltypes.Float64, sqlvalue.TypeDouble
 	case class == sqlvalue.ClassDecimal:
+		scale := v.Type.Scale
+		if v.Type.ShowsOwnScale {
+			scale = 0
+		}
 		// A variable keeps the digits that a division computes beyond those that it shows.
-		wireType, v.Type = sqltypes.Decimal, decimalParameterTypes[min(max(int(-v.Datum.(sqlvalue.Decimal).Exponent()), v.Type.Scale), sqlvalue.MaxScale)]
+		wireType, v.Type = sqltypes.Decimal, decimalParameterTypes[min(max(int(-v.Datum.(sqlvalue.Decimal).Exponent()), scale), sqlvalue.MaxScale)]
 	case v.Type.IsBinaryString():
 		wireType = sqltypes.VarBinary
 	}
 	parameter = sqltypes.MakeTrusted(wireType, sqlvalue.ViewBytes(state.ToUTF8(v)))
 	return parameter, state.Err()
+}
+
+// GetUserVariableType returns the type of a user variable that holds a parameter of type t.
+func GetUserVariableType(t sql.Type) sql.Type {
+	if GetType(t).Class() != sqlvalue.ClassDecimal {
+		return t
+	}
+	return exactType{decimalParameterTypes[sqlvalue.MaxScale].With(func(t *sqlvalue.Type) { t.ShowsOwnScale = true })}
 }
 
 // systemVariable reads a variable through the session. go-mysql-server reads global values from process-wide state.

@@ -49,16 +49,23 @@ func (p *Parameters) Decode(arguments []byte) ([]sqltypes.Value, error) {
 	if decoder.ReadUint(1) != 0 {
 		p.types = append(p.types[:0], decoder.ReadBytes(2*uint64(p.Count))...)
 	}
-	if decoder.Err() != nil || len(p.types) == 0 {
+	if decoder.Err() != nil {
 		return nil, newMalformedPacketError()
 	}
 	values := make([]sqltypes.Value, p.Count)
 	text := make([]byte, 0, len(decoder.data)+4*p.Count)
 	for index := range values {
+		isNull := nullBitmap[index/8]&(1<<(index%8)) != 0
+		if len(p.types) == 0 { // A client may omit the types while all parameters are NULL.
+			if isNull {
+				continue
+			}
+			return nil, newMalformedPacketError()
+		}
 		fieldType, unsigned := p.types[2*index], p.types[2*index+1]&unsignedParameterFlag != 0
 		if data, ok := p.longData[index]; ok {
 			values[index] = sqltypes.MakeTrusted(getStringType(fieldType), data)
-		} else if nullBitmap[index/8]&(1<<(index%8)) == 0 && fieldType != mysql.TypeNull {
+		} else if !isNull && fieldType != mysql.TypeNull {
 			start := len(text)
 			var valueType querypb.Type
 			text, valueType = appendParameterText(text, &decoder, fieldType, unsigned)

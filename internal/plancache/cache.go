@@ -5,6 +5,7 @@ package plancache
 
 import (
 	"container/list"
+	"strings"
 	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -21,6 +22,10 @@ const (
 	maxEntryCount     = 256
 	maxNodeEntryCount = 32 << 10
 )
+
+// templateSuffix keeps a template apart from a prepared statement of the same text, whose parameters MySQL types by
+// other rules than literals. No valid statement ends with it.
+const templateSuffix = "\n;?"
 
 // Budget counts the entries of all caches of a node. The zero value is ready for use.
 type Budget struct{ entryCount atomic.Int64 }
@@ -83,11 +88,15 @@ func (c *Cache) Parse(text string) (statement *sqlengine.Statement, parameters [
 	mode := c.GetMode()
 	if lexer := sqllexer.NewLexer(text, mode); IsCacheable(lexer.Next()) {
 		if remainder, ok := c.normalizer.normalize(text, mode); ok {
+			c.normalizer.template = append(c.normalizer.template, templateSuffix...)
 			if statement := c.lookup(c.normalizer.template); statement != nil {
 				return statement, c.normalizer.parameters, remainder, nil
 			}
 			// After a failure the original text is parsed, so that the error quotes what the client sent.
-			if statement, err := c.Prepare(string(c.normalizer.template)); err == nil && statement.ParameterCount == len(c.normalizer.parameters) {
+			template := string(c.normalizer.template)
+			if statement, _, err := c.parser.Parse(strings.TrimSuffix(template, templateSuffix)); err == nil && statement.ParameterCount == len(c.normalizer.parameters) {
+				statement.HasLiteralParameters = true
+				c.insert(template, statement)
 				return statement, c.normalizer.parameters, remainder, nil
 			}
 		}

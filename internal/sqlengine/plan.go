@@ -54,6 +54,7 @@ type queryPlan struct {
 	key   planKey
 	// The plan's parameters are the query's placeholders, whose types are parameterTypes, followed by variables.
 	parameterTypes []sql.Type
+	contexts       mysqlcompat.ParameterContexts
 	variables      []syntax.Variable
 	isReusable     bool
 	expiresAt      time.Time
@@ -77,21 +78,22 @@ func (s *Session) getPlan(ctx *sql.Context, f *frame, query *syntax.Query) (*que
 	var previous *queryPlan
 	if index >= 0 {
 		previous = (*f.plans)[index]
+		parameters, _ = previous.contexts.Convert(&s.values, parameters)
 		if isValid, err := s.isPlanValid(ctx, previous, parameters); err != nil {
 			return nil, err
 		} else if isValid {
 			return previous, s.setParameters(f, previous, parameters)
 		}
 	}
-	built := &queryPlan{query: query, parameterTypes: make([]sql.Type, len(parameters))}
-	for i, parameter := range parameters {
-		// NULL fits any type, so keeping the earlier one lets a plan settle when parameters are NULL in turns.
-		if built.parameterTypes[i] = parameter.Typ; parameter.Value == nil && previous != nil {
-			built.parameterTypes[i] = previous.parameterTypes[i]
-		}
-	}
-	if err := s.buildPlan(ctx, f, built, parameters); err != nil {
+	built, err := s.replacePlan(ctx, f, query, previous, parameters)
+	if err != nil {
 		return nil, err
+	}
+	// Only binding shows which parameters stand for numbers.
+	if converted, isChanged := built.contexts.Convert(&s.values, parameters); isChanged {
+		if built, err = s.replacePlan(ctx, f, query, built, converted); err != nil {
+			return nil, err
+		}
 	}
 	if index >= 0 {
 		(*f.plans)[index] = built
@@ -99,6 +101,23 @@ func (s *Session) getPlan(ctx *sql.Context, f *frame, query *syntax.Query) (*que
 		*f.plans = append(*f.plans, built)
 	}
 	return built, nil
+}
+
+// replacePlan builds the plan of query for the types of parameters. previous may be nil.
+func (s *Session) replacePlan(ctx *sql.Context, f *frame, query *syntax.Query, previous *queryPlan, parameters []sql.TypedValue) (*queryPlan, error) {
+	built := &queryPlan{query: query, parameterTypes: make([]sql.Type, len(parameters))}
+	if len(parameters) > 0 && !f.hasLiteralParameters {
+		built.contexts = mysqlcompat.ParameterContexts{}
+	}
+	for i, parameter := range parameters {
+		// NULL fits any type, so keeping the earlier one lets a plan settle when parameters are NULL in turns.
+		if built.parameterTypes[i] = parameter.Typ; parameter.Value == nil && previous != nil {
+			built.parameterTypes[i] = previous.parameterTypes[i]
+		}
+	}
+	s.values.ParameterContexts = built.contexts
+	defer func() { s.values.ParameterContexts = nil }()
+	return built, s.buildPlan(ctx, f, built, parameters)
 }
 
 func (s *Session) getPlanKey(ctx *sql.Context, usesCatalog bool) (key planKey, err error) {

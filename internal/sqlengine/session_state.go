@@ -113,7 +113,7 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		s.userVariables[name] = sql.TypedValue{Value: value, Typ: t}
+		s.userVariables[name] = sql.TypedValue{Value: value, Typ: mysqlcompat.GetUserVariableType(t)}
 	}
 	previous := s.prepared
 	s.prepared = make(map[string]*Statement, len(state.Prepared))
@@ -154,7 +154,7 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sq
 	if size > maxUserVariableBytes {
 		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
 	}
-	s.userVariables[name] = sql.TypedValue{Value: value, Typ: t}
+	s.userVariables[name] = sql.TypedValue{Value: value, Typ: mysqlcompat.GetUserVariableType(t)}
 	s.stateVersion++
 	return nil
 }

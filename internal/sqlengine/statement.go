@@ -25,8 +25,10 @@ var errExecutionTimeout = sqlerror.New(3024, "Query execution was interrupted, m
 type Statement struct {
 	Text           string
 	ParameterCount int
-	command        syntax.Command
-	plans          planCache
+	// HasLiteralParameters says that the placeholders stand for literals, so their types do not derive from their context.
+	HasLiteralParameters bool
+	command              syntax.Command
+	plans                planCache
 }
 
 // Parse parses the first statement of text and returns the remaining text, which is empty after the last statement.
@@ -90,9 +92,10 @@ func (s *Session) NeedsLeader(statement *Statement) bool {
 
 // frame is the context in which a command runs: a client's statement or a stored program.
 type frame struct {
-	parameters []sql.TypedValue
-	plans      *planCache
-	writer     ResultWriter
+	parameters           []sql.TypedValue
+	hasLiteralParameters bool
+	plans                *planCache
+	writer               ResultWriter
 	// program is nil outside stored programs.
 	program *invocation
 }
@@ -120,7 +123,8 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 			return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax: the statement has %d placeholders and %d values",
 				statement.ParameterCount, len(parameters))
 		}
-		top := frame{parameters: make([]sql.TypedValue, len(parameters)), plans: &statement.plans, writer: writer}
+		top := frame{parameters: make([]sql.TypedValue, len(parameters)), hasLiteralParameters: statement.HasLiteralParameters,
+			plans: &statement.plans, writer: writer}
 		for i, parameter := range parameters {
 			if top.parameters[i].Value, top.parameters[i].Typ, err = mysqlcompat.ConvertParameter(sqlContext, parameter); err != nil {
 				return err

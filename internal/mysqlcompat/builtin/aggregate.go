@@ -143,6 +143,9 @@ func bindExtremeAggregate(b *binder, sign int) *Aggregate {
 	resultType := b.types[0].With(func(t *sqlvalue.Type) {
 		t.IsColumn, t.IsBitLiteral, t.ZeroFill, t.ShowsOwnScale = false, false, false, false
 	})
+	if resultType.Coercibility == sqlvalue.CoercibilityNone {
+		b.FailWith(sqlvalue.NewCollationError(b.name, []*sqlvalue.Type{resultType, resultType}))
+	}
 	if resultType.Kind.HasLabels() {
 		resultType = b.mergeTypes(resultType)
 	}

@@ -94,12 +94,12 @@ func (c *Call) checkDecimal(result sqlvalue.Decimal) datum {
 
 // divideDecimals truncates the quotient after whole groups of nine digits, as MySQL does. That is why 1/3*3 shows as 1.
 func divideDecimals(c *sqlvalue.Context, a, b sqlvalue.Decimal) sqlvalue.Decimal {
-	if a.IsZero() {
-		return decimal.Zero
-	}
 	roundUp := func(digitCount int) int { return (digitCount + groupSize - 1) / groupSize * groupSize }
 	scaleA, scaleB := int(-a.Exponent()), int(-b.Exponent())
 	quotient, _ := a.QuoRem(b, int32(roundUp(max(roundUp(scaleA)+roundUp(scaleB), scaleA+scaleB+c.DivisionScaleIncrement))))
+	if quotient.IsZero() {
+		return decimal.Zero
+	}
 	return quotient
 }
 
@@ -211,7 +211,11 @@ func bindArithmetic(b *binder, operation *operator) *Function {
 	case class == sqlvalue.ClassDecimal || operation.onIntegers == nil:
 		return newStrict(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
 			return applyOperator(c, (*Call).getDecimal, isZeroDecimal, operation.divides, func(a, b sqlvalue.Decimal) datum {
-				return c.checkDecimal(operation.onDecimals(c, a, b))
+				result := operation.onDecimals(c, a, b)
+				if result.IsZero() && !a.IsZero() && !b.IsZero() { // It has no fractional digits where those are shown, as in JSON.
+					return decimal.Zero
+				}
+				return c.checkDecimal(result)
 			})
 		})
 	}
@@ -232,7 +236,9 @@ func bindIntegerDivision(b *binder) *Function {
 	if left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger {
 		return newLazy(resultType, func(c *Call) datum {
 			return applyOperator(c, (*Call).getInteger, isZeroInteger, true, func(a, b sqlvalue.Integer) datum {
-				return c.checkInteger(signedMagnitude{magnitude: a.GetMagnitude() / b.GetMagnitude(), isNegative: a.IsNegative() != b.IsNegative()})
+				magnitude := a.GetMagnitude() / b.GetMagnitude()
+				isNegative := a.IsNegative() != b.IsNegative()
+				return c.checkInteger(signedMagnitude{magnitude, isNegative, isNegative && magnitude == 1<<63})
 			})
 		})
 	}

@@ -50,13 +50,11 @@ func defineTypeProperty(getProperty func(*sqlvalue.Type) string) definition {
 func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 	return newCast(resultType, func(c *Call) datum {
 		v := c.get(0)
+		if source, isDecimal := v.Datum.(sqlvalue.Decimal); isDecimal && resultType.Unsigned && source.Sign() >= 0 {
+			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.Unsigned = true })
+		}
 		number := c.ToInteger(v)
-		switch source := v.Datum.(type) {
-		case sqlvalue.Decimal:
-			if resultType.Unsigned && source.Sign() >= 0 {
-				number = c.ToInteger(value{Type: sqlvalue.TypeUnsigned, Datum: source})
-			}
-		case string:
+		if source, isString := v.Datum.(string); isString {
 			isNegative := strings.HasPrefix(strings.TrimLeft(source, " \t"), "-")
 			if !v.Type.IsBitLiteral && number.IsNegative() && isNegative == resultType.Unsigned {
 				c.Advise(sqlerror.UnknownError, "Cast to an integer of the other signedness converted the value to its complement")
@@ -67,10 +65,11 @@ func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 }
 
 func bindFloatCast(isSingle bool) *Function {
+	resultType := sqlvalue.TypeDouble.With(func(t *sqlvalue.Type) { t.TruncatesToInteger = true })
 	if !isSingle {
-		return newCast(sqlvalue.TypeDouble, func(c *Call) datum { return c.getDouble(0) })
+		return newCast(resultType, func(c *Call) datum { return c.getDouble(0) })
 	}
-	return newCast(sqlvalue.TypeDouble.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindFloat }), func(c *Call) datum {
+	return newCast(resultType.With(func(t *sqlvalue.Type) { t.Kind = catalog.KindFloat }), func(c *Call) datum {
 		if number := c.getDouble(0); math.Abs(number) <= math.MaxFloat32 {
 			return float64(float32(number))
 		}
@@ -133,15 +132,15 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 			return c.Refuse("converting a binary string to %s", collation.CharsetName())
 		}
 		text, _ := sqlvalue.Transcode(original, collation, from)
-		if kept := takeCharacters(text, collation, length); length >= 0 && len(kept) < len(text) {
-			c.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s(%d) value: '%.128s'", typeName, length, c.getUTF8(0))
-			text = kept
-		}
 		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
 			c.Advise(1300, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
 			if text = text[:validLength]; c.Mode.Strict {
 				return nil
 			}
+		}
+		if kept := takeCharacters(text, collation, length); length >= 0 && len(kept) < len(text) {
+			c.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s(%d) value: '%.128s'", typeName, length, c.getUTF8(0))
+			text = kept
 		}
 		if !isBinary || length < 0 {
 			return text

@@ -5,7 +5,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
-	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Comparator compares two operands as the comparison operators do.
@@ -33,6 +33,9 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if left.IsConstant && !right.IsConstant {
 		left, right, m.constantIndex = right, left, 0
 	}
+	if left.Type.IsColumn && left.Type.Kind == catalog.KindBigInt && right.IsConstant && right.Type.Class() == sqlvalue.ClassJSON {
+		return m, sqlerror.NewUnsupported("comparing a BIGINT column with a constant JSON value")
+	}
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
 	}
@@ -40,10 +43,10 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	switch {
 	case kind == catalog.KindDecimal && isText:
 		m.general, err = settings.NewComparison(operation, left.Type, left.Type)
-	case !left.Type.IsColumn:
+	case !left.Type.IsColumn, kind == catalog.KindYear && right.IsParameter: // A parameter is no two-digit year.
 	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
 		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal(),
-		kind == catalog.KindTime && right.Type.Kind == kind && right.Type.Scale > left.Type.Scale:
+		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && right.Type.Scale > left.Type.Scale:
 		m.column = &catalog.Column{Type: catalog.Type{Kind: kind, Unsigned: left.Type.Unsigned && kind.IsInteger()}}
 		if kind.IsTemporal() {
 			m.column.Type.Scale = left.Type.Scale
@@ -83,11 +86,18 @@ func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 }
 
 func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
-	var stored rowcodec.Value
+	if v.Datum == "" && m.column.Type.Kind == catalog.KindTime {
+		return nil, false
+	}
 	fits = c.Try(func(trial *sqlvalue.Context) {
 		trial.Mode.NoZeroDate, trial.Mode.NoZeroInDate, trial.Mode.AllowInvalidDates = false, false, true
-		stored = trial.Store(nil, m.column, v)
-		converted = trial.Load(&m.column.Type, stored)
+		// A DATE drops the time of a number, with a note that does not count.
+		if m.column.Type.Kind == catalog.KindDate {
+			if date, isValid := trial.ToDateTime(v, sqlvalue.DateRules{}); isValid {
+				v = value{Type: sqlvalue.TypeDate, Datum: sqlvalue.NewDateTime(sqlvalue.GetDate(date.Fields))}
+			}
+		}
+		converted = trial.Load(&m.column.Type, trial.Store(nil, m.column, v))
 		// A BIGINT must not be rounded.
 		if m.column.Type.Kind == catalog.KindBigInt && !trial.ToDecimal(v).Equal(trial.ToDecimal(value{Type: m.inColumnType.Type, Datum: converted})) {
 			trial.Note(0, "")
@@ -116,7 +126,7 @@ func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order
 	case argument.IsConstant && (m.column != nil || argument.Type.Class() != m.general.Type.Class()):
 		// The key includes both indexes, because one constant may be compared with several arguments.
 		right = deriveKeyed(c, rightIndex, leftIndex, func() Operand { return m.prepareConstant(c, rightIndex) })
-	case !left.IsNull():
+	case !left.IsNull() || sign < 0:
 		right = m.Prepare(&c.Context, c.get(rightIndex))
 	}
 	order, isKnown = right.Compare(&c.Context, left)
@@ -128,7 +138,7 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := c.get(index)
 	if m.general.Type.Class() == sqlvalue.ClassDateTime && c.function.rejectsInvalidDates &&
 		v.Type.Class() == sqlvalue.ClassString && !v.IsNull() {
-		if _, isValid := c.ToDateTimeQuietly(v); !isValid {
+		if _, isValid := c.ToComparedDateTime(v); !isValid {
 			c.Fail(1525, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
 		}
 	}
@@ -170,8 +180,8 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		} else {
 			comparators[i] = b.newComparator(0, index)
 		}
-		// Only the first argument's column type is tried.
-		if comparators[i].constantIndex == 0 {
+		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
+		if comparators[i].constantIndex == 0 || b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant }) {
 			comparators[i].column = nil
 		}
 	}

@@ -24,8 +24,8 @@ var comparisonDefinitions = map[string]definition{
 	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, false) }},
 	"strcmp": {2, 2, func(b *binder) *Function {
 		collation := b.mergeCollations(true, b.types...).Collation
-		if b.types[0].Kind.IsTemporal() || b.types[1].Kind.IsTemporal() {
-			return b.refuse("STRCMP of a date or time")
+		if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() || t.Class() == sqlvalue.ClassDouble }) {
+			return b.refuse("STRCMP of a date, time or floating-point number")
 		}
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
 			return int64(min(max(sqlvalue.CompareStrings(c.ToString(c.get(0), collation), c.ToString(c.get(1), collation), collation), -1), 1))
@@ -190,7 +190,7 @@ func (c *Call) getEscape(collation catalog.Collation) rune {
 // bindExtreme binds GREATEST, which prefers the last of equal values, or LEAST, which prefers the first.
 func bindExtreme(b *binder, isGreatest bool) *Function {
 	b.refuseJSON()
-	resultType := b.mergeTypes(b.types...)
+	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
 	comparedType := resultType
 	var dateTypes []*sqlvalue.Type
 	for _, t := range b.types {

@@ -36,6 +36,7 @@ var controlDefinitions = map[string]definition{
 // isTrue evaluates a condition. MySQL compares a document with the number 0.
 func (c *Call) isTrue(index int) bool {
 	if document, isJSON := c.get(index).Datum.(*sqlvalue.JSON); isJSON {
+		c.Advise(3986, "Evaluating a JSON value in SQL boolean context does an implicit comparison against JSON integer 0")
 		zero := c.ToJSONNode(value{Type: sqlvalue.TypeSigned, Datum: int64(0)})
 		return c.CompareJSON(document.GetRoot(&c.Context), &zero) != 0
 	}
@@ -65,8 +66,10 @@ func defineTest(test func(*Call) bool) definition {
 	}}
 }
 
+func markQuietAsDouble(t *sqlvalue.Type) { t.IsQuietAsDouble = true }
+
 func bindCoalesce(b *binder) *Function {
-	resultType := b.mergeTypes(b.types...)
+	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
 	return newLazy(resultType, func(c *Call) datum {
 		for i := range c.count() {
 			if v := c.get(i); !v.IsNull() {
@@ -78,11 +81,13 @@ func bindCoalesce(b *binder) *Function {
 }
 
 func bindNullIf(b *binder) *Function {
-	comparator, resultType := b.newComparator(0, 1), b.mergeTypes(b.types[0])
+	comparator, resultType := b.newComparator(0, 1), b.mergeTypes(b.types[0]).With(func(t *sqlvalue.Type) { t.ShowsOwnScale = b.types[0].ShowsOwnScale })
 	if t := b.types[0]; t.Kind.IsTemporal() {
 		resultType = b.newASCIIType(t.Length)
 	} else if t.Kind == catalog.KindYear || b.types[1].Kind == catalog.KindYear {
 		return b.refuse("NULLIF of a YEAR")
+	} else if other := b.types[1]; b.arguments[0].IsConstant && other.IsColumn && other.Kind == catalog.KindBigInt {
+		return b.refuse("NULLIF of a constant and a BIGINT column")
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {

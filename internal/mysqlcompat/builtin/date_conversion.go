@@ -80,7 +80,7 @@ func bindUnixTimestamp(b *binder) *Function {
 	}
 	resultType, scale := sqlvalue.TypeSigned, b.getTemporalScale(0, false)
 	if scale > 0 {
-		resultType = sqlvalue.NewDecimal(11+scale, scale)
+		resultType = sqlvalue.NewDecimal(11+scale, scale).With(func(t *sqlvalue.Type) { t.TruncatesToInteger = true })
 	}
 	return newStrict(resultType, func(c *Call) datum {
 		var microseconds int64
@@ -91,6 +91,9 @@ func bindUnixTimestamp(b *binder) *Function {
 		}
 		if scale == 0 {
 			return microseconds / 1000000
+		}
+		if microseconds%1000000 == 0 {
+			return decimal.NewFromInt(microseconds / 1000000)
 		}
 		return decimal.New(microseconds, -sqlvalue.MaxTemporalScale)
 	})
@@ -113,7 +116,7 @@ func bindFromUnixTime(b *binder) *Function {
 	}
 	return newStrict(resultType, func(c *Call) datum {
 		microseconds := c.getMicroseconds(0)
-		if c.getDouble(0) < 0 || microseconds/1000000 > maxUnixTime {
+		if c.getDouble(0) <= -1e-9 || microseconds/1000000 > maxUnixTime {
 			return nil
 		}
 		date := scalar.NewDateTime(time.UnixMicro(microseconds).In(c.TimeZone))
@@ -185,6 +188,9 @@ const maxHourCount = 100000
 func bindMakeTime(b *binder) *Function {
 	return newStrict(sqlvalue.NewTemporal(catalog.KindTime, b.types[2].Scale), func(c *Call) datum {
 		hours, minutes, seconds := c.getInt(0), c.getInt(1), c.getDecimal(2)
+		if !sqlvalue.FitsDecimal(seconds, 18) {
+			return c.WarnTruncated("DECIMAL", seconds.String())
+		}
 		if minutes < 0 || minutes > 59 || seconds.Sign() < 0 || seconds.Cmp(decimal.NewFromInt(60)) >= 0 {
 			return nil
 		}

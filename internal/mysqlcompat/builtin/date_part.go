@@ -37,10 +37,10 @@ var datePartDefinitions = map[string]definition{
 	"microsecond": defineTimePart(time.Microsecond, 1000000),
 	"extract":     {2, 2, bindExtract},
 	"dayname": {1, 1, func(b *binder) *Function {
-		return newDateFunction(b.newTemporalText(9), calendarDate, func(_ *Call, f fields) datum { return getWeekday(sqlvalue.GetDayNumber(f)).String() })
+		return newDateFunction(b.newTemporalText(9).With(markNonASCII), calendarDate, func(_ *Call, f fields) datum { return getWeekday(sqlvalue.GetDayNumber(f)).String() })
 	}},
 	"monthname": {1, 1, func(b *binder) *Function {
-		return newDateFunction(b.newASCIIType(9), anyDate, func(_ *Call, f fields) datum {
+		return newDateFunction(b.newASCIIType(9).With(markNonASCII), anyDate, func(_ *Call, f fields) datum {
 			if f.Month == 0 {
 				return nil
 			}

@@ -91,7 +91,10 @@ func (c *Call) warnIncorrectString(name, text string) datum {
 
 // bindBaseConversion converts from base 10 to fixedBase, or between the bases in the arguments if that is 0.
 func bindBaseConversion(b *binder, fixedBase int) *Function {
-	return newStrict(b.newASCIIType(65), func(c *Call) datum {
+	if b.types[0].Kind.IsTemporal() {
+		return b.refuse("%s of a date or time", b.name)
+	}
+	return newStrict(b.newASCIIType(65).With(markNonASCII), func(c *Call) datum {
 		from, to := 10, fixedBase
 		if fixedBase == 0 {
 			from, to = int(int32(c.getInteger(1).Bits)), int(int32(c.getInteger(2).Bits))

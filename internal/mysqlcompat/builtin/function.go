@@ -30,6 +30,8 @@ type Argument struct {
 	Known *sqlvalue.Value
 	// IsComputed marks a constant that is worth evaluating only once.
 	IsComputed bool
+	// IsParameter marks a placeholder of a prepared statement.
+	IsParameter bool
 }
 
 // Function is an operator or function that is bound to its arguments. It is immutable.
@@ -173,7 +175,9 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 			text, _ := b.GetText(*argument.Known)
 			_, isConvertible = sqlvalue.Transcode(text, collation, t.Collation)
 		}
-		if !isConvertible {
+		if !isConvertible && argument.Known == nil {
+			b.Refuse("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
+		} else if !isConvertible {
 			b.FailWith(sqlvalue.NewCollationError(b.name, types))
 		}
 	}
@@ -199,6 +203,9 @@ func (b *binder) newASCIIType(length int) *sqlvalue.Type {
 	}
 	return b.getConnectionRule().NewString(length)
 }
+
+// markNonASCII is for text that MySQL does not know to be ASCII, and so does not convert to a narrower character set.
+func markNonASCII(t *sqlvalue.Type) { t.IsASCII = false }
 
 func newBinaryType(length int) *sqlvalue.Type {
 	return sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityLiteral, length)

@@ -201,7 +201,8 @@ func (c *Call) unquoteNode(n *node) string {
 
 func bindJSONValue(b *binder) *Function {
 	const length = 512
-	return newLazy(sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlvalue.CoercibilityImplicit, length), func(c *Call) datum {
+	collation, _ := catalog.LookupCollation("utf8mb4_0900_bin")
+	return newLazy(sqlvalue.NewString(collation, sqlvalue.CoercibilityLiteral, length), func(c *Call) datum {
 		if v := c.get(0); v.Type.Kind.IsText() && !v.IsNull() {
 			if _, syntaxError := c.ParseJSON(v); syntaxError != nil {
 				return c.Advise(3141, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)

@@ -127,6 +127,9 @@ func replaceNode(target *node, replacement node) {
 }
 
 func (e jsonEdit) assign(inserts, replaces bool) {
+	if replaces { // JSON_SET and JSON_REPLACE report an error in a value that they do not use.
+		e.call.get(e.valueIndex)
+	}
 	if matches := e.path.Find(e.root); len(matches) > 0 {
 		if replaces {
 			replaceNode(matches[0], e.getValue())

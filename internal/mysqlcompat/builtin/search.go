@@ -150,7 +150,7 @@ func bindField(b *binder) *Function {
 		}
 	}
 	if !slices.ContainsFunc(types, (*sqlvalue.Type).IsNumber) {
-		types = types[:1] // Strings compare in the collation of the first.
+		types = []*sqlvalue.Type{types[0].With(func(t *sqlvalue.Type) { t.Coercibility = sqlvalue.CoercibilityImplicit })} // Strings compare in the collation of the first.
 	}
 	comparison, err := b.NewComparison(b.name, append(types, types[0], types[0])...)
 	b.FailWith(err)

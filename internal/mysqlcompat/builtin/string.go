@@ -288,6 +288,9 @@ func bindQuote(b *binder) *Function {
 		if c.get(0).IsNull() {
 			return "NULL"
 		}
+		if text := c.getBytes(0); b.types[0].IsBinaryString() && sqlvalue.GetValidLength(text, resultType.Collation) < len(text) {
+			return c.Refuse("QUOTE of a binary string that is not valid text")
+		}
 		if quoted := "'" + quoteEscaper.Replace(c.getText(0)) + "'"; c.fitsPacket("quote", len(quoted)) {
 			return quoted
 		}

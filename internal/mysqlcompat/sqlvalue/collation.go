@@ -127,6 +127,8 @@ func MergeCollations(connection catalog.Collation, operation string, isCompariso
 		result, canMerge = mergeTextRules(result, getTextRule(types[i]))
 	}
 	switch {
+	case !canMerge && !isComparison && result.Coercibility == CoercibilityLiteral && result.Collation.Implementation().IsBinary():
+		return result, sqlerror.NewUnsupported("%s of strings with two binary collations", operation)
 	case !canMerge || isComparison && result.Coercibility == CoercibilityNone:
 		return result, NewCollationError(operation, types)
 	case result.Coercibility == CoercibilityNumeric:

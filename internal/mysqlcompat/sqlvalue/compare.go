@@ -114,6 +114,8 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 	}
 	count, numberCount := len(types)-counts[ClassNull], counts[ClassInteger]+counts[ClassDecimal]+counts[ClassDouble]
 	switch {
+	case counts[ClassJSON] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Coercibility == CoercibilityNone }):
+		return Comparison{Type: TypeJSON}, sqlerror.NewUnsupported("comparing JSON with a string of mixed collations")
 	case counts[ClassJSON] > 0:
 		return Comparison{Type: TypeJSON}, nil
 	case counts[ClassDateTime]+counts[ClassTime] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Kind == catalog.KindYear }):
@@ -164,18 +166,23 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 		duration, _ := c.ToTime(v)
 		return duration
 	}
-	converted, isValid := c.ToDateTimeQuietly(v)
+	converted, isValid := c.ToComparedDateTime(v)
 	if !isValid {
 		c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
+	} else {
+		c.adviseDeprecatedForm(v, true)
 	}
 	return converted
 }
 
-// ToDateTimeQuietly converts v for a comparison with a date. Input that is no date gives the zero date.
-func (c *Context) ToDateTimeQuietly(v Value) (converted DateTime, isValid bool) {
+// ToComparedDateTime converts v for a comparison with a date. Input that is no date gives the zero date.
+func (c *Context) ToComparedDateTime(v Value) (converted DateTime, isValid bool) {
 	parsed := c.readTemporal(v, false, c.GetDateRules())
 	if !parsed.isValid {
 		return 0, false
+	}
+	if parsed.problem != problemNone {
+		c.WarnTruncated("date", c.ToUTF8(v))
 	}
 	c.addToday(&parsed.Temporal)
 	return NewDateTime(parsed.Fields), true

@@ -16,6 +16,7 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	isEvery := func(predicate func(*Type) bool) bool {
 		return !slices.ContainsFunc(present, func(t *Type) bool { return !predicate(t) })
 	}
+	hasKind := func(kind catalog.Kind) bool { return !isEvery(func(t *Type) bool { return t.Kind != kind }) }
 	var length, scale int
 	for _, t := range present {
 		length, scale = max(length, t.Length), max(scale, t.Scale)
@@ -25,14 +26,16 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	switch {
 	case isSameKind && slices.Contains([]catalog.Kind{catalog.KindJSON, catalog.KindGeometry, catalog.KindYear, catalog.KindBit}, first.Kind):
 		return first.With(func(t *Type) { t.Length, t.IsColumn, t.ZeroFill = length, false, false }), nil
+	case operation == "UNION" && hasKind(catalog.KindYear) && hasKind(catalog.KindTinyInt):
+		return nil, sqlerror.NewUnsupported("UNION of a YEAR and a TINYINT")
 	case isEvery((*Type).IsNumber):
-		return mergeNumberTypes(present, scale), nil
+		return mergeNumberTypes(present, scale).With(func(t *Type) { t.IsBoolean = t.IsBoolean && len(present) == len(types) }), nil
 	case isSameKind && first.Kind.IsTemporal():
 		return NewTemporal(first.Kind, scale), nil
 	case isEvery(func(t *Type) bool { return t.Kind.IsTemporal() }):
 		return NewTemporal(catalog.KindDateTime, scale).With(func(t *Type) { t.HasMixedSources = true }), nil
 	}
-	if !isEvery(func(t *Type) bool { return t.Kind != catalog.KindBit }) {
+	if hasKind(catalog.KindBit) {
 		return nil, sqlerror.NewUnsupported("%s of a BIT and a value that is not a number", operation)
 	}
 	rule, err := MergeCollations(s.Collation, operation, false, types...)
@@ -40,9 +43,7 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 		return nil, err
 	}
 	result := rule.NewString(length)
-	if !isEvery(func(t *Type) bool {
-		return t.Kind != catalog.KindText && t.Kind != catalog.KindBlob && t.Kind != catalog.KindJSON
-	}) {
+	if hasKind(catalog.KindText) || hasKind(catalog.KindBlob) || hasKind(catalog.KindJSON) {
 		if result.Kind = catalog.KindText; rule.Collation == catalog.CollationBinary {
 			result.Kind = catalog.KindBlob
 		}
@@ -58,7 +59,8 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 		integerDigits, isBoolean = max(integerDigits, t.GetIntegerDigits()), isBoolean && t.IsBoolean
 		hasDouble, hasFloat = hasDouble || t.Kind == catalog.KindDouble, hasFloat || t.Kind == catalog.KindFloat
 		hasDecimal, hasSigned, hasUnsigned = hasDecimal || t.Kind == catalog.KindDecimal, hasSigned || !t.Unsigned, hasUnsigned || t.Unsigned
-		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.IsBoolean || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit
+		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.IsBoolean || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit ||
+			t.Kind == catalog.KindBigInt && !hasFloat // After a FLOAT, a BIGINT leaves the type as it is.
 		switch {
 		case t.Kind == catalog.KindBit:
 			kind, hasUnsignedBigInt = catalog.KindBigInt, true
@@ -85,6 +87,10 @@ func (c *Context) Coerce(v Value, target *Type) Datum {
 	switch class := target.Class(); {
 	case v.IsNull():
 		return nil
+	case class == ClassString && v.Type.IsBinaryString() && GetValidLength(v.Datum.(string), target.Collation) < len(v.Datum.(string)):
+		return c.Refuse("a binary string that is not valid %s as a branch of a text result", target.Collation.CharsetName())
+	case target.IsBinaryString() && v.Type.Kind.IsText() && !IsASCII(v.Datum.(string)) && v.Type.Collation.CharsetName() != "utf8mb4":
+		return c.Refuse("%s text as a branch of a binary result", v.Type.Collation.CharsetName())
 	case class == ClassString:
 		return c.ToString(v, target.Collation)
 	case class == ClassInteger:

@@ -195,7 +195,10 @@ func decodeBitLiteral(text string) (number uint64) {
 }
 
 // formatDigits returns a temporal value as YYYYMMDD, YYYYMMDDhhmmss or hhmmss, and its microseconds.
-func formatDigits(v Value) (whole, microseconds int64) {
+func (c *Context) formatDigits(v Value) (whole, microseconds int64) {
+	if v.Type.HasMixedSources {
+		c.Refuse("a number from a value that may be a date, a time or both")
+	}
 	if duration, isTime := v.Datum.(Time); isTime {
 		return int64(duration/time.Hour*10000 + duration/time.Minute%60*100 + duration/time.Second%60), (duration % time.Second).Microseconds()
 	}
@@ -225,12 +228,12 @@ func (c *Context) ToDouble(v Value) float64 {
 		}
 		scanned := scanNumber(c.getNumberText(v), false)
 		number, isInRange := scanned.toDouble()
-		if !isInRange || scanned.hasTrailer {
+		if (!isInRange || scanned.hasTrailer) && !v.Type.IsQuietAsDouble {
 			c.WarnTruncated("DOUBLE", c.ToUTF8(v))
 		}
 		return number
 	case DateTime, Time:
-		whole, microseconds := formatDigits(v)
+		whole, microseconds := c.formatDigits(v)
 		return float64(whole) + float64(microseconds)/1e6
 	case *JSON:
 		return c.ToDouble(c.getJSONNumber(datum, "DOUBLE"))
@@ -268,7 +271,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 		}
 		return number
 	case DateTime, Time:
-		whole, microseconds := formatDigits(v)
+		whole, microseconds := c.formatDigits(v)
 		if microseconds == 0 {
 			return decimal.NewFromInt(whole)
 		}
@@ -292,10 +295,18 @@ func (c *Context) ToInteger(v Value) Integer {
 		if math.Abs(datum) >= 1<<63 {
 			c.Refuse("a floating-point number of 2^63 or more as an integer")
 		}
+		if v.Type.TruncatesToInteger {
+			datum = math.Trunc(datum)
+		}
 		return NewSigned(roundDouble(datum))
 	case Decimal:
+		if v.Type.TruncatesToInteger {
+			datum = datum.Truncate(0)
+		}
 		result, isInRange := RoundToInteger(datum, v.Type.Unsigned)
-		if !isInRange {
+		if !isInRange && !v.Type.IsColumn && !v.Type.Unsigned && datum.Sign() > 0 && FitsDecimal(datum, 20) {
+			c.Refuse("a computed DECIMAL of 2^63 or more as an integer")
+		} else if !isInRange {
 			c.WarnTruncated("DECIMAL", datum.String())
 		}
 		return result
@@ -306,11 +317,11 @@ func (c *Context) ToInteger(v Value) Integer {
 		return c.parseInteger(v)
 	case DateTime:
 		fields := datum.Fields()
-		rounded, _ := setFraction(fields, c.roundToSeconds(v.Type, Time(fields.Microsecond)*time.Microsecond))
-		whole, _ := formatDigits(Value{v.Type, NewDateTime(rounded)})
+		rounded, _ := setFraction(fields, c.roundToSeconds(v.Type, GetTimeOfDay(fields))-GetTimeOfDay(fields).Truncate(time.Second))
+		whole, _ := c.formatDigits(Value{v.Type, NewDateTime(rounded)})
 		return NewSigned(whole)
 	case Time:
-		whole, _ := formatDigits(Value{v.Type, c.roundToSeconds(v.Type, datum)})
+		whole, _ := c.formatDigits(Value{v.Type, c.roundToSeconds(v.Type, datum)})
 		return NewSigned(whole)
 	case *JSON:
 		return c.ToInteger(c.getJSONNumber(datum, "INTEGER"))
@@ -319,12 +330,14 @@ func (c *Context) ToInteger(v Value) Integer {
 	}
 }
 
-// roundToSeconds ignores TIME_TRUNCATE_FRACTIONAL for a column, as MySQL does.
+// roundToSeconds ignores TIME_TRUNCATE_FRACTIONAL for a column, as MySQL does. Among its functions, some follow that
+// mode and carry into the minutes, and others round their digits as a DECIMAL.
 func (c *Context) roundToSeconds(t *Type, duration Time) Time {
-	if t.IsColumn {
-		return duration.Round(time.Second)
+	rounded := duration.Round(time.Second)
+	if !t.IsColumn && rounded.Abs() > duration.Abs() && (c.Mode.TimeTruncateFractional || rounded%time.Minute == 0) {
+		c.Refuse("rounding this computed time to an integer")
 	}
-	return c.RoundTime(duration, 0)
+	return rounded
 }
 
 func roundDouble(number float64) int64 {

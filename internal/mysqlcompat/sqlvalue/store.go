@@ -22,7 +22,8 @@ func (c *Context) Store(dst []byte, column *catalog.Column, v Value) rowcodec.Va
 	}
 	// What MySQL stores in these cases depends on how it copies the value.
 	isNumber := t.Kind.IsNumeric() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear
-	if v.Type.Kind.IsTemporal() && v.Type.IsColumn && isNumber || v.Type.Kind == catalog.KindJSON && t.Kind.IsTemporal() {
+	if v.Type.Kind.IsTemporal() && v.Type.IsColumn && isNumber || v.Type.Kind == catalog.KindJSON && t.Kind.IsTemporal() ||
+		v.Type.Kind == catalog.KindBit && (t.Kind == catalog.KindText || t.Kind == catalog.KindBlob) || v.Type.Kind == catalog.KindFloat && t.Kind.IsString() {
 		c.Refuse("storing a %s in the %s column '%s' without CAST", v.Type.Kind, t.Kind, column.Name)
 	}
 	switch kind := t.Kind; {

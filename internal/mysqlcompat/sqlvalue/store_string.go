@@ -11,6 +11,9 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
+// typeStoredDecimal shows the digits that were computed: 1/3 is stored in a string column as 0.333333333.
+var typeStoredDecimal = NewDecimal(MaxPrecision, MaxScale).With(func(t *Type) { t.ShowsOwnScale = true })
+
 func (s storer) warnTooLong() {
 	s.Warn(sqlerror.DataTooLong, "Data too long for column '%s' at row %d", s.column.Name, s.RowNumber)
 }
@@ -19,6 +22,8 @@ func (s storer) convertString(v Value) string {
 	t := &s.column.Type
 	if v.Type.Kind == catalog.KindBit {
 		v.Type = TypeUnsigned
+	} else if v.Type.Kind == catalog.KindDecimal && !v.Type.IsColumn {
+		v.Type = typeStoredDecimal
 	}
 	original, from := s.GetText(v)
 	text, isExact := Transcode(original, t.Collation, from)
@@ -40,7 +45,7 @@ func (s storer) convertString(v Value) string {
 	case invalidOffset >= 0 && CountCharacters(original[:invalidOffset], from) < t.Length:
 		s.warnIncorrect(sqlerror.IncorrectColumnValue, "string", FormatBytes(original[invalidOffset:], 6))
 	case excess == "" && invalidOffset < 0:
-	case v.Type.Class() == ClassDouble && !v.Type.IsColumn:
+	case v.Type.Class() == ClassDouble:
 		// MySQL drops digits until the number fits.
 		s.Refuse("storing a floating-point number in the shorter string column '%s'", s.column.Name)
 	case invalidOffset < 0 && t.Kind.IsText() && len(rowcodec.TrimTrailingSpaces(t.Collation, ViewBytes(excess))) == 0:

@@ -2,7 +2,6 @@ package sqlvalue
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -35,16 +34,6 @@ func (s storer) noteTemporal(v Value) {
 		s.Note(sqlerror.IncorrectValue, "Incorrect %s value: '%.128s' for column '%s' at row %d", s.getTemporalName(), s.ToUTF8(v), s.column.Name, s.RowNumber)
 	} else {
 		s.noteDataTruncated()
-	}
-}
-
-// adviseDeprecatedForm warns of valid text that has other delimiters than the standard ones.
-func (s storer) adviseDeprecatedForm(v Value, hasDate bool) {
-	text, _ := v.Datum.(string)
-	if strings.TrimSpace(text) != text || hasDate && strings.Contains(text, "  ") {
-		s.Advise(4096, "A delimiter in datetime value '%.128s' at row %d is superfluous and is deprecated. Please remove.", text, s.RowNumber)
-	} else if date, _, _ := strings.Cut(text, " "); hasDate && len(date) <= len("YYYY-MM-DD") && strings.ContainsAny(date, "/.:_,") {
-		s.Advise(4095, "A delimiter in datetime value '%.128s' at row %d is deprecated. Prefer the standard '-'.", text, s.RowNumber)
 	}
 }
 

@@ -231,6 +231,16 @@ func (c *Context) addToday(t *Temporal) {
 	}
 }
 
+// adviseDeprecatedForm warns of valid text that has other delimiters than the standard ones.
+func (c *Context) adviseDeprecatedForm(v Value, hasDate bool) {
+	text, _ := v.Datum.(string)
+	if strings.TrimSpace(text) != text || hasDate && strings.Contains(text, "  ") {
+		c.Advise(4096, "A delimiter in datetime value '%.128s' at row %d is superfluous and is deprecated. Please remove.", text, max(c.RowNumber, 1))
+	} else if date, _, _ := strings.Cut(text, " "); hasDate && len(date) <= len("YYYY-MM-DD") && strings.ContainsAny(date, "/.:_,") {
+		c.Advise(4095, "A delimiter in datetime value '%.128s' at row %d is deprecated. Prefer the standard '-'.", text, max(c.RowNumber, 1))
+	}
+}
+
 // ToDateTime converts v as the argument of a function that expects a date. Invalid input gives a
 // warning. rules add to those of sql_mode that apply to v.
 func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid bool) {
@@ -241,7 +251,10 @@ func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid
 	}
 	parsed := c.readTemporal(v, false, rules)
 	switch {
+	case parsed.problem != problemNone && v.Type.Class() == ClassDateTime && !v.Type.IsColumn && c.IsStrict:
+		c.Refuse("a computed zero date as the argument of a date function in a statement that changes data")
 	case parsed.problem == problemNone || v.Type.Class() == ClassDateTime:
+		c.adviseDeprecatedForm(v, true)
 	case !parsed.isValid:
 		c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
 	case parsed.HasTime:
@@ -256,7 +269,7 @@ func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid
 // ToTemporal converts v as the argument of a function that expects a time, but keeps a date that v has.
 func (c *Context) ToTemporal(v Value) (result Temporal, isValid bool) {
 	parsed := c.readTemporal(v, true, DateRules{AllowInvalidDates: true})
-	if parsed.problem != problemNone {
+	if parsed.problem != problemNone || !parsed.isValid && v.Type.Class() == ClassString && !v.IsNull() {
 		c.WarnTruncated("time", c.ToUTF8(v))
 	}
 	return parsed.Temporal, parsed.isValid

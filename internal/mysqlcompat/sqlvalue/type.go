@@ -79,6 +79,10 @@ type Type struct {
 	ShowsOwnScale bool
 	// HasMixedSources marks a value that stands for one of another type, from which MySQL may convert it.
 	HasMixedSources bool
+	// IsQuietAsDouble marks a string that converts to a floating-point number without a warning, as a TEXT column does.
+	IsQuietAsDouble bool
+	// TruncatesToInteger marks a result of UNIX_TIMESTAMP or CAST AS DOUBLE, which is not rounded where an integer is expected.
+	TruncatesToInteger bool
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
 }
@@ -200,7 +204,10 @@ func NewColumnType(column *catalog.Type) *Type {
 	default:
 		t = newStringColumnType(column)
 	}
-	return t.With(func(t *Type) { t.IsColumn, t.ZeroFill = true, t.ZeroFill || column.ZeroFill })
+	return t.With(func(t *Type) {
+		t.IsColumn, t.ZeroFill = true, t.ZeroFill || column.ZeroFill
+		t.IsQuietAsDouble = t.Kind == catalog.KindText || t.Kind == catalog.KindBlob
+	})
 }
 
 func newFloatColumnType(column *catalog.Type) *Type {

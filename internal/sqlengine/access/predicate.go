@@ -156,7 +156,7 @@ func (r *restriction) addComparison(ctx *sql.Context, target *conjunction, opera
 	switch {
 	case !isLeftRow && !isRightRow:
 		_ = r.addTerm(ctx, target, operator, left, right) || r.addTerm(ctx, target, operator.Swap(), right, left)
-	case len(leftRow) != len(rightRow):
+	case len(leftRow) != len(rightRow), !mysqlcompat.ComparesAlikeInRow(ctx, left, right):
 	case operator == mysqlcompat.Equal || operator == mysqlcompat.NullSafeEqual:
 		for i := range leftRow {
 			r.addComparison(ctx, target, operator, leftRow[i], rightRow[i])

@@ -14,6 +14,8 @@ import (
 const (
 	AnyMarker = "!any"
 	AllMarker = "!all"
+	// MemberMarker is the right operand of a LIKE that stands for MEMBER OF.
+	MemberMarker = "!member"
 )
 
 // TemporalMarkers maps the marker of each temporal literal to its type.
@@ -21,12 +23,14 @@ var TemporalMarkers = map[string]catalog.Kind{"!date": catalog.KindDate, "!time"
 
 // A marker keeps the keyword that it replaces in a comment, because a result column is named after the original text.
 const (
-	markerEnd = "/*$*/)"
+	markerEnd      = "/*$*/)"
+	memberOperator = "/*$*/LIKE "
 	// quoteMarker follows a word that the original text has without quotes.
 	quoteMarker = "/*$q*/"
 )
 
-var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`" + regexp.QuoteMeta(quoteMarker) + "|" + regexp.QuoteMeta(markerEnd))
+var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`" + regexp.QuoteMeta(quoteMarker) + "|" + regexp.QuoteMeta(markerEnd) +
+	"|" + regexp.QuoteMeta(memberOperator))
 
 func formatQuotedWord(word string) string { return "`" + word + "`" + quoteMarker }
 
@@ -74,6 +78,10 @@ func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token sqllex
 			marker = AllMarker
 		}
 		text.replace(token, token, formatMarkerStart(marker, token))
+		m.openDepths = append(m.openDepths, m.depth)
+	case token.Is("member") && c.Token.Is("of"):
+		last := c.Advance()
+		text.replace(token, last, memberOperator+formatMarkerStart(MemberMarker, sqllexer.Token{Text: token.Text + " " + last.Text}))
 		m.openDepths = append(m.openDepths, m.depth)
 	}
 }

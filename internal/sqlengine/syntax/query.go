@@ -25,6 +25,9 @@ var (
 	// schedulingWords are reserved modifiers that the parser lacks. They never change a result.
 	schedulingWords = []string{"low_priority", "high_priority", "delayed", "sql_small_result", "sql_big_result", "sql_buffer_result"}
 
+	// wildcardEscaper keeps the backslash of \% and \_, which the parser would drop.
+	wildcardEscaper = strings.NewReplacer(`\\`, `\\`, `\%`, `\\%`, `\_`, `\\_`)
+
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
 )
 
@@ -104,6 +107,12 @@ func (c *cursor) translateQuery(query *Query) {
 		switch markers.visit(c, &text, previous, first); {
 		case first.Kind == sqllexer.String && c.mode.NoBackslashEscapes:
 			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
+		case first.Kind == sqllexer.String && (strings.Contains(first.Text, `\%`) || strings.Contains(first.Text, `\_`)):
+			text.replace(first, first, wildcardEscaper.Replace(first.Text))
+		case first.Is("n") && c.Token.Kind == sqllexer.String && c.Token.Offset == first.EndOffset():
+			text.replace(first, first, "_utf8mb3")
+		case first.Kind == sqllexer.Bits && first.Text[0] == '0':
+			text.replace(first, first, "b'"+first.Text[2:]+"'")
 		case first.Is("?"):
 			query.ParameterCount++
 		case first.Is("."), first.Is("@"):

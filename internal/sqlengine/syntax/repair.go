@@ -23,13 +23,14 @@ const maxRepairedSize = 8 << 20
 
 var (
 	parserPositionPattern = regexp.MustCompile(`at position (\d+)(?: near '(?s:(.*))')?`)
+	soundsPattern         = regexp.MustCompile(`(?i)\bsounds\s+$`)
 	compoundUnitPattern   = regexp.MustCompile(`(?i)^(year_month|(day|hour|minute|second)_(hour|minute|second|microsecond))$`)
 
 	// completeParser knows nearly all of MySQL's grammar. It only tells valid statements from invalid ones.
 	completeParser, _ = vitessparser.New(vitessparser.Options{MySQLServerVersion: "8.4.0"}) // fails only for a malformed version
 
 	// unsupportedWords occur in valid statements that neither parser accepts.
-	unsupportedWords = []string{"sounds", "returning", "at", "array"}
+	unsupportedWords = []string{"returning", "at", "array"}
 )
 
 func parseText(text string, mode Mode) (sqlparser.Statement, error) {
@@ -105,7 +106,7 @@ func (q *Query) convertParserError(err error) error {
 	_, completeError := completeParser.ParseStrictDDL(strings.ReplaceAll(RemoveMarkers(q.Text), "?", "0"))
 	isValid := completeError == nil
 	lexer := sqllexer.NewLexer(q.Text[offset:], q.Mode.Mode)
-	if token := lexer.Next(); isValid || slices.ContainsFunc(unsupportedWords, token.Is) {
+	if token := lexer.Next(); isValid || slices.ContainsFunc(unsupportedWords, token.Is) || soundsPattern.MatchString(q.Text[:offset]) {
 		return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[offset:])
 	}
 	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
