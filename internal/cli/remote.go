@@ -36,7 +36,7 @@ func newRemoteCommand(command *cobra.Command, run func(context.Context, *remote)
 	flags.Var(&addresses, "cluster", "SQL `addresses` of the nodes, comma-separated; any live one is enough")
 	flags.StringVar(&user, "user", "root", "`account` with the SUPER privilege")
 	addPasswordFlag(command, &passwordPath)
-	flags.StringVar(&authorityPath, "tls-ca", "", "use TLS and verify the nodes with the CA certificate in this `file`")
+	flags.StringVar(&authorityPath, "tls-ca", "", "verify the nodes with the CA certificate in this `file`")
 	flags.BoolVar(&printsJSON, "json", false, "print the result as JSON")
 	requireFlags(command, "cluster")
 	if command.Args == nil {
@@ -103,7 +103,9 @@ func readPassword(path, variable string) (string, error) {
 
 func loadClientTLSConfig(authorityPath string) (*tls.Config, error) {
 	if authorityPath == "" {
-		return nil, nil
+		// Every node offers TLS, by default with a self-signed certificate. Calls carry passwords and data,
+		// so they are encrypted even when there is nothing to verify the node with.
+		return &tls.Config{InsecureSkipVerify: true}, nil
 	}
 	content, err := os.ReadFile(authorityPath)
 	if err != nil {
