@@ -95,10 +95,15 @@ func (e *Engine) FindUnsupportedDefinitions(ctx context.Context, schema *catalog
 
 func (b definitionBinder) checkTable(table *catalog.Table) error {
 	return b.run(func() error {
-		_, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) { return b.session.compileRowExpression(b.ctx, table, text) })
+		_, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) {
+			return b.session.compileRowExpression(b.ctx, table, text)
+		})
 		return err
 	})
 }
+
+// syntaxNames are in the list of native functions, but the parser handles them, or they also are keywords before a parenthesis.
+var syntaxNames = strings.Fields("values datetime adddate subdate date_add date_sub json_table first last distance")
 
 // checkObject binds a view. A stored program binds only while it runs, so its syntax and the names of its functions are checked.
 func (b definitionBinder) checkObject(object *catalog.Object) error {
@@ -116,7 +121,7 @@ func (b definitionBinder) checkObject(object *catalog.Object) error {
 			return sqlerror.NewUnsupported("temporary tables")
 		}
 		isCall := c.Token.Kind == sqllexer.Word && c.Peek().Is("(") && !slices.ContainsFunc([]string{".", "into", "call"}, c.Previous.Is)
-		if name := strings.ToLower(c.Token.Text); isCall && b.session.engine.functions[name] == nil && isNativeFunction(name) {
+		if name := strings.ToLower(c.Token.Text); isCall && !slices.Contains(syntaxNames, name) && b.session.engine.functions[name] == nil && isNativeFunction(name) {
 			return sqlerror.NewUnsupported("the function %s", name)
 		}
 	}

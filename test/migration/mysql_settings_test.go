@@ -41,6 +41,7 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 		"CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, size INT AS (LENGTH(body)), FULLTEXT (body))",
 		"CREATE TRIGGER locate BEFORE INSERT ON notes FOR EACH ROW SET NEW.body = ST_ASTEXT(POINT(1, 2))",
 		"CREATE TRIGGER mirror AFTER DELETE ON notes FOR EACH ROW DELETE IGNORE FROM shapes WHERE id <=> ABS(OLD.id)",
+		"CREATE PROCEDURE remind(day DATETIME(3)) INSERT INTO notes (id, body) VALUES (1, DATE_ADD(day, INTERVAL 1 DAY))",
 		"CREATE VIEW matches AS SELECT id FROM notes WHERE MATCH (body) AGAINST ('word')",
 		"CREATE VIEW sizes AS SELECT size FROM notes",
 		"CREATE PROCEDURE stage() CREATE TEMPORARY TABLE staged (id INT)")
@@ -48,7 +49,7 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 	for _, name := range []string{"TABLE `shop`.`shapes`", "TRIGGER `shop`.`locate`", "VIEW `shop`.`matches`", "PROCEDURE `shop`.`stage`"} {
 		require.Contains(t, output, "warning: "+name+": it is copied, but the cluster refuses")
 	}
-	for _, name := range []string{"notes", "mirror", "sizes"} {
+	for _, name := range []string{"notes", "mirror", "remind", "sizes"} {
 		require.NotContains(t, output, "`"+name+"`: it is copied")
 	}
 }

@@ -54,6 +54,7 @@ type Rules struct {
 	checks []*RowExpression
 	// hasPartition is nil if every row has a partition.
 	hasPartition *RowExpression
+	indexedCasts []indexedCast
 }
 
 // NewRules compiles the expressions of table.
@@ -74,6 +75,7 @@ func NewRules(table *catalog.Table, compile func(text string) (*RowExpression, e
 	if condition := ddl.GetPartitionCondition(table); condition != "" && err == nil {
 		rules.hasPartition, err = compile(condition)
 	}
+	rules.indexedCasts = compileIndexedCasts(table, compile)
 	return rules, err
 }
 
@@ -92,6 +94,11 @@ func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
 			return err
 		} else if !isTrue {
 			return sqlerror.New(noPartition, "Table has no partition for some existing values")
+		}
+	}
+	for i := range r.indexedCasts {
+		if err := r.indexedCasts[i].checkRow(ctx, row); err != nil {
+			return err
 		}
 	}
 	for i, check := range r.checks {
