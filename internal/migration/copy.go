@@ -58,7 +58,7 @@ func (t *term) runCopy(ctx context.Context, current record) error {
 func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	options := follow.Options{
 		Source: current.Source, Databases: current.Databases, Evaluator: t.manager.config.Evaluator,
-		Progress: &t.streamProgress, Logger: t.logger,
+		MemoryBudget: t.manager.config.MemoryBudget, Progress: &t.streamProgress, Logger: t.logger,
 	}
 	t.getLoadStatus(t.machine.State()) // The first reading starts the measurement of the rate.
 	err := load.Run(ctx, t.epoch, load.Options{

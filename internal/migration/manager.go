@@ -20,6 +20,8 @@ type Config struct {
 	Definitions preflight.DefinitionChecker
 	// DataDirectory is the node's directory. The preflight checks its free space.
 	DataDirectory string
+	// MemoryBudget is the node's, in bytes.
+	MemoryBudget int64
 	// SQLAddress is where the old source reaches this node for the reverse stream, with TLS if SQLUsesTLS.
 	SQLAddress string
 	SQLUsesTLS bool

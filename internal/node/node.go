@@ -166,7 +166,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 	})
 	n.migration = migration.NewManager(migration.Config{
 		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,
-		SQLAddress: n.Consensus.SQLAddress, SQLUsesTLS: n.ClientTLS != nil, Logger: n.Logger,
+		SQLAddress: n.Consensus.SQLAddress, MemoryBudget: n.MemoryBudget, Logger: n.Logger,
 	})
 	adminServer, err := n.newAdminServer()
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,29 @@ func TestLeaderCrashResumesFromCommittedGTIDSet(t *testing.T) {
 	k.StartNodes()
 	k.requireCaughtUp()
 	require.Equal(t, "500", queryValue(t, successor, "SELECT entry_count FROM totals"))
+}
+
+// The backlog fills several batches, which travel as files and change the same rows and index entries.
+func TestBacklogSurvivesLeaderCrash(t *testing.T) {
+	k := newUpstreamTakeover(t, 3)
+	k.execute("CREATE TABLE wide (id INT AUTO_INCREMENT PRIMARY KEY, version INT NOT NULL, payload TEXT, KEY (version))")
+	k.follow()
+	k.RunCLI("migrate", "pause")
+	var crashPoint string
+	for round := range 120 {
+		k.execute("BEGIN", "INSERT INTO wide (version, payload) VALUES "+strings.Repeat("(0, REPEAT('x', 20000)), ", 24)+"(0, '')",
+			"UPDATE wide SET version = version + 1 WHERE id <= 10", fmt.Sprintf("DELETE FROM wide WHERE id = %d", 11+round*3), "COMMIT")
+		if round == 100 {
+			crashPoint = "follow-resolved-" + getLastGTID(t, k.source).String()
+		}
+	}
+	leader := k.Leader()
+	k.armFailpoint(crashPoint, "")
+	k.RunCLI("migrate", "resume")
+	k.waitForFailpoint(crashPoint)
+	clustertest.Restart(t, leader)
+	k.requireCaughtUp()
+	k.RunCLI("migrate", "verify")
 }
 
 // P5

@@ -13,14 +13,22 @@ import (
 )
 
 const (
-	// Batches grow to targetBatchSize only during a backlog, and travel as files from minFileBatchSize on.
-	targetBatchSize          = 16 << 20
+	// Batches grow only during a backlog, and travel as files from minFileBatchSize on.
 	minFileBatchSize         = 4 << 20
+	minBatchSize             = 1 << 20
+	maxBatchSize             = 16 << 20
 	maxBatchTransactionCount = 100_000
-	maxInFlightBatchCount    = 4
+	maxInFlightBatchCount    = 6
 	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
-	maxRetainedBatchCount = 12
+	maxRetainedBatchCount = 14
 )
+
+// getTargetBatchSize keeps the pipeline within the half of the budget that storage leaves.
+func (o *Options) getTargetBatchSize() int {
+	// The pipeline holds the read-ahead, and about four copies of each batch that is open or in flight.
+	const readAheadSize, batchCopyCount = 96 << 20, 4 * (maxInFlightBatchCount + 1)
+	return int(min(max((o.MemoryBudget/2-readAheadSize)/batchCopyCount, minBatchSize), maxBatchSize))
+}
 
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
 type batch struct {

@@ -160,7 +160,7 @@ func (d *decoder) convertImage(table *catalog.Table, decoded *binlog.Image, hasK
 
 // prefetchRows reads the stored rows in key order. It is an optimization: the resolver reads
 // whatever is left, and reports the error if that fails too.
-func prefetchRows(transactions []decodedTransaction, reader storage.Reader) {
+func prefetchRows(transactions []decodedTransaction, reader storage.Reader, isPending func(key []byte) bool) {
 	type lookup struct {
 		key []byte
 		row *decodedRow
@@ -168,7 +168,7 @@ func prefetchRows(transactions []decodedTransaction, reader storage.Reader) {
 	var lookups []lookup
 	for _, transaction := range transactions {
 		for index := range transaction.rows {
-			if row := &transaction.rows[index]; row.getKey() != nil {
+			if row := &transaction.rows[index]; row.getKey() != nil && !isPending(row.getKey()) {
 				lookups = append(lookups, lookup{row.getKey(), row})
 			}
 		}

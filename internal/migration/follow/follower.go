@@ -42,8 +42,10 @@ type Options struct {
 	// Filter is nil unless a load is running.
 	Filter    Filter
 	Evaluator schemachange.Evaluator
-	Progress  *Progress
-	Logger    *slog.Logger
+	// MemoryBudget is the node's, in bytes. It sizes the batches.
+	MemoryBudget int64
+	Progress     *Progress
+	Logger       *slog.Logger
 }
 
 func (o *Options) includesDatabase(name string) bool {

@@ -47,9 +47,10 @@ type overwrittenChange struct {
 // view may lack.
 type pendingRows struct {
 	// batches is in sequence order, and the last one is open.
-	batches []*batch
-	open    *batch
-	rows    map[string]pendingRow
+	batches    []*batch
+	open       *batch
+	rows       map[string]pendingRow
+	recentKeys *recentKeys
 
 	// entries has the index entries of the pending rows, and stale ones. It covers only the indexes
 	// that were searched, because most workloads search none.
@@ -62,9 +63,12 @@ type pendingRows struct {
 }
 
 // newPendingRows returns an empty set whose open batch has the given sequence number.
-func newPendingRows(sequence uint64) *pendingRows {
+func newPendingRows(sequence uint64, recent *recentKeys) *pendingRows {
 	open := &batch{sequence: sequence}
-	return &pendingRows{batches: []*batch{open}, open: open, rows: map[string]pendingRow{}, searchedIndexes: map[uint32][]*catalog.Index{}}
+	return &pendingRows{
+		batches: []*batch{open}, open: open, rows: map[string]pendingRow{}, recentKeys: recent,
+		searchedIndexes: map[uint32][]*catalog.Index{},
+	}
 }
 
 // viewAsString is safe because keys are never modified.
@@ -89,6 +93,7 @@ func (p *pendingRows) put(table *catalog.Table, key, before, after []byte) error
 		change.After = after
 	} else {
 		p.open.size += changeOverhead + len(key) + max(len(before), len(after))
+		p.recentKeys.add(key, p.open.sequence)
 		p.rows[viewAsString(key)] = pendingRow{p.open, len(p.open.changes)}
 		p.open.changes = append(p.open.changes, command.RowChange{TableID: table.ID, Key: key, Before: before, After: after})
 	}

@@ -26,6 +26,7 @@ type freshness struct {
 	generation atomic.Uint64
 	// appliedSequence is the sequence number of the last applied batch.
 	appliedSequence atomic.Uint64
+	recentKeys      recentKeys
 }
 
 // groupReader is the read stage. It starts one decoder for each group.
@@ -100,7 +101,9 @@ func (r *groupReader) dispatchGroup(ctx context.Context) {
 			view := r.epoch.Machine().View()
 			defer view.Close()
 			decodeTransactions(dispatched.transactions, &r.options, view.Catalog)
-			prefetchRows(dispatched.transactions, view.Reader)
+			prefetchRows(dispatched.transactions, view.Reader, func(key []byte) bool {
+				return r.freshness.recentKeys.isChangedAfter(key, dispatched.appliedSequence)
+			})
 		})
 	case <-ctx.Done():
 	}

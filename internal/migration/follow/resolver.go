@@ -145,7 +145,7 @@ func (r *resolver) finishTransaction(ctx context.Context, id gtid.GTID) (err err
 		return r.answerViewRequest(ctx)
 	case len(r.pending.batches) > maxRetainedBatchCount:
 		return r.resetPending(ctx)
-	case r.pending.open.size >= targetBatchSize || r.pending.open.transactionCount >= maxBatchTransactionCount:
+	case r.pending.open.size >= r.options.getTargetBatchSize() || r.pending.open.transactionCount >= maxBatchTransactionCount:
 		return r.submitOpenBatch(ctx)
 	default:
 		return nil
@@ -249,7 +249,7 @@ func (r *resolver) resetPending(ctx context.Context) error {
 }
 
 func (r *resolver) startGeneration(batchSequence uint64) {
-	r.pending = newPendingRows(batchSequence)
+	r.pending = newPendingRows(batchSequence, &r.freshness.recentKeys)
 	r.refreshView()
 	r.rows.changes, r.rows.catalog, r.rows.lastRowIDs = r.pending, r.rows.view.Catalog, map[uint32]uint64{}
 	r.rows.expressions = map[*catalog.Column]expression{}
@@ -262,9 +262,10 @@ func (r *resolver) refreshView() {
 	r.rows.view = r.epoch.Machine().View()
 }
 
-// triggerFailpoint crashes with id as the last committed transaction, after the reader has pulled
-// everything that the source has.
+// triggerFailpoint crashes with batches in flight, or else with id as the last committed transaction,
+// after the reader has pulled everything that the source has.
 func (r *resolver) triggerFailpoint(ctx context.Context, reader *groupReader, id gtid.GTID) {
+	failpoint.Trigger("follow-resolved-" + id.String())
 	name := "follow-committed-" + id.String()
 	if !failpoint.IsArmed(name) || r.drain(ctx) != nil {
 		return

@@ -85,16 +85,16 @@ func (w *Workload) generateTransaction(random *rand.Rand) []string {
 	for range 1 + random.IntN(4) {
 		body = append(body, w.generateStatement(random))
 	}
-	switch choice := random.IntN(20); {
-	case choice == 0:
+	switch random.IntN(20) {
+	case 0:
 		xid := fmt.Sprintf("'%x'", random.Uint64())
 		end := pick(random,
 			[]string{"XA PREPARE " + xid, "XA COMMIT " + xid}, []string{"XA PREPARE " + xid, "XA ROLLBACK " + xid}, []string{"XA COMMIT " + xid + " ONE PHASE"})
 		return slices.Concat(statements, []string{"XA START " + xid}, body, []string{"XA END " + xid}, end)
-	case choice == 1:
+	case 1:
 		return slices.Concat(statements, []string{"BEGIN"}, body,
 			[]string{"SAVEPOINT s", w.generateStatement(random), "ROLLBACK TO s", w.generateStatement(random), "COMMIT"})
-	case choice == 2:
+	case 2:
 		return slices.Concat(statements, []string{"BEGIN"}, body, []string{"ROLLBACK"})
 	default:
 		return slices.Concat(statements, []string{"BEGIN"}, body, []string{"COMMIT"})
