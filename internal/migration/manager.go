@@ -22,9 +22,8 @@ type Config struct {
 	DataDirectory string
 	// MemoryBudget is the node's, in bytes.
 	MemoryBudget int64
-	// SQLAddress is where the old source reaches this node for the reverse stream, with TLS if SQLUsesTLS.
+	// SQLAddress is where the old source reaches this node for the reverse stream.
 	SQLAddress string
-	SQLUsesTLS bool
 	Logger     *slog.Logger
 }
 

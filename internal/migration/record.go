@@ -68,6 +68,8 @@ type reverseStream struct {
 	Password string `json:"password"`
 	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
 	Skipped gtid.Set `json:"skipped"`
+	// Failure says why the source may lack writes whose GTIDs it has, which rules out a rollback for good.
+	Failure string `json:"failure,omitempty"`
 }
 
 func readRecord(state *statemachine.State) (record, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/migration/follow"
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/statemachine"
@@ -105,14 +106,10 @@ func (c channel) pointAt(ctx context.Context, config *Config, user, password str
 	if err != nil {
 		return err
 	}
-	encryption := "SOURCE_SSL = 0, GET_SOURCE_PUBLIC_KEY = 1"
-	if config.SQLUsesTLS {
-		encryption = "SOURCE_SSL = 1"
-	}
 	// The password comes last: an error quotes only the start of a statement.
 	return c.execute(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_CONNECT_RETRY = 1, "+
 		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
-		catalog.QuoteString(host), port, strings.Join(append(options, encryption), ", "), catalog.QuoteString(user), catalog.QuoteString(password)))
+		catalog.QuoteString(host), port, strings.Join(append(options, "SOURCE_SSL = 1"), ", "), catalog.QuoteString(user), catalog.QuoteString(password)))
 }
 
 // channelState is the state of a channel's receiver and applier.
@@ -158,6 +155,11 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 	if err := refuseClusterOnlyTables(t.machine.State()); err != nil {
 		return err
 	}
+	if rules, err := listSkipRules(ctx, conn); err != nil {
+		return err
+	} else if rules != "" {
+		return fmt.Errorf("with %s it would skip some of the cluster's writes", rules)
+	}
 	password, probe := generatePassword(), channel{conn, probeChannel}
 	if err := t.commitAccountChange(listCreateUserStatements(probeUser, password)...); err != nil {
 		return err
@@ -194,6 +196,33 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 			return err
 		}
 	}
+}
+
+// listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
+func listSkipRules(ctx context.Context, conn *source.Conn) (string, error) {
+	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(reverseChannel))
+	return strings.Join(rules, ", "), err
+}
+
+// detectSkippedWrites returns why the source may lack writes whose GTIDs it has, or "". The finding is
+// recorded, because removing the rule does not bring the writes back.
+func (t *term) detectSkippedWrites(ctx context.Context, session controlSession) (cause string, err error) {
+	rules, err := listSkipRules(ctx, session.Conn)
+	if err != nil {
+		return "", err
+	}
+	err = t.updateRecord(func(current *record, _ *command.Transaction) error {
+		if current.Reverse == nil {
+			return errSuperseded
+		}
+		if cause = current.Reverse.Failure; cause != "" || rules == "" {
+			return errNoChange
+		}
+		cause = "the source has run with " + rules + ", so it may have skipped some of the cluster's writes"
+		current.Reverse.Failure = cause
+		return nil
+	})
+	return cause, err
 }
 
 // refuseClusterOnlyTables refuses tables that were created on the cluster during the migration: the
@@ -293,10 +322,15 @@ func (t *term) measureReverseStream(ctx context.Context, session controlSession)
 	if err != nil {
 		return nil, err
 	}
-	status := &ReverseStreamStatus{Running: state.getError() == nil, LagTransactions: required.Subtract(executed).Count()}
-	if !status.Running {
-		status.Error = state.getError().Error()
+	skipCause, err := t.detectSkippedWrites(ctx, session)
+	if err != nil {
+		return nil, err
 	}
+	status := &ReverseStreamStatus{LagTransactions: required.Subtract(executed).Count(), Error: skipCause}
+	if err := state.getError(); err != nil && skipCause == "" {
+		status.Error = err.Error()
+	}
+	status.Running = status.Error == ""
 	t.reverseStatus.Store(status)
 	return status, nil
 }

@@ -48,6 +48,8 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration) error {
 	case checked.Reverse == nil:
 		return errors.New("cannot roll back: there is no reverse stream, so the source lacks the cluster's writes. " +
 			"It exists only after a cutover from MySQL without --no-reverse-stream, until `transload migrate finish`")
+	case checked.Reverse.Failure != "":
+		return errors.New("cannot roll back: " + checked.Reverse.Failure)
 	}
 	if err := t.waitForReverseStream(ctx, timeout); err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
@@ -91,7 +93,9 @@ func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
 	}
 	failpoint.Trigger("rollback-after-drain")
 	return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
-		if err != nil {
+		if updated.Reverse.Failure != "" {
+			abortRollback(updated, transaction, updated.Reverse.Failure)
+		} else if err != nil {
 			abortRollback(updated, transaction, describeError(err))
 		} else {
 			updated.Phase = PhaseRestoringSource

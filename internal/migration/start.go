@@ -138,6 +138,13 @@ func (m *Manager) Resume(ctx context.Context, request ResumeRequest) (Status, er
 }
 
 func (t *term) resume(ctx context.Context, config source.Config, modify func(*record)) error {
+	checked, err := readRecord(t.machine.State())
+	if err != nil {
+		return err
+	}
+	if err := preflight.CheckStream(ctx, config, config.Address != checked.Source.Address); err != nil {
+		return err
+	}
 	if position := t.machine.State().UpstreamGTIDSet(); !position.IsEmpty() {
 		if err := follow.CheckPosition(ctx, config, position); err != nil {
 			return err

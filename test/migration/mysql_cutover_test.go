@@ -271,3 +271,25 @@ func TestReverseStreamSparesDatabasesThatWereNotMigrated(t *testing.T) {
 	k.requireSameData()
 	require.Equal(t, "1", queryValue(t, k.source, "SELECT id FROM other.kept"))
 }
+
+// A filtered transaction still enters gtid_executed, so equal sets would prove nothing.
+func TestReplicationFilterOnTheSourceRulesOutRollback(t *testing.T) {
+	const setFilter, clearFilter = "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.entries)", "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()"
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.execute(setFilter)
+	k.requireRefusal("would skip some of the cluster's writes", "migrate", "cutover")
+	k.execute(clearFilter)
+	k.RunCLI("migrate", "cutover")
+	require.Equal(t, "YES", queryValue(t, k.source, "SELECT SSL_ALLOWED FROM performance_schema.replication_connection_configuration"))
+
+	k.execute("STOP REPLICA SQL_THREAD", setFilter, "START REPLICA")
+	k.writeEntries(k.connect(k.Nodes[0]), 1)
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.ReverseStream != nil && strings.Contains(status.ReverseStream.Error, "may have skipped")
+	})
+	k.execute("STOP REPLICA SQL_THREAD", clearFilter, "START REPLICA")
+	k.requireRefusal("may have skipped", "migrate", "rollback")
+	k.requireOnlyClusterWritable()
+}

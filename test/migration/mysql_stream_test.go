@@ -232,6 +232,11 @@ func TestSwitchToPromotedReplica(t *testing.T) {
 	primary.Kill()
 	k.source = replica.Connect(t, database)
 	k.writeEntries(k.source, 5)
+	k.execute("SET GLOBAL sync_binlog = 0")
+	k.requireRefusal("sync_binlog", "migrate", "resume", "--source", replica.FormatURL())
+	k.execute("SET GLOBAL sync_binlog = 1", "STOP REPLICA SQL_THREAD", "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.entries)")
+	k.requireRefusal("REPLICATE_IGNORE_TABLE", "migrate", "resume", "--source", replica.FormatURL())
+	k.execute("CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()", "START REPLICA SQL_THREAD")
 	k.RunCLI("migrate", "resume", "--source", replica.FormatURL())
 	k.requireCaughtUp()
 

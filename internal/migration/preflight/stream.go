@@ -1,0 +1,59 @@
+package preflight
+
+import (
+	"context"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// CheckStream returns an error unless the binlog of the source is fit for a running migration to continue
+// from. isReplacement says that the data was copied from another server, whose replica this one was.
+func CheckStream(ctx context.Context, config source.Config, isReplacement bool) error {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	c := &checker{options: Options{Source: config}, conn: conn, report: Report{SourceVersion: conn.ServerVersion()}}
+	if !c.checkVersion() {
+		return c.report.Err()
+	}
+	checks := []func(context.Context) error{c.checkVariables, c.checkBinlogFilters, c.checkReplication}
+	if isReplacement && !conn.IsTransload() {
+		checks = append(checks, c.checkSkippedChanges)
+	}
+	for _, check := range checks {
+		if err := check(ctx); err != nil {
+			return err
+		}
+	}
+	return c.report.Err()
+}
+
+func (c *checker) checkSkippedChanges(ctx context.Context) error {
+	rules, err := ListSkipRules(ctx, c.conn, "TRUE")
+	if len(rules) > 0 {
+		c.addError("replication filter", "with "+strings.Join(rules, ", ")+" the server may have recorded transactions without their changes",
+			"use another replica, or remove the rules and run `transload migrate verify` after the switch")
+	}
+	return err
+}
+
+// ListSkipRules returns the settings under which a replica records a GTID without applying its changes:
+// the global ones, and those of the channels that meet an SQL condition.
+func ListSkipRules(ctx context.Context, conn *source.Conn, channelCondition string) ([]string, error) {
+	rows, err := conn.Query(ctx, "SELECT FILTER_NAME, FILTER_RULE FROM performance_schema.replication_applier_global_filters "+
+		"UNION SELECT FILTER_NAME, FILTER_RULE FROM performance_schema.replication_applier_filters WHERE "+channelCondition)
+	if err != nil {
+		return nil, err
+	}
+	variables, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES LIKE '%\\_skip\\_errors'")
+	var rules []string
+	for _, row := range append(rows, variables...) {
+		if row[1] != "" && row[1] != "OFF" {
+			rules = append(rules, row[0]+"="+row[1])
+		}
+	}
+	return rules, err
+}
