@@ -57,6 +57,8 @@ func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, p
 			case slices.Contains(droppedRules, name):
 				a.isDropped[rule.Id] = true
 				continue
+			case name == "pushFilters":
+				rule.Apply = hideLateralConditions(rule.Apply)
 			case name == "eraseProjection":
 				rule.Apply = skipJoins(rule.Apply)
 			case name == "assignExecIndexes":
@@ -77,6 +79,38 @@ func skipJoins(apply analyzer.RuleFunc) analyzer.RuleFunc {
 			return node, transform.SameTree, nil
 		}
 		return apply(ctx, a, node, scope, selector, flags)
+	}
+}
+
+// hiddenCondition shows no columns to the analyzer.
+type hiddenCondition struct{ sql.Expression }
+
+func (hiddenCondition) Children() []sql.Expression { return nil }
+
+// hideLateralConditions keeps a rule from treating the ON clause of LEFT JOIN LATERAL as that of an inner join.
+func hideLateralConditions(apply analyzer.RuleFunc) analyzer.RuleFunc {
+	toggle := func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		join, isJoin := node.(*plan.JoinNode)
+		if !isJoin || join.Op != plan.JoinTypeLateralLeft || join.Filter == nil {
+			return node, transform.SameTree, nil
+		}
+		condition := sql.Expression(&hiddenCondition{join.Filter})
+		if hidden, isHidden := join.Filter.(*hiddenCondition); isHidden {
+			condition = hidden.Expression
+		}
+		node, err := join.WithExpressions(ctx, condition)
+		return node, transform.NewTree, err
+	}
+	return func(ctx *sql.Context, a *analyzer.Analyzer, node sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		node, _, err := transform.Node(ctx, node, toggle)
+		if err == nil {
+			node, _, err = apply(ctx, a, node, scope, selector, flags)
+		}
+		if err == nil {
+			node, _, err = transform.Node(ctx, node, toggle)
+		}
+		return node, transform.NewTree, err
 	}
 }
 

@@ -32,8 +32,8 @@ func comparesInOwnTypes(ctx *sql.Context, left, subquery sql.Expression) bool {
 
 // canUnnest reports whether the analyzer may turn EXISTS (subquery) into a join. It would move conditions past the listed
 // nodes, and it finds outer references only in WHERE. It joins with the distinct values of the columns that the
-// correlation uses, which is right only for equalities.
-func canUnnest(ctx *sql.Context, subquery *plan.Subquery) (isPlain bool) {
+// correlation uses, which is right only for equalities. Without any, it passes the outer row to views that do not expect it.
+func canUnnest(ctx *sql.Context, subquery *plan.Subquery) bool {
 	isCorrelated := func(e sql.Expression) bool { return ListColumns(ctx, e).Intersects(subquery.Correlated()) }
 	isPlainCondition := func(e sql.Expression) bool {
 		operator, left, right, _ := MatchComparison(e)
@@ -41,14 +41,14 @@ func canUnnest(ctx *sql.Context, subquery *plan.Subquery) (isPlain bool) {
 		_, isRightField := right.(*expression.GetField)
 		return !isCorrelated(e) || operator == Equal && isLeftField && isRightField && comparesInOwnTypes(ctx, left, right)
 	}
-	isPlain = true
+	isPlain, hasJoinCondition := true, false
 	transform.InspectWithOpaque(ctx, subquery.Query, func(_ *sql.Context, node sql.Node) bool {
 		switch node := node.(type) {
 		case *plan.GroupBy, *plan.Having, *plan.Window, *plan.Limit, *plan.Offset, *plan.SetOp:
 			isPlain = false
 		case *plan.Filter:
 			for _, condition := range expression.SplitConjunction(ctx, node.Expression) {
-				isPlain = isPlain && isPlainCondition(condition)
+				isPlain, hasJoinCondition = isPlain && isPlainCondition(condition), hasJoinCondition || isCorrelated(condition)
 			}
 		case *plan.JoinNode:
 			isPlain = isPlain && (node.Filter == nil || !isCorrelated(node.Filter))
@@ -57,5 +57,5 @@ func canUnnest(ctx *sql.Context, subquery *plan.Subquery) (isPlain bool) {
 		}
 		return isPlain
 	})
-	return isPlain
+	return isPlain && hasJoinCondition
 }

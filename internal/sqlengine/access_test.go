@@ -89,8 +89,8 @@ func TestIndexRangesAgreeWithFullScan(t *testing.T) {
 		for range 60 {
 			direction := pick(random, "", " DESC")
 			rest := " WHERE " + generator.generate(2) + " ORDER BY " + pick(random, "a"+direction+", b"+pick(random, "", " DESC")+", ", "b"+direction+", ", "") + "id" + direction
-			expected := client.MustExecute("SELECT id FROM t IGNORE INDEX (k)" + rest).String()
-			require.Equal(t, expected, client.MustExecute("SELECT id FROM t FORCE INDEX (k)"+rest).String(), "%s%s", definition, rest)
+			expected := client.MustExecute("SELECT id, a, b FROM t IGNORE INDEX (k)" + rest).String()
+			require.Equal(t, expected, client.MustExecute("SELECT id, a, b FROM t FORCE INDEX (k)"+rest).String(), "%s%s", definition, rest)
 			if expected != "" {
 				nonEmptyCount++
 			}

@@ -149,6 +149,15 @@ func (c *Cursor) skipHiddenEntries(ctx context.Context, isValid bool) (found boo
 // and for a locking cursor also afterward.
 func (c *Cursor) PrimaryKey() []byte { return c.primaryKey }
 
+// IndexKey returns the key of the index entry of a snapshot read, which is valid as long as PrimaryKey.
+// It returns nil for a locking cursor, whose row may be newer than the entry.
+func (c *Cursor) IndexKey() []byte {
+	if c.locking != nil {
+		return nil
+	}
+	return c.iterator.Key()
+}
+
 // Row returns the encoded row, which is valid as long as PrimaryKey. A snapshot cursor on a
 // secondary index reads the row only if Row is called.
 func (c *Cursor) Row() (row []byte, err error) {

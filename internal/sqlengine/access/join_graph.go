@@ -30,8 +30,9 @@ type joinInput struct {
 	node    sql.Node
 	columns sql.ColSet
 	// kind is inner, left outer, semi or anti. Only the latter three have conditions of their own.
-	kind       plan.JoinType
-	conditions []joinCondition
+	kind           plan.JoinType
+	conditions     []joinCondition
+	hasLateralJoin bool
 	// rowCount and scanCost describe reading the input by itself.
 	rowCount, scanCost float64
 }
@@ -130,7 +131,8 @@ func (g *joinGraph) addInput(ctx *sql.Context, node sql.Node, kind plan.JoinType
 	}
 	transform.Inspect(node, func(node sql.Node) bool {
 		derived, isDerived := node.(*plan.SubqueryAlias)
-		_, isJoin := node.(*plan.JoinNode)
+		join, isJoin := node.(*plan.JoinNode)
+		input.hasLateralJoin = input.hasLateralJoin || isJoin && join.Op.IsLateral()
 		g.isOrderFixed = g.isOrderFixed || isDerived && derived.IsLateral || isJoin && kind == plan.JoinTypeInner
 		return !isDerived
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Relative costs of joins, in rows of a scan of the primary index.
@@ -41,6 +42,10 @@ type joinStep struct {
 // loses conditions when it reorders outer joins, and knows nothing of rows per key.
 func chooseJoin(ctx *sql.Context, root sql.Node, above request) (sql.Node, bool, error) {
 	graph := newJoinGraph(ctx, root)
+	if slices.ContainsFunc(graph.inputs[1:], func(input *joinInput) bool { return input.hasLateralJoin }) {
+		// The executor of a lateral join misplaces the columns of the rows before it.
+		return nil, false, sqlerror.NewUnsupported("a LATERAL join inside the right operand of another join")
+	}
 	getState(ctx).UsedStatistics = true
 	limit, err := mysqlcompat.EvaluateCount(ctx, above.counts...)
 	for i := 0; i < len(graph.inputs) && err == nil; i++ {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/rowcodec"
 )
 
 // Relative costs, from the benchmarks in journal/sql-engine.md. The unit is one row of a scan of the primary index.
@@ -24,6 +25,8 @@ type path struct {
 	condition    conjunction
 	isReverse    bool
 	operandCount int
+	// isCovering is true if the keys of a secondary index hold every column that is read.
+	isCovering bool
 	// isFilterColumn, if not nil, marks the columns of the table's schema that the filter above needs.
 	isFilterColumn []bool
 	// isSkipped, if not nil, marks the columns that nothing evaluates, and makes the scan publish State.DirectRow.
@@ -52,6 +55,18 @@ func (p *path) newNode(ctx *sql.Context, table sql.TableNode, operands []sql.Exp
 	return plan.NewIndexedAccessForTableNode(ctx, table, plan.NewLookupBuilder(ctx, p, operands, make([]bool, len(operands))))
 }
 
+// isCoveredBy reports whether a snapshot read of a secondary index needs no rows.
+func (t *Table) isCoveredBy(index *catalog.Index) bool {
+	table := t.Definition
+	if index == table.Primary || t.Options.Shared || t.Options.Exclusive {
+		return false
+	}
+	parts := slices.Concat(rowcodec.ListDecodableParts(table, index), rowcodec.ListDecodableParts(table, table.Primary))
+	return !slices.ContainsFunc(t.positions, func(position int) bool {
+		return !slices.ContainsFunc(parts, func(part catalog.IndexPart) bool { return part.Column == position })
+	})
+}
+
 // orderColumn is one element of a requested order.
 type orderColumn struct {
 	id           sql.ColumnId
@@ -65,12 +80,13 @@ type candidate struct {
 	equalityCount          int
 	isRestricted, isUnique bool
 	givesOrder, isReverse  bool
-	isSecondary            bool
-	rowCount               float64
+	// fetchesRows is true for a secondary index that lacks some of the columns.
+	fetchesRows bool
+	rowCount    float64
 }
 
 func (c candidate) getScanCost() float64 {
-	if c.isSecondary {
+	if c.fetchesRows {
 		return c.rowCount * secondaryRowCost
 	}
 	return c.rowCount
@@ -90,7 +106,7 @@ func (r *restriction) listCandidates(order []orderColumn) []candidate {
 	primary := r.table.Definition.Primary
 	var candidates []candidate
 	for _, index := range r.table.listUsableIndexes() {
-		c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique, isSecondary: index != primary}
+		c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique, fetchesRows: index != primary && !r.table.isCoveredBy(index)}
 		for _, part := range index.Parts {
 			equality := r.findEquality(part.Column)
 			if c.isUnique = c.isUnique && equality != nil && equality.operator == "="; equality == nil {
@@ -169,9 +185,9 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 			cost = min(cost, limit*c.rowCount/matchingRowCount)
 		}
 		// A small table costs little either way, so prefer the range, which locks fewer rows.
-		if c.isSecondary {
+		if c.fetchesRows {
 			cost *= secondaryRowCost
-		} else if !c.isRestricted {
+		} else if !c.isRestricted && c.index == r.table.Definition.Primary {
 			cost += 100
 		}
 		if order != nil && !c.givesOrder {

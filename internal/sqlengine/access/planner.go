@@ -237,7 +237,8 @@ func (r tableReference) applyRestriction(ctx *sql.Context, restriction *restrict
 	if err != nil {
 		return nil, false, err
 	}
-	chosenPath := &path{index: index{table: r.table, definition: chosen.index}, isReverse: chosen.givesOrder && chosen.isReverse}
+	chosenPath := &path{index: index{table: r.table, definition: chosen.index}, isReverse: chosen.givesOrder && chosen.isReverse,
+		isCovering: r.table.isCoveredBy(chosen.index)}
 	var operands []sql.Expression
 	if chosen.isRestricted {
 		chosenPath.condition, operands = restriction.conjunction, restriction.operands

@@ -44,6 +44,8 @@ type scanIterator struct {
 	filter  sql.Expression
 	cursor  *txn.Cursor
 	cells   rowcodec.Row
+	// keyValues holds the bytes of cells if the index is covering.
+	keyValues []byte
 	// row is reused until it is returned.
 	row sql.Row
 }
@@ -104,13 +106,15 @@ func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	}
 }
 
-// readNext returns the next row of the spans, or io.EOF. It returns no encoded row if no column is needed.
+// readNext returns the next row of the spans, or io.EOF. It returns no encoded row if the keys hold the columns needed.
 func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, err error) {
 	table := s.table.Definition
 	for {
 		if s.cursor != nil {
 			if s.cursor.Next(ctx) {
-				if len(s.table.positions) > 0 {
+				if s.isCovering && s.cursor.IndexKey() != nil {
+					err = s.decodeKeys()
+				} else if len(s.table.positions) > 0 {
 					encoded, err = s.cursor.Row()
 				}
 				return s.cursor.PrimaryKey(), encoded, err
@@ -134,6 +138,18 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 			return nil, nil, err
 		}
 	}
+}
+
+func (s *scanIterator) decodeKeys() (err error) {
+	table := s.table.Definition
+	if s.cells == nil {
+		s.cells = make(rowcodec.Row, len(table.Columns))
+	}
+	s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues[:0], s.cells, table, rowcodec.ListDecodableParts(table, s.definition), s.cursor.IndexKey())
+	if err == nil {
+		s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues, s.cells, table, rowcodec.ListDecodableParts(table, table.Primary), s.cursor.PrimaryKey())
+	}
+	return err
 }
 
 func (s *scanIterator) openCursor(ctx *sql.Context, keys span) (err error) {
