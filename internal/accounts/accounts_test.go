@@ -6,8 +6,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/sqlerror"
 )
+
+var testObjects = []string{"CREATE DATABASE d", "CREATE TABLE d.t (a INT, b INT)", "CREATE PROCEDURE d.p() SELECT 1", "CREATE DATABASE d1", "CREATE TABLE d1.t (a INT)"}
+
+var testSchema = func() *catalog.Catalog {
+	schema := catalog.New()
+	for _, text := range testObjects {
+		result, err := ddl.Plan(schema, ddl.Session{}, text)
+		if err == nil {
+			schema, err = schema.Apply(result.Change)
+		}
+		if err != nil {
+			panic(err)
+		}
+	}
+	return schema
+}()
 
 // execute runs a client's statement and returns the new set and the text for the binlog.
 func execute(set *Set, actor Name, text string) (*Set, string, error) {
@@ -15,7 +33,7 @@ func execute(set *Set, actor Name, text string) (*Set, string, error) {
 	if err != nil {
 		return set, "", err
 	}
-	e, err := set.edit(statement, set.GetAccess(actor), false)
+	e, err := set.edit(statement, set.GetAccess(actor), testSchema)
 	if err != nil {
 		return set, "", err
 	}
@@ -108,6 +126,17 @@ func TestLoggedTextHasHashesInsteadOfPasswords(t *testing.T) {
 	_, _, err := execute(set, Root, "CREATE USER a IDENTIFIED BY 'secret' 'secret'")
 	require.EqualValues(t, sqlerror.ParseError, getErrorNumber(err))
 	require.NotContains(t, err.Error(), "secret")
+}
+
+func TestLoggedStatementsDoNotDependOnTheServer(t *testing.T) {
+	set := newTestSet(t, "CREATE USER u", "GRANT ALL ON *.* TO u WITH GRANT OPTION")
+	_, logged, err := execute(set, Name{"u", "%"}, "GRANT SELECT ON d.* TO CURRENT_USER(), CURRENT_USER")
+	require.NoError(t, err)
+	require.Equal(t, "GRANT SELECT ON d.* TO `u`@`%`, `u`@`%`", logged)
+	for _, text := range []string{"CREATE USER v, root@localhost", "GRANT SELECT ON d.* TO u, root", "GRANT root TO u", "RENAME USER root TO v"} {
+		_, _, err := execute(set, Root, text)
+		require.EqualValues(t, sqlerror.NotSupportedYet, getErrorNumber(err), text)
+	}
 }
 
 func TestReplicatedStatementsLeaveReservedAndAbsentAccounts(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
@@ -18,15 +19,31 @@ type editor struct {
 	replicated bool
 	// loggedText is the statement with password hashes in place of passwords. Rewrites go from left to right,
 	// and lengthChange is the sum of their differences in length.
-	loggedText   string
-	lengthChange int
-	// isLocal marks a statement that stays out of the binlog.
-	isLocal bool
+	loggedText             string
+	lengthChange           int
+	hasLoggedSpecification bool
+	// isLocal marks a statement that stays out of the binlog, and namesOrdinaryAccount one that must not.
+	isLocal, namesOrdinaryAccount bool
+	// schema has the objects that a client may grant privileges on. It is nil for a replicated statement.
+	schema *catalog.Catalog
 }
 
-func (s *Set) edit(statement *Statement, actor *Access, replicated bool) (*editor, error) {
-	e := &editor{accounts: maps.Clone(s.byName), actor: actor, replicated: replicated, loggedText: statement.text}
-	return e, statement.apply(e)
+// edit applies a client's statement, or a replicated one if schema is nil. What it accepts from a client, a MySQL
+// replica must accept too.
+func (s *Set) edit(statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
+	e := &editor{accounts: maps.Clone(s.byName), actor: actor, replicated: schema == nil, schema: schema, loggedText: statement.text}
+	if err := statement.apply(e); err != nil {
+		return nil, err
+	}
+	if e.isLocal && e.namesOrdinaryAccount && !e.replicated {
+		return nil, sqlerror.NewUnsupported("one statement on both a root or mysql.* account and another account")
+	}
+	if !e.hasLoggedSpecification {
+		for _, span := range statement.currentUserSpans {
+			e.rewriteLoggedText(span[0], span[1], actor.name.Quote())
+		}
+	}
+	return e, nil
 }
 
 // ApplyReplicated applies an account statement from a source's stream, or from its SHOW CREATE USER and SHOW GRANTS,
@@ -40,7 +57,7 @@ func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
 	if statement == nil || statement.IsQuery() || remainder != "" {
 		return nil, sqlerror.NewUnsupported("%s as an account statement", sqllexer.Redact(text, session.Mode, 100))
 	}
-	e, err := s.edit(statement, NewUnrestrictedAccess(), true)
+	e, err := s.edit(statement, NewUnrestrictedAccess(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +66,7 @@ func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
 
 // includes reports whether the statement applies to name.
 func (e *editor) includes(name Name) bool {
-	e.isLocal = e.isLocal || name.IsReserved()
+	e.isLocal, e.namesOrdinaryAccount = e.isLocal || name.IsReserved(), e.namesOrdinaryAccount || !name.IsReserved()
 	return !e.replicated || !name.IsReserved()
 }
 

@@ -1,9 +1,11 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
@@ -126,6 +128,9 @@ func (c privilegeClause) listGrants() []Grant {
 func (e *editor) checkGrantor(clause privilegeClause) error {
 	denied := sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need (at least one of) the GRANT OPTION privilege(s) for this operation")
 	for _, name := range clause.dynamic {
+		if !e.replicated && !slices.Contains(dynamicPrivilegeNames, name) {
+			return sqlerror.New(1149, "You have an error in your SQL syntax; %s is not a privilege", name)
+		}
 		if !slices.ContainsFunc(e.actor.holders, func(holder *Account) bool { return holder.canGrantDynamic(name) }) {
 			return denied
 		}
@@ -150,6 +155,33 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// checkObjectExists refuses a grant on a table, column or routine that does not exist, unless it includes CREATE.
+func (e *editor) checkObjectExists(clause privilegeClause) error {
+	object := clause.object
+	switch {
+	case e.replicated:
+	case strings.EqualFold(object.Database, "information_schema"):
+		return e.actor.newDatabaseError(object.Database)
+	case object.Level == ProcedureLevel && e.schema.Object(catalog.ObjectProcedure, object.Database, object.Name) == nil,
+		object.Level == FunctionLevel && e.schema.Object(catalog.ObjectFunction, object.Database, object.Name) == nil:
+		return sqlerror.New(1305, "%s %s does not exist", strings.ToUpper(string(object.Level)), object.Name)
+	case object.Level != TableLevel, object.Database == "mysql" && object.Name == "user" && len(clause.columns) == 0:
+	case e.schema.Table(object.Database, object.Name) != nil:
+		for column := range clause.columns {
+			if e.schema.Table(object.Database, object.Name).FindColumn(column) < 0 {
+				return sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", column, object.Name)
+			}
+		}
+	case e.schema.Object(catalog.ObjectView, object.Database, object.Name) != nil:
+		if len(clause.columns) > 0 {
+			return sqlerror.NewUnsupported("column privileges on a view")
+		}
+	case clause.static&Create == 0 || len(clause.columns) > 0:
+		return sqlerror.New(sqlerror.NoSuchTable, "Table '%s.%s' doesn't exist", object.Database, object.Name)
 	}
 	return nil
 }
@@ -190,7 +222,7 @@ func (p *parser) parseGrant() {
 		p.refuse("GRANT ... AS")
 	}
 	p.statement.apply = func(e *editor) error {
-		err := e.checkGrantor(clause)
+		err := cmp.Or(e.checkGrantor(clause), e.checkObjectExists(clause))
 		for index := 0; index < len(names) && err == nil; index++ {
 			err = e.update(names[index], sqlerror.New(1410, "You are not allowed to create a user with GRANT"), func(account *Account) error {
 				account.grant(clause, grantOption)
@@ -214,91 +246,9 @@ func (a *Account) grant(clause privilegeClause, grantOption bool) {
 	}
 }
 
-func (p *parser) parseRevoke() {
-	ifExists := p.Accept("IF", "EXISTS")
-	var authorize func(*editor) error
-	var revoke func(*Account) error
-	switch {
-	case p.isPrivilegeClause("FROM"):
-		clause := p.parsePrivilegeClause()
-		authorize = func(e *editor) error { return e.checkGrantor(clause) }
-		revoke = func(account *Account) error { return account.revoke(clause, ifExists) }
-	case p.Accept("ALL"):
-		p.Accept("PRIVILEGES")
-		p.Expect(",")
-		p.Expect("GRANT", "OPTION")
-		authorize = func(e *editor) error { return e.actor.CheckGlobal(CreateUser) }
-		revoke = func(account *Account) error {
-			account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
-			return nil
-		}
-	default:
-		roles := p.parseNames()
-		authorize = func(e *editor) error { return e.checkRoleAdministration(roles) }
-		revoke = func(account *Account) error {
-			account.revokeRoles(roles...)
-			return nil
-		}
-	}
-	p.Expect("FROM")
-	names := p.parseNames()
-	ignoreUnknown := p.Accept("IGNORE", "UNKNOWN", "USER")
-	p.statement.apply = func(e *editor) error {
-		err := authorize(e)
-		for index := 0; index < len(names) && err == nil; index++ {
-			var whenAbsent error
-			if !ignoreUnknown {
-				whenAbsent = newNoGrantError(names[index])
-			}
-			if err = e.checkSystemUser(names[index]); err == nil {
-				err = e.update(names[index], whenAbsent, revoke)
-			}
-		}
-		return err
-	}
-}
-
-func (a *Account) revokeRoles(roles ...Name) {
-	a.Roles = slices.DeleteFunc(a.Roles, func(grant RoleGrant) bool { return slices.Contains(roles, grant.Role) })
-	a.DefaultRoles = a.listActiveRoles()
-}
-
-func newNoGrantError(name Name) error {
-	return sqlerror.New(1141, "There is no such grant defined for user '%s' on host '%s'", name.User, name.Host)
-}
-
-func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
-	global := clause.object.Level == GlobalLevel
-	if global && a.AllDynamic && len(clause.dynamic) > 0 {
-		return sqlerror.NewUnsupported("revoking one dynamic privilege from an account that was granted ALL")
-	}
-	found := global
-	for _, grant := range slices.Clone(a.Grants) {
-		var revoked Privilege
-		if grant.Object == clause.object {
-			revoked, found = clause.static, true
-		} else if grant.Level == ColumnLevel && clause.object == (Object{Level: TableLevel, Database: grant.Database, Name: grant.Name}) {
-			revoked, found = clause.static|clause.columns[grant.Column], true
-		}
-		a.setPrivileges(grant.Object, grant.Privileges&^revoked)
-	}
-	if global && clause.all {
-		a.Dynamic, a.AllDynamic = nil, false
-	}
-	for _, name := range clause.dynamic {
-		delete(a.Dynamic, name)
-	}
-	switch {
-	case found || ifExists:
-		return nil
-	case clause.object.Level == DatabaseLevel:
-		return newNoGrantError(a.Name)
-	}
-	return sqlerror.New(1147, "There is no such grant defined for user '%s' on host '%s' on table '%s'", a.User, a.Host, clause.object.Name)
-}
-
 func (e *editor) checkRoleAdministration(roles []Name) error {
 	for _, role := range roles {
+		e.includes(role)
 		if err := e.checkSystemUser(role); err != nil {
 			return err
 		}
@@ -322,6 +272,9 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 			return newUnknownRoleError(role)
 		}
 		for _, name := range names {
+			if slices.ContainsFunc((&Set{byName: e.accounts}).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
+				return sqlerror.New(4027, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
+			}
 			if err := e.update(name, newUnknownRoleError(name), func(account *Account) error {
 				if position := account.findRole(role); position >= 0 {
 					account.Roles[position].AdminOption = account.Roles[position].AdminOption || adminOption

@@ -17,6 +17,10 @@ var comparedStatements = []string{
 	"GRANT CONNECTION_ADMIN ON *.* TO u WITH GRANT OPTION", "GRANT ALL ON `d\\_%`.* TO u WITH GRANT OPTION", "GRANT RELOAD ON d.* TO u",
 	"GRANT SELECT (b, a), UPDATE (a), DELETE ON d.t TO u", "GRANT EXECUTE ON d.t TO u", "GRANT BACKUP_ADMIN ON d.* TO u",
 	"GRANT EXECUTE ON PROCEDURE d.p TO u", "GRANT SELECT ON d.* TO absent", "GRANT SELECT ON t TO u", "GRANT r TO u", "GRANT s TO u WITH ADMIN OPTION",
+	"GRANT SELECT ON d.absent TO u", "GRANT CREATE ON d.absent TO u", "GRANT SELECT (absent) ON d.t TO u", "GRANT CREATE, SELECT (a) ON d.other TO u",
+	"GRANT EXECUTE ON FUNCTION d.p TO u", "GRANT NO_SUCH_PRIVILEGE ON *.* TO u", "GRANT u TO r", "GRANT r TO r", "REVOKE absent FROM u", "REVOKE r FROM n@'10.%'",
+	"REVOKE SELECT (b) ON d1.t FROM u", "REVOKE EXECUTE ON PROCEDURE d.p FROM n@'10.%'", "REVOKE INSERT (b) ON d.t FROM u", "GRANT SELECT ON information_schema.* TO u",
+	"REVOKE INSERT (a) ON d.t FROM u", "REVOKE INSERT ON d.t FROM u", "REVOKE DELETE ON `d\\_%`.* FROM u", "REVOKE DELETE ON `d\\_%`.* FROM u", "REVOKE ALTER ROUTINE ON PROCEDURE d.p FROM u",
 	"GRANT absent TO u", "SET DEFAULT ROLE r TO u", "SET DEFAULT ROLE r TO n@'10.%'", "REVOKE UPDATE (a) ON d.t FROM u", "REVOKE SELECT ON d.t FROM u",
 	"REVOKE SELECT ON e.* FROM u", "REVOKE IF EXISTS SELECT ON e.* FROM u", "REVOKE SELECT ON d.t FROM n@'10.%'", "REVOKE INSERT, ROLE_ADMIN ON *.* FROM u",
 	"REVOKE GRANT OPTION ON `d\\_%`.* FROM u", "RENAME USER s TO s2", "CREATE USER x", "RENAME USER x TO y", "RENAME USER x TO z", "RENAME USER y TO u", "DROP ROLE s", "DROP USER absent, u",
@@ -38,7 +42,7 @@ func TestAccountStatementsMatchMySQL(t *testing.T) {
 		require.NoError(t, result.Err())
 		return rows
 	}
-	for _, text := range []string{"CREATE DATABASE d", "CREATE TABLE d.t (a INT, b INT)", "CREATE PROCEDURE d.p() SELECT 1"} {
+	for _, text := range testObjects {
 		query(text)
 	}
 	set, user, nativeUser := newTestSet(t), Name{"u", "%"}, Name{"n", "10.%"}

@@ -17,6 +17,8 @@ const (
 // Statement is a parsed account statement. It either changes accounts or shows them.
 type Statement struct {
 	text string
+	// currentUserSpans holds the start and end of each CURRENT_USER in text.
+	currentUserSpans [][2]int
 	// changesOwnPassword is the only kind of statement that an account with an expired password may run.
 	changesOwnPassword bool
 	apply              func(*editor) error
@@ -113,6 +115,7 @@ func (p *parser) parseName() Name {
 		if p.Accept("(") {
 			p.Expect(")")
 		}
+		p.statement.currentUserSpans = append(p.statement.currentUserSpans, [2]int{start.Offset, p.Previous.EndOffset()})
 		return p.session.Account
 	}
 	name := Name{User: p.parseIdentifierOrString(), Host: "%"}
