@@ -120,6 +120,12 @@ func (c *Cursor) ExpectKind(kinds ...Kind) string {
 	return c.Advance().Unquote(c.lexer.mode)
 }
 
+// HasVersionComment reports whether text may have a comment that a parser executes. That includes
+// MariaDB's form, which MySQL ignores.
+func HasVersionComment(text string) bool {
+	return strings.Contains(text, "/*!") || strings.Contains(text, "/*M!")
+}
+
 // GetTextSince returns the text from the position of start, an earlier copy of c, to the end of
 // Previous, without the delimiters of version comments.
 func (c *Cursor) GetTextSince(start Cursor) string {
@@ -135,7 +141,7 @@ func (c *Cursor) GetTextSince(start Cursor) string {
 			return text.String()
 		}
 		gap := c.lexer.text[token.EndOffset():start.Token.Offset]
-		if wasInVersionComment != start.lexer.inVersionComment || strings.Contains(gap, "/*!") {
+		if wasInVersionComment != start.lexer.inVersionComment || HasVersionComment(gap) {
 			gap = " "
 		}
 		text.WriteString(gap)

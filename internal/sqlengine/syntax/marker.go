@@ -27,10 +27,12 @@ const (
 	memberOperator = "/*$*/LIKE "
 	// quoteMarker follows a word that the original text has without quotes.
 	quoteMarker = "/*$q*/"
+	// separatorMarker stands between two tokens that are adjacent in the original text.
+	separatorMarker = "/*$s*/"
 )
 
 var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`" + regexp.QuoteMeta(quoteMarker) + "|" + regexp.QuoteMeta(markerEnd) +
-	"|" + regexp.QuoteMeta(memberOperator))
+	"|" + regexp.QuoteMeta(memberOperator) + "|" + regexp.QuoteMeta(separatorMarker))
 
 func formatQuotedWord(word string) string { return "`" + word + "`" + quoteMarker }
 

@@ -79,7 +79,7 @@ func ParseQuery(text string, mode Mode) (*Query, error) {
 // parseQuery translates the clauses that go-mysql-server's parser lacks, and checks the result with it.
 func (c *cursor) parseQuery() *Query {
 	query := &Query{Mode: c.mode, FirstParameter: c.parameterCount}
-	if !strings.Contains(c.text, "/*!") {
+	if !sqllexer.HasVersionComment(c.text) {
 		c.translateQuery(query)
 	} else if plain := newCursor(c.skipUntil(), c.mode); c.Err() == nil {
 		if plain.translateQuery(query); plain.Err() != nil {
@@ -120,7 +120,10 @@ func (c *cursor) translateQuery(query *Query) {
 				query.ReadsDiagnostics = query.ReadsDiagnostics || c.IsAt("warning_count", "error_count")
 				c.Advance()
 			}
-		case first.Is(":"):
+		case first.Is("-") && c.Token.Is("-") && c.Token.Offset == first.EndOffset():
+			// The parser takes -- and // as the start of a comment, whatever follows.
+			text.replace(first, first, "-"+separatorMarker)
+		case first.Is(":"), first.Is("/") && c.Token.Is("/"):
 			c.FailSyntax()
 		case first.Kind != sqllexer.Word:
 		case slices.ContainsFunc(schedulingWords, first.Is):
