@@ -51,6 +51,9 @@ type testCluster struct {
 	// acknowledged must be in every node's state, and refused in none.
 	acknowledged, refused []string
 	valueCount            int
+
+	// nodesWithLostDisks got an empty or old disk since the cluster was last whole.
+	nodesWithLostDisks []*testNode
 }
 
 type testNode struct {

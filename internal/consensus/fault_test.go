@@ -154,7 +154,8 @@ func (c *testCluster) startReaders() (stop func() (readCount int64)) {
 
 // waitUntilWhole waits until every node is a voter that has caught up. While two
 // lost disks are not replaced, a third node that reboots cannot rule out being a
-// third loss, and waits by design. The test then acts as the operator.
+// third loss, and waits by design. The test then acts as the operator, but only
+// if it took those two disks itself, so that any other wait still fails.
 func (c *testCluster) waitUntilWhole() {
 	c.t.Helper()
 	listByRole := func(role Role) []*testNode {
@@ -162,7 +163,10 @@ func (c *testCluster) waitUntilWhole() {
 	}
 	c.waitUntil("every node is a voter that has caught up", func() bool {
 		for _, node := range listByRole(RoleRecovering) {
-			if len(listByRole(RoleJoining)) == 2 && strings.Contains(node.node().Status().WaitingFor, "3 other voters to answer (2 did)") && node.node().Status().Role == RoleRecovering {
+			joining := listByRole(RoleJoining)
+			isEachLost := !slices.ContainsFunc(joining, func(other *testNode) bool { return !slices.Contains(c.nodesWithLostDisks, other) })
+			if len(joining) == 2 && isEachLost && !slices.Contains(c.nodesWithLostDisks, node) &&
+				strings.Contains(node.node().Status().WaitingFor, "3 other voters to answer (2 did)") && node.node().Status().Role == RoleRecovering {
 				node.kill()
 				node.config.TrustDisk = true
 				c.startNodes(node)
@@ -175,6 +179,7 @@ func (c *testCluster) waitUntilWhole() {
 			return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
 		})
 	})
+	c.nodesWithLostDisks = nil
 }
 
 // injectFault applies one random fault, lets it last, and undoes it.
@@ -219,7 +224,7 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 	default:
 		// Disks are lost only from a whole cluster, so that they stay a minority.
 		c.waitUntilWhole()
-		stopped = minority
+		stopped, c.nodesWithLostDisks = minority, minority
 		for _, node := range stopped {
 			node.kill()
 			node.disk, oldDisks[node] = oldDisks[node], node.copyDisk()
