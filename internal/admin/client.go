@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	leaderTimeout       = 15 * time.Second
 	leaderCheckInterval = 500 * time.Millisecond
 	retryDelay          = 50 * time.Millisecond
-
-	errorAccessDenied = 1045
 )
 
 var (
@@ -121,7 +120,7 @@ func (c *Client) WaitForLeader(ctx context.Context) (Status, error) {
 		if err == nil {
 			err = ErrNoLeader
 		}
-		if sqlclient.GetErrorNumber(err) == errorAccessDenied || time.Now().After(deadline) || poll.Sleep(ctx, retryDelay) != nil {
+		if sqlclient.GetErrorNumber(err) == sqlerror.AccessDenied || time.Now().After(deadline) || poll.Sleep(ctx, retryDelay) != nil {
 			return status, err
 		}
 	}

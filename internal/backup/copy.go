@@ -12,7 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/diskfile"
 )
 
 const parallelFileCount = 6
@@ -40,7 +43,7 @@ func Save(ctx context.Context, directory string, manifest Manifest, open func(co
 	if _, err := writeFile(directory, File{Name: manifestFileName, Size: int64(len(encoded))}, bytes.NewReader(encoded)); err != nil {
 		return manifest, err
 	}
-	return manifest, errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(filepath.Clean(directory))))
+	return manifest, errors.Join(diskfile.SyncDirectory(vfs.Default, directory), diskfile.SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(directory))))
 }
 
 // Extract verifies the backup in directory while it copies the checkpoint to checkpointDirectory.
@@ -95,7 +98,7 @@ func copyFiles(ctx context.Context, directory string, files []File, open func(co
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return diskfile.SyncDirectory(vfs.Default, directory)
 }
 
 func writeFile(directory string, file File, content io.Reader) (checksum string, err error) {
@@ -117,12 +120,4 @@ func writeFile(directory string, file File, content io.Reader) (checksum string,
 		return "", fmt.Errorf("the backup is damaged: the size or checksum of %s does not match the manifest", file.Name)
 	}
 	return checksum, output.Sync()
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

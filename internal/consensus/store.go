@@ -8,10 +8,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/logstore"
 	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/consensus/witness"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // The layout of Config.Directory.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/transload/transload/internal/diskfile"
 	"github.com/transload/transload/internal/storage"
 )
 
@@ -52,7 +53,7 @@ func (m *Machine) getGenerationPath(number int) string {
 func (m *Machine) recoverDirectory() (err error) {
 	fs := m.options.FS
 	stagingDirectory := fs.PathJoin(m.directory, stagingName)
-	if err := createDirectory(fs, m.directory); err != nil {
+	if err := diskfile.CreateDirectory(fs, m.directory); err != nil {
 		return err
 	}
 	if m.directoryLock, err = fs.Lock(fs.PathJoin(m.directory, lockName)); err != nil {
@@ -199,32 +200,9 @@ func linkDirectory(fs vfs.FS, source, destination string) error {
 		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), path); err != nil {
 			return err
 		}
-		if err := syncFile(fs, path); err != nil {
+		if err := diskfile.SyncFile(fs, path); err != nil {
 			return err
 		}
 	}
-	return storage.SyncDirectory(fs, destination)
-}
-
-// createDirectory creates directory and its missing parents durably.
-func createDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(directory); err == nil || parent == directory {
-		return nil
-	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return storage.SyncDirectory(fs, parent)
-}
-
-func syncFile(fs vfs.FS, path string) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return diskfile.SyncDirectory(fs, destination)
 }

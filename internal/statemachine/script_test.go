@@ -15,6 +15,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/diskfile"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/statemachine"
@@ -83,7 +84,7 @@ func (s *script) writeFile(t testing.TB, indexID uint32, random *rand.Rand) comm
 		require.NoError(t, writer.Set(getKey(indexID, number), []byte(path)))
 	}
 	require.NoError(t, writer.Close())
-	require.NoError(t, storage.SyncDirectory(s.fs, "/"))
+	require.NoError(t, diskfile.SyncDirectory(s.fs, "/"))
 	return command.FileReference{ID: path}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // flushCategory is the category with which Pebble creates the output files of a flush.
@@ -26,7 +28,7 @@ func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 	case fs.isMarker(name):
 		// Pebble can create the marker that names a manifest before the manifest's directory entry
 		// is synced. A power loss that kept only the marker would leave a database that cannot open.
-		err = SyncDirectory(fs.FS, fs.PathDir(name))
+		err = diskfile.SyncDirectory(fs.FS, fs.PathDir(name))
 	}
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 // Remove makes a new marker durable before it removes the old one, which Pebble does not.
 func (fs *orderingFS) Remove(name string) error {
 	if fs.isMarker(name) {
-		if err := SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+		if err := diskfile.SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
 			return err
 		}
 	}
@@ -49,15 +51,6 @@ func (fs *orderingFS) isMarker(name string) bool {
 }
 
 func (fs *orderingFS) Unwrap() vfs.FS { return fs.FS }
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
 
 // WriteMarker atomically and durably sets the value that atomicfs.ReadMarker returns. Every earlier
 // entry of directory becomes durable first.

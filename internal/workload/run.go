@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 const (
@@ -145,16 +146,11 @@ func ExecuteTransaction(ctx context.Context, pool *sql.DB, beginStatement string
 
 // ClassifyCommit returns the outcome that the result of a commit, or of an autocommit write, implies.
 func ClassifyCommit(err error) Outcome {
-	const (
-		errorLockWaitTimeout = 1205
-		errorRolledBack      = 1213
-		errorNotWritable     = 1290
-	)
 	if err == nil {
 		return Acknowledged
 	}
 	switch sqlclient.GetErrorNumber(err) {
-	case errorLockWaitTimeout, errorRolledBack, errorNotWritable:
+	case sqlerror.LockWaitTimeout, sqlerror.Deadlock, sqlerror.OptionPrevents:
 		return Refused
 	}
 	return Unknown

@@ -17,8 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/command"
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 const (
@@ -129,10 +129,10 @@ func (s *Store) Verify(reference command.FileReference) error {
 
 // Sync makes an imported file durable.
 func (s *Store) Sync(id string) error {
-	if err := diskfile.Sync(s.options.FS, s.FormatPath(id)); err != nil {
+	if err := diskfile.SyncFile(s.options.FS, s.FormatPath(id)); err != nil {
 		return err
 	}
-	return diskfile.Sync(s.options.FS, s.options.Directory)
+	return diskfile.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
 // Contains reports whether the file is stored completely.

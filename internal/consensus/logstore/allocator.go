@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 const (

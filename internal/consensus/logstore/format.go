@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // A segment is a header sector followed by batches. A batch is one write and

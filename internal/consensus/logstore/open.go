@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // Open recovers the log in options.Directory, or creates an empty one.
@@ -135,5 +135,5 @@ func (l *Log) removeUnusedFiles(names []string, lastNumber uint64) error {
 		}
 		failure = errors.Join(failure, l.options.FS.Remove(l.options.FS.PathJoin(l.options.Directory, name)))
 	}
-	return errors.Join(failure, diskfile.Sync(l.options.FS, l.options.Directory))
+	return errors.Join(failure, diskfile.SyncDirectory(l.options.FS, l.options.Directory))
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/gob"
 	"fmt"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // summary is the result of scanning a segment. That of a sealed segment is

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/consensus/delta"
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // A receiver that has most of the data stages a checkpoint of its own state, and

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/consensus/delta"
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 const (
@@ -131,7 +131,7 @@ func (r *Receiver) removeManifest() error {
 	if err := r.options.FS.Remove(r.formatPath(manifestName)); err != nil {
 		return err
 	}
-	return diskfile.Sync(r.options.FS, r.options.Directory)
+	return diskfile.SyncDirectory(r.options.FS, r.options.Directory)
 }
 
 // Download stages a snapshot of at least minimumIndex from source. It continues

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/consensus/delta"
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // Expiry is how long an interrupted transfer can be resumed.

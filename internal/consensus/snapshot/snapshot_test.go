@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/diskfile"
 	"github.com/transload/transload/internal/ports"
 	"github.com/transload/transload/internal/storage"
 )

@@ -8,7 +8,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/transload/transload/internal/consensus/diskfile"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 const (

@@ -1,5 +1,4 @@
-// Package diskfile provides the durable file operations that the consensus
-// packages share.
+// Package diskfile provides durable file operations.
 package diskfile
 
 import (
@@ -29,8 +28,8 @@ func UpdateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, castagnoli, data)
 }
 
-// Sync makes the content of a file, or the entries of a directory, durable.
-func Sync(filesystem vfs.FS, path string) error {
+// SyncFile makes the content of the file at path durable.
+func SyncFile(filesystem vfs.FS, path string) error {
 	file, err := filesystem.Open(path)
 	if err != nil {
 		return err
@@ -52,7 +51,12 @@ func CreateDirectory(filesystem vfs.FS, path string) error {
 	if err := filesystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	directory, err := filesystem.OpenDir(parent)
+	return SyncDirectory(filesystem, parent)
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(filesystem vfs.FS, path string) error {
+	directory, err := filesystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -73,7 +77,7 @@ func RenameDurably(filesystem vfs.FS, source, destination string) error {
 	if err := filesystem.Rename(source, destination); err != nil {
 		return err
 	}
-	return Sync(filesystem, filesystem.PathDir(destination))
+	return SyncDirectory(filesystem, filesystem.PathDir(destination))
 }
 
 // Write atomically and durably replaces path with payload, preceded by a
