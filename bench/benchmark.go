@@ -47,6 +47,9 @@ type benchmark struct {
 	results results
 	// root is the temporary directory of all servers.
 	root string
+	// These are nil until a measure needs them.
+	idleOrigin    *origin
+	clientTargets *clientTargets
 }
 
 func newBenchmark(s settings) (*benchmark, error) {
@@ -78,7 +81,20 @@ func newBenchmark(s settings) (*benchmark, error) {
 	return b, err
 }
 
-func (b *benchmark) close() { removeDirectory(b.root) }
+func (b *benchmark) close() {
+	b.closeSharedServers()
+	removeDirectory(b.root)
+}
+
+func (b *benchmark) closeSharedServers() {
+	if b.idleOrigin != nil {
+		b.idleOrigin.close()
+	}
+	if b.clientTargets != nil {
+		b.clientTargets.targets.close()
+	}
+	b.idleOrigin, b.clientTargets = nil, nil
+}
 
 func (b *benchmark) newDirectory() (string, error) { return os.MkdirTemp(b.root, "") }
 

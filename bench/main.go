@@ -36,25 +36,35 @@ type settings struct {
 	bufferPoolSize, redoLogCapacity string
 }
 
+// setup is the servers that consecutive measures share, because starting them takes longer than a run.
+type setup int
+
+const (
+	setupOwn setup = iota
+	setupIdleOrigin
+	setupClientTargets
+)
+
 // measure runs all its rounds and adds their results to b.results.
 type measure struct {
-	name string
-	run  func(ctx context.Context, b *benchmark) error
+	name  string
+	setup setup
+	run   func(ctx context.Context, b *benchmark) error
 }
 
 var measures = []measure{
-	{"takeover", measureTakeover},
-	{"load", measureLoad},
-	{"catch-up", measureSysbenchCatchUp},
-	{"catch-up-freight", measureFreightCatchUp},
-	{"write-only", newClientMeasure("oltp_write_only")},
-	{"read-write", newClientMeasure("oltp_read_write")},
-	{"insert", newClientMeasure("oltp_insert")},
-	{"point-read", newClientMeasure("oltp_point_select")},
-	{"latency", measureLatency},
-	{"queries", measureQueries},
-	{"verify", measureVerify},
-	{"dump-load", measureDumpLoad},
+	{"takeover", setupOwn, measureTakeover},
+	{"load", setupIdleOrigin, measureLoad},
+	{"verify", setupIdleOrigin, measureVerify},
+	{"dump-load", setupIdleOrigin, measureDumpLoad},
+	{"catch-up", setupOwn, measureSysbenchCatchUp},
+	{"catch-up-freight", setupOwn, measureFreightCatchUp},
+	{"point-read", setupClientTargets, newClientMeasure("oltp_point_select")},
+	{"latency", setupClientTargets, measureLatency},
+	{"write-only", setupClientTargets, newClientMeasure("oltp_write_only")},
+	{"read-write", setupClientTargets, newClientMeasure("oltp_read_write")},
+	{"insert", setupClientTargets, newClientMeasure("oltp_insert")},
+	{"queries", setupOwn, measureQueries},
 }
 
 func parseSettings() (settings, error) {
@@ -76,7 +86,7 @@ func parseSettings() (settings, error) {
 	pflag.IntVar(&s.tableCount, "tables", 8, "sysbench tables")
 	pflag.IntVar(&s.tableRows, "table-rows", 250_000, "rows of each sysbench table and of the table that the queries read")
 	pflag.IntVar(&s.backlog, "backlog", 100_000, "transactions to catch up on")
-	pflag.IntVar(&s.takeoverRate, "takeover-rate", 500, "transactions per second on the source during a takeover; every system must be able to follow it")
+	pflag.IntVar(&s.takeoverRate, "takeover-rate", 250, "transactions per second on the source during a takeover; every system must be able to follow it")
 	pflag.IntVar(&s.threadCount, "threads", 64, "client connections")
 	pflag.DurationVar(&s.duration, "duration", 20*time.Second, "length of a run of client traffic")
 	pflag.DurationVar(&s.runTimeout, "run-timeout", 20*time.Minute, "time after which a run fails")
@@ -106,9 +116,15 @@ func runMeasures(ctx context.Context) error {
 	defer b.close()
 	log.Printf("seed %d", s.seed)
 	var failures []error
+	previousSetup := setupOwn
 	for _, measure := range measures {
 		if slices.Contains(s.measures, measure.name) && ctx.Err() == nil {
+			if measure.setup != previousSetup {
+				b.closeSharedServers()
+			}
+			previousSetup = measure.setup
 			if err := measure.run(ctx, b); err != nil {
+				b.closeSharedServers()
 				log.Printf("%s failed", measure.name)
 				failures = append(failures, fmt.Errorf("%s: %w", measure.name, err))
 			}

@@ -19,7 +19,10 @@ type clientTargets struct {
 	rowCounts map[string]int64
 }
 
-func (b *benchmark) startClientTargets(ctx context.Context) (clientTargets, error) {
+func (b *benchmark) getClientTargets(ctx context.Context) (clientTargets, error) {
+	if b.clientTargets != nil {
+		return *b.clientTargets, nil
+	}
 	targets, err := b.startTargets(ctx, b.systems, func(ctx context.Context, t target) error {
 		endpoints, err := t.listEndpoints(ctx)
 		if err != nil {
@@ -34,6 +37,7 @@ func (b *benchmark) startClientTargets(ctx context.Context) (clientTargets, erro
 	for name := range targets {
 		c.rowCounts[name] = int64(b.tableCount * b.tableRows)
 	}
+	b.clientTargets = &c
 	return c, err
 }
 
@@ -72,8 +76,7 @@ func (b *benchmark) formatTimeOption() string {
 
 func newClientMeasure(script string) func(context.Context, *benchmark) error {
 	return func(ctx context.Context, b *benchmark) error {
-		c, err := b.startClientTargets(ctx)
-		defer c.targets.close()
+		c, err := b.getClientTargets(ctx)
 		if err != nil {
 			return err
 		}
@@ -114,8 +117,7 @@ func newClientMeasure(script string) func(context.Context, *benchmark) error {
 // that a transaction waits for a connection, so a system that cannot keep the rate shows it.
 func measureLatency(ctx context.Context, b *benchmark) error {
 	const writerCount, readerCount, writeRate, readRate = 200, 1800, "--rate=6000", "--rate=20000"
-	c, err := b.startClientTargets(ctx)
-	defer c.targets.close()
+	c, err := b.getClientTargets(ctx)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,14 @@ func (b *benchmark) startFreightOrigin(ctx context.Context) (*origin, error) {
 	})
 }
 
+// getIdleOrigin returns the shared freight source, which no measure writes to.
+func (b *benchmark) getIdleOrigin(ctx context.Context) (_ *origin, err error) {
+	if b.idleOrigin == nil {
+		b.idleOrigin, err = b.startFreightOrigin(ctx)
+	}
+	return b.idleOrigin, err
+}
+
 func (o *origin) close() {
 	o.Close()
 	removeDirectory(o.Directory)
@@ -71,11 +79,10 @@ func takeOver(ctx context.Context, t target, o *origin, database string) error {
 
 // measureLoad times the copy of an idle source until every node serves it with its indexes.
 func measureLoad(ctx context.Context, b *benchmark) error {
-	o, err := b.startFreightOrigin(ctx)
+	o, err := b.getIdleOrigin(ctx)
 	if err != nil {
 		return err
 	}
-	defer o.close()
 	return b.alternateOnNewTargets(ctx, b.systems, func(ctx context.Context, name string, t target) error {
 		startTime := time.Now()
 		if err := takeOver(ctx, t, o, workload.Database); err != nil {
@@ -99,11 +106,10 @@ func measureLoad(ctx context.Context, b *benchmark) error {
 
 // measureDumpLoad times the load of a mysqldump file. The peer reads it with the mysql client.
 func measureDumpLoad(ctx context.Context, b *benchmark) error {
-	o, err := b.startFreightOrigin(ctx)
+	o, err := b.getIdleOrigin(ctx)
 	if err != nil {
 		return err
 	}
-	defer o.close()
 	path := filepath.Join(o.Directory, "dump.sql")
 	command := newClientCommand(ctx, "mysqldump", o.Server, "--single-transaction", "--result-file="+path, "--databases", workload.Database)
 	if output, err := command.CombinedOutput(); err != nil {
@@ -127,11 +133,10 @@ func measureDumpLoad(ctx context.Context, b *benchmark) error {
 }
 
 func measureVerify(ctx context.Context, b *benchmark) error {
-	o, err := b.startFreightOrigin(ctx)
+	o, err := b.getIdleOrigin(ctx)
 	if err != nil {
 		return err
 	}
-	defer o.close()
 	systems := b.listSystemsExcept(groupPeerName)
 	targets, err := b.startTargets(ctx, systems, func(ctx context.Context, t target) error { return takeOver(ctx, t, o, workload.Database) })
 	defer targets.close()

@@ -110,6 +110,9 @@ func testAccountWithoutTheGlobalLock(f *fixture) {
 		"GRANT REPLICATION SLAVE, REPLICATION CLIENT, PROCESS, SHOW_ROUTINE ON *.* TO reader",
 		"GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, LOCK TABLES ON "+f.database+".* TO reader")
 	f.config.User, f.config.Password = "reader", "p@ss/word"
+	// init_connect applies to accounts like this one.
+	f.execute("CREATE TABLE `größe` (`é` INT PRIMARY KEY)", "SET GLOBAL init_connect = 'SET NAMES latin1'")
+	defer f.execute("SET GLOBAL init_connect = ''")
 	report, err := preflight.Run(f.ctx, preflight.Options{Source: f.config, Databases: []string{f.database}})
 	require.NoError(f.t, err)
 	require.NoError(f.t, report.Err())
@@ -144,7 +147,7 @@ func testTLS(f *fixture) {
 	authority := "&ssl-ca=" + filepath.Join(f.server.DataDirectory(), "ca.pem")
 	_, err := connect("ssl-mode=verify-identity" + authority)
 	require.ErrorContains(f.t, err, "ssl-mode=verify-ca")
-	_, err = connect("ssl-mode=verify-ca")
+	_, err = connect("ssl-mode=verify-identity")
 	require.ErrorContains(f.t, err, "certificate")
 	for _, options := range []string{"ssl-mode=required", "ssl-mode=verify-ca" + authority} {
 		cipher, err := connect(options)

@@ -130,6 +130,10 @@ func (c Config) NewTLSConfig() (*tls.Config, error) {
 	case TLSRequired:
 		config.InsecureSkipVerify = true
 	case TLSVerifyCA:
+		// With the system's roots and no check of the name, any public certificate would receive the password.
+		if config.RootCAs == nil {
+			return nil, errors.New("ssl-mode=verify-ca requires ssl-ca in the source URL")
+		}
 		config.InsecureSkipVerify = true
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}

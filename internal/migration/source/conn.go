@@ -83,7 +83,8 @@ func Connect(ctx context.Context, config Config) (*Conn, error) {
 		return nil, err
 	}
 	conn := &Conn{client: raw, isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload")}
-	if err := conn.Execute(ctx, sessionSetup); err != nil {
+	// init_connect or a server option may have overridden the character set of the handshake.
+	if err := conn.Execute(ctx, "SET NAMES utf8mb4", sessionSetup); err != nil {
 		conn.Close()
 		return nil, err
 	}
