@@ -49,7 +49,7 @@ func BenchmarkStatement(b *testing.B) {
 		{"export", "SELECT * FROM t"},
 		{"count", "SELECT COUNT(*) FROM t"},
 		{"filter", "SELECT id FROM t WHERE g = 7 AND m > 500"},
-		{"group", "SELECT g, COUNT(*), SUM(m), MAX(k) FROM t GROUP BY g"},
+		{"group", "SELECT g, COUNT(*), SUM(m), MAX(pad) FROM t GROUP BY g"},
 		{"join", "SELECT COUNT(*), SUM(b.g) FROM t a JOIN t b ON b.id = a.k"},
 		{"top", "SELECT id FROM t ORDER BY m DESC LIMIT 10"},
 		{"update", "UPDATE t SET k = k + 1 WHERE id = ?"},

@@ -23,6 +23,9 @@ func (c *Context) Load(column *catalog.Type, stored rowcodec.Value) Datum {
 	case kind.IsInteger(), kind == catalog.KindBit, kind == catalog.KindYear, kind.HasLabels():
 		return rowcodec.DecodeUint(column, stored)
 	case kind == catalog.KindDecimal:
+		if unscaled, ok := scalar.DecodeUnscaledDecimal(stored, column.Precision, column.Scale); ok {
+			return decimal.New(unscaled, int32(-column.Scale))
+		}
 		var buffer [MaxPrecision + 3]byte
 		text, err := scalar.AppendDecimalText(buffer[:0], stored, column.Precision, column.Scale)
 		c.FailWith(err)

@@ -127,6 +127,28 @@ func parseDecimalDigits(digits, text []byte, scale int) (negative, rounded bool,
 	return negative && anyDigit != 0, rounded, nil
 }
 
+// DecodeUnscaledDecimal returns a binary DECIMAL(precision, scale) times 10^scale. It reports false if that may not fit.
+func DecodeUnscaledDecimal(encoded []byte, precision, scale int) (unscaled int64, ok bool) {
+	const maxInt64Digits = 18
+	if precision < 1 || precision > maxInt64Digits || len(encoded) != GetDecimalSize(precision, scale) {
+		return 0, false
+	}
+	mask, sign, signBit := byte(0), int64(1), byte(0x80)
+	if encoded[0]&0x80 == 0 {
+		mask, sign = 0xFF, -1
+	}
+	for position := 0; position < precision; {
+		digitCount := getGroupDigitCount(position, precision, scale)
+		size := getGroupSize(digitCount)
+		var group int64
+		for _, part := range encoded[:size] {
+			group, signBit = group<<8|int64(part^mask^signBit), 0
+		}
+		unscaled, encoded, position = unscaled*int64(powersOfTen[digitCount])+group, encoded[size:], position+digitCount
+	}
+	return sign * unscaled, true
+}
+
 // AppendDecimalText appends the text of a binary DECIMAL(precision, scale), with scale fractional digits.
 func AppendDecimalText(dst, encoded []byte, precision, scale int) ([]byte, error) {
 	if precision < 1 || precision > MaxDecimalPrecision || scale < 0 || scale > precision || len(encoded) != GetDecimalSize(precision, scale) {

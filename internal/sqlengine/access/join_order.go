@@ -65,6 +65,8 @@ func chooseJoin(ctx *sql.Context, root sql.Node, above request) (sql.Node, bool,
 			best, bestCost = steps, cost
 		}
 	}
+	// A join copies the columns of its inputs.
+	above.reusesRow = true
 	node, isOrdered, err := choosePaths(ctx, addFilter(ctx, best[0].input.node, best[0].conditions), above)
 	for i := 1; i < len(best) && err == nil; i++ {
 		node, err = best[i].join(ctx, node)
@@ -238,7 +240,7 @@ func (s *joinStep) join(ctx *sql.Context, left sql.Node) (_ sql.Node, err error)
 	if s.isLookup {
 		if right, err = chooseSubqueryPaths(ctx, s.input.node); err == nil {
 			reference, _ := matchTableReference(right)
-			right, _, err = reference.applyRestriction(ctx, reference.newLookup(ctx, s.conditions), request{})
+			right, _, err = reference.applyRestriction(ctx, reference.newLookup(ctx, s.conditions), request{reusesRow: true})
 		}
 		kind = kind.AsLookup()
 	} else if right, _, err = choosePaths(ctx, s.input.node, request{}); err == nil && s.build != nil {

@@ -25,6 +25,8 @@ type path struct {
 	condition    conjunction
 	isReverse    bool
 	operandCount int
+	// reusesRow is true if the node above keeps no row beyond the next one.
+	reusesRow bool
 	// isCovering is true if the keys of a secondary index hold every column that is read.
 	isCovering bool
 	// isFilterColumn, if not nil, marks the columns of the table's schema that the filter above needs.

@@ -71,6 +71,8 @@ type request struct {
 	order []orderColumn
 	// counts are the LIMIT and OFFSET whose sum bounds the rows needed. Below a sort they are only a hint.
 	counts []sql.Expression
+	// reusesRow allows a table directly below to overwrite each row with the next.
+	reusesRow bool
 }
 
 // ChoosePaths implements mysqlcompat.AccessPlanner.
@@ -112,6 +114,7 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 		if replaced, err := chooseExtremum(ctx, node); replaced != nil || err != nil {
 			return replaced, false, err
 		}
+		below.reusesRow = true
 	case *plan.Limit:
 		if !node.CalcFoundRows {
 			below.counts = []sql.Expression{node.Limit}
@@ -124,7 +127,7 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 		below = request{order: resolveAliases(above.order, node.Projections), counts: above.counts}
 	case *plan.Filter:
 		if above.order != nil {
-			below = above
+			below = request{order: above.order, counts: above.counts}
 		}
 	}
 	children := slices.Clone(node.Children())
@@ -238,7 +241,7 @@ func (r tableReference) applyRestriction(ctx *sql.Context, restriction *restrict
 		return nil, false, err
 	}
 	chosenPath := &path{index: index{table: r.table, definition: chosen.index}, isReverse: chosen.givesOrder && chosen.isReverse,
-		isCovering: r.table.isCoveredBy(chosen.index)}
+		isCovering: r.table.isCoveredBy(chosen.index), reusesRow: above.reusesRow}
 	var operands []sql.Expression
 	if chosen.isRestricted {
 		chosenPath.condition, operands = restriction.conjunction, restriction.operands

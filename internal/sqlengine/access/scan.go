@@ -219,7 +219,7 @@ func (s *scanIterator) completeRow(primaryKey []byte) (sql.Row, error) {
 		s.cells, s.row = nil, nil
 	case s.isSkipped != nil:
 		s.state.DirectRow = s.cells
-	default:
+	case !s.reusesRow:
 		s.row = nil
 	}
 	return row, nil

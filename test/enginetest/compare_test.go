@@ -1,0 +1,244 @@
+//go:build mysql
+
+package enginetest
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlengine/sqlenginetest"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+const statementTimeout = 20 * time.Second
+
+var (
+	readPattern    = regexp.MustCompile(`(?is)^[\s(]*(select|with|show|table|values|desc|describe|call|execute|analyze)\b`)
+	changePattern  = regexp.MustCompile(`(?is)^\s*(insert|replace|update|delete)\b`)
+	orderedPattern = regexp.MustCompile(`(?is)order\s+by[^)]*$`)
+)
+
+// answer is what a server returned for a statement.
+type answer struct {
+	errorNumber  uint16
+	message      string
+	rows         []string
+	affectedRows int64
+}
+
+func (a answer) String() string {
+	if a.errorNumber != 0 {
+		return fmt.Sprintf("error %d: %.150s", a.errorNumber, a.message)
+	}
+	return fmt.Sprintf("affected %d, rows %.300q", a.affectedRows, strings.Join(a.rows, "; "))
+}
+
+// verdict classifies a pair of answers.
+type verdict string
+
+const (
+	verdictEqual verdict = "equal"
+	// verdictRefused is error 1235 where MySQL answers.
+	verdictRefused verdict = "refused with 1235"
+	// verdictOtherNumber is an error on both sides.
+	verdictOtherNumber verdict = "another error number"
+	// verdictInvalid is an answer to a statement that MySQL rejects. The suites use many extensions of go-mysql-server.
+	verdictInvalid   verdict = "rejected only by MySQL"
+	verdictTies      verdict = "same rows in another order"
+	verdictDifferent verdict = "different"
+)
+
+func compareAnswers(statement string, expected, actual answer) verdict {
+	switch {
+	case expected.errorNumber != 0 && actual.errorNumber == expected.errorNumber:
+		return verdictEqual
+	case expected.errorNumber != 0 && actual.errorNumber != 0:
+		return verdictOtherNumber
+	case expected.errorNumber != 0:
+		return verdictInvalid
+	case actual.errorNumber == sqlerror.NotSupportedYet:
+		return verdictRefused
+	case actual.errorNumber != 0, changePattern.MatchString(statement) && expected.affectedRows != actual.affectedRows,
+		!slices.Equal(slices.Sorted(slices.Values(expected.rows)), slices.Sorted(slices.Values(actual.rows))):
+		return verdictDifferent
+	case orderedPattern.MatchString(statement) && !slices.Equal(expected.rows, actual.rows):
+		return verdictTies
+	}
+	return verdictEqual
+}
+
+func askMySQL(t *testing.T, connection *sql.Conn, statement string) (result answer) {
+	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
+	defer cancel()
+	var err error
+	if readPattern.MatchString(statement) {
+		result.rows, err = readRows(ctx, connection, statement)
+	} else if outcome, execErr := connection.ExecContext(ctx, statement); execErr == nil {
+		result.affectedRows, err = outcome.RowsAffected()
+	} else {
+		err = execErr
+	}
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		return answer{errorNumber: refusal.Number, message: refusal.Message}
+	}
+	require.NoError(t, err, statement)
+	return result
+}
+
+// readRows returns the last result set.
+func readRows(ctx context.Context, connection *sql.Conn, statement string) (result []string, err error) {
+	rows, err := connection.QueryContext(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for hasResult := true; hasResult; hasResult = rows.NextResultSet() {
+		columns, _ := rows.Columns()
+		values, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
+		for i := range values {
+			targets[i] = &values[i]
+		}
+		for result = nil; rows.Next(); {
+			if err := rows.Scan(targets...); err != nil {
+				return nil, err
+			}
+			texts := make([]string, len(values))
+			for i, value := range values {
+				if texts[i] = normalizeValue(value.String); !value.Valid {
+					texts[i] = "NULL"
+				}
+			}
+			result = append(result, strings.Join(texts, ","))
+		}
+	}
+	return result, rows.Err()
+}
+
+var exponentPattern = regexp.MustCompile(`^-?[\d.]+e[-+]?\d+$`)
+
+// normalizeValue undoes the driver's own formatting of FLOAT, DOUBLE and YEAR values.
+func normalizeValue(text string) string {
+	if number, err := strconv.ParseFloat(text, 64); err == nil && exponentPattern.MatchString(text) {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	if text == "0000" {
+		return "0"
+	}
+	return text
+}
+
+func askTransload(t *testing.T, client *sqlenginetest.Client, statement string) answer {
+	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
+	defer cancel()
+	result, err := client.Run(ctx, statement)
+	if err != nil {
+		refusal, ok := sqlerror.As(err)
+		require.True(t, ok, "%s: %v has no MySQL number", statement, err)
+		return answer{errorNumber: refusal.Number, message: refusal.Message}
+	}
+	converted := answer{affectedRows: int64(result.AffectedRows)}
+	for _, row := range result.Rows {
+		texts := make([]string, len(row))
+		for i, value := range row {
+			if texts[i] = normalizeValue(string(value.Raw())); value.IsNull() {
+				texts[i] = "NULL"
+			}
+		}
+		converted.rows = append(converted.rows, strings.Join(texts, ","))
+	}
+	return converted
+}
+
+func resetMySQL(t *testing.T, server *mysqltest.Server) *sql.Conn {
+	connection, err := server.Connect(t, "").Conn(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	statements := []string{"SET foreign_key_checks = 0"}
+	for _, name := range askMySQL(t, connection, "SHOW DATABASES").rows {
+		if !slices.Contains([]string{"mysql", "sys", "information_schema", "performance_schema"}, name) {
+			statements = append(statements, "DROP DATABASE "+catalog.QuoteIdentifier(name))
+		}
+	}
+	for _, statement := range append(statements, "SET foreign_key_checks = 1, time_zone = '+00:00'", "CREATE DATABASE mydb", "USE mydb") {
+		require.Zero(t, askMySQL(t, connection, statement).errorNumber, statement)
+	}
+	return connection
+}
+
+func startMySQL(t *testing.T) *mysqltest.Server {
+	return mysqltest.Start(t, "--skip-log-bin", "--gtid-mode=OFF", "--innodb-flush-log-at-trx-commit=0", "--performance-schema=OFF", "--secure-file-priv=NULL")
+}
+
+// runScript stops when the two databases may have diverged, and counts the rest of the script as not run.
+func runScript(t *testing.T, server *mysqltest.Server, current script, counts map[string]int) {
+	connection, client := resetMySQL(t, server), sqlenginetest.Start(t).Connect(t)
+	client.MustExecute("DROP DATABASE test; CREATE DATABASE mydb; USE mydb; SET time_zone = '+00:00'")
+	for _, statement := range current.setup {
+		if askMySQL(t, connection, statement).errorNumber == 0 {
+			if actual := askTransload(t, client, statement); actual.errorNumber != 0 {
+				t.Errorf("setup %s: %s", statement, actual)
+			}
+		}
+	}
+	for i, statement := range current.statements {
+		outcome := findReason(notComparable, statement)
+		if outcome == "" {
+			expected, actual := askMySQL(t, connection, statement), askTransload(t, client, statement)
+			result := compareAnswers(statement, expected, actual)
+			if outcome = string(result); result == verdictDifferent {
+				if outcome = findReason(knownDifferences, statement); outcome == "" {
+					t.Errorf("%s\nexpected %s\nactual   %s", statement, expected, actual)
+				}
+			}
+			if result != verdictEqual {
+				t.Logf("%s | %s | %.400s | %s | %s", result, outcome, strings.Join(strings.Fields(statement), " "), expected, actual)
+			}
+			if result == verdictEqual || result == verdictOtherNumber {
+				counts[outcome]++
+				continue
+			}
+		}
+		if counts[outcome]++; !readPattern.MatchString(statement) && !strings.HasPrefix(strings.ToLower(statement), "explain") {
+			counts["not run after a skipped write"] += len(current.statements) - i - 1
+			return
+		}
+	}
+}
+
+func TestSuitesAgreeWithMySQL(t *testing.T) {
+	for name, scripts := range listSuites() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startMySQL(t)
+			counts := map[string]int{}
+			for _, current := range scripts {
+				t.Run(fmt.Sprintf("%.60s", current.name), func(t *testing.T) { runScript(t, server, current, counts) })
+			}
+			for outcome, count := range counts {
+				t.Logf("count %d %s", count, outcome)
+			}
+			require.NotZero(t, counts[string(verdictEqual)])
+		})
+	}
+}
+
+func TestComparisonDetectsDifferences(t *testing.T) {
+	rows := answer{rows: []string{"1", "2"}}
+	require.Equal(t, verdictDifferent, compareAnswers("SELECT a FROM t", rows, answer{rows: []string{"1", "3"}}))
+	require.Equal(t, verdictDifferent, compareAnswers("SELECT a FROM t", rows, answer{errorNumber: sqlerror.UnknownError}))
+	require.Equal(t, verdictDifferent, compareAnswers("DELETE FROM t", answer{affectedRows: 1}, answer{}))
+	require.Equal(t, verdictTies, compareAnswers("SELECT a FROM t ORDER BY a", rows, answer{rows: []string{"2", "1"}}))
+}
