@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/tabledigest"
@@ -188,20 +187,10 @@ func execute(ctx context.Context, endpoint sqlclient.Endpoint, statements ...str
 		return err
 	}
 	defer connection.Close()
-	for _, statement := range statements {
-		if _, err := connection.ExecContext(ctx, statement); err != nil {
-			return fmt.Errorf("%.80s on %s: %w", statement, endpoint.Address, err)
-		}
+	if err := sqlclient.Execute(ctx, connection, statements...); err != nil {
+		return fmt.Errorf("%s: %w", endpoint.Address, err)
 	}
 	return nil
-}
-
-func readGTIDSet(ctx context.Context, queryer sqlclient.Queryer) (gtid.Set, error) {
-	values, err := sqlclient.QueryColumn(ctx, queryer, "SELECT @@global.gtid_executed")
-	if err != nil {
-		return gtid.Set{}, err
-	}
-	return gtid.Parse(values[0])
 }
 
 // waitForOrigin returns once every node of t has applied what origin has executed at the call.
@@ -209,7 +198,7 @@ func waitForOrigin(ctx context.Context, t target, origin sqlclient.Endpoint) err
 	const pollInterval, pollsPerFailureCheck = 10 * time.Millisecond, 100
 	originPool := origin.Open("")
 	defer originPool.Close()
-	expected, err := readGTIDSet(ctx, originPool)
+	expected, err := sqlclient.ReadGTIDSet(ctx, originPool, "gtid_executed")
 	if err != nil {
 		return err
 	}
@@ -222,7 +211,7 @@ func waitForOrigin(ctx context.Context, t target, origin sqlclient.Endpoint) err
 		defer pool.Close()
 		for pollCount := 1; ; pollCount++ {
 			// A node that is restarting or without a leader answers with an error for a while.
-			actual, readError := readGTIDSet(ctx, pool)
+			actual, readError := sqlclient.ReadGTIDSet(ctx, pool, "gtid_executed")
 			if readError == nil && actual.ContainsSet(expected) {
 				break
 			}

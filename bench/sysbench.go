@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/testenv/sysbench"
 )
 
 const sysbenchDatabase = "sbtest"
@@ -31,22 +30,10 @@ func parseSysbenchReport(output string) (report sysbenchReport, err error) {
 	return report, err
 }
 
-// executeSysbench spreads its connections over endpoints, which are on loopback and share one account.
 func (b *benchmark) executeSysbench(ctx context.Context, endpoints []sqlclient.Endpoint, arguments ...string) (string, error) {
-	var portTexts []string
-	for _, endpoint := range endpoints {
-		_, port, _ := strings.Cut(endpoint.Address, ":")
-		portTexts = append(portTexts, port)
-	}
-	output, err := exec.CommandContext(ctx, "sysbench", slices.Concat([]string{
-		"--db-driver=mysql", "--mysql-host=127.0.0.1", "--mysql-port=" + strings.Join(portTexts, ","), "--mysql-db=" + sysbenchDatabase,
-		"--mysql-user=" + endpoints[0].User, "--mysql-password=" + endpoints[0].Password, "--percentile=99",
-		"--tables=" + strconv.Itoa(b.tableCount), "--table-size=" + strconv.Itoa(b.tableRows), fmt.Sprint("--rand-seed=", 1+rand.Int32N(1<<30)),
-	}, arguments)...).CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("sysbench %s: %w\n%s", strings.Join(arguments, " "), err, output[max(0, len(output)-2000):])
-	}
-	return string(output), nil
+	return sysbench.Run(ctx, endpoints, sysbenchDatabase, append([]string{
+		"--percentile=99", "--tables=" + strconv.Itoa(b.tableCount), "--table-size=" + strconv.Itoa(b.tableRows), fmt.Sprint("--rand-seed=", 1+rand.Int32N(1<<30)),
+	}, arguments...)...)
 }
 
 func (b *benchmark) prepareSysbench(ctx context.Context, endpoint sqlclient.Endpoint) error {

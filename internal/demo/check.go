@@ -30,7 +30,9 @@ func (d *demo) checkResult(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	upstreamSet, err := readExecutedGTIDSet(ctx, d.upstream.Endpoint)
+	upstreamPool := d.upstream.Open("")
+	defer upstreamPool.Close()
+	upstreamSet, err := sqlclient.ReadGTIDSet(ctx, upstreamPool, "gtid_executed")
 	if err != nil {
 		return err
 	}
@@ -73,14 +75,4 @@ func (d *demo) checkNode(ctx context.Context, node *localcluster.Process, histor
 		return fmt.Errorf("applied GTID set of %s: expected %s, actual %s", node.Address, upstreamSet, appliedSet)
 	}
 	return err
-}
-
-func readExecutedGTIDSet(ctx context.Context, endpoint sqlclient.Endpoint) (gtid.Set, error) {
-	pool := endpoint.Open("")
-	defer pool.Close()
-	var text string
-	if err := pool.QueryRowContext(ctx, "SELECT @@global.gtid_executed").Scan(&text); err != nil {
-		return gtid.Set{}, err
-	}
-	return gtid.Parse(text)
 }

@@ -20,14 +20,12 @@ import (
 const retention = 10 * time.Second
 
 func readGTIDSet(t *testing.T, endpoint sqlclient.Endpoint, variable string) gtid.Set {
-	var text string
-	require.NoError(t, clustertest.Connect(t, endpoint, "").QueryRow("SELECT @@global."+variable).Scan(&text))
-	set, err := gtid.Parse(text)
+	set, err := sqlclient.ReadGTIDSet(t.Context(), clustertest.Connect(t, endpoint, ""), variable)
 	require.NoError(t, err)
 	return set
 }
 
-// requireLoadOutlastsRetention is F2: the load takes more than three retention windows while the source
+// requireLoadOutlastsRetention checks a load that takes more than three retention windows while the source
 // is written and purged, and three leaders die.
 func requireLoadOutlastsRetention(t *testing.T, origin sqlclient.Endpoint) {
 	const datasetBytes, killCount = 24_000_000, 3

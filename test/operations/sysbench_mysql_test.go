@@ -5,8 +5,6 @@ package operations
 import (
 	"context"
 	"errors"
-	"net"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,15 +13,11 @@ import (
 	"github.com/transload/transload/internal/tabledigest"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
+	"github.com/transload/transload/internal/testenv/sysbench"
 )
 
 func runSysbench(ctx context.Context, endpoint sqlclient.Endpoint, arguments ...string) (string, error) {
-	host, port, _ := net.SplitHostPort(endpoint.Address)
-	output, err := exec.CommandContext(ctx, "sysbench", append([]string{
-		"--mysql-host=" + host, "--mysql-port=" + port, "--mysql-user=" + endpoint.User, "--mysql-password=" + endpoint.Password,
-		"--mysql-db=sbtest", "--tables=4", "--table-size=20000", "--threads=8",
-	}, arguments...)...).CombinedOutput()
-	return string(output), err
+	return sysbench.Run(ctx, []sqlclient.Endpoint{endpoint}, "sbtest", append([]string{"--tables=4", "--table-size=20000", "--threads=8"}, arguments...)...)
 }
 
 func TestTakeoverFromMySQLUnderSysbench(t *testing.T) {

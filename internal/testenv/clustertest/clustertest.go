@@ -133,11 +133,10 @@ func Connect(t testing.TB, endpoint sqlclient.Endpoint, database string) *sql.DB
 }
 
 // Execute runs statements in order and requires each to succeed.
-func Execute(t testing.TB, pool *sql.DB, statements ...string) {
+func Execute(t testing.TB, executor sqlclient.Executor, statements ...string) {
 	t.Helper()
 	for _, statement := range statements {
-		_, err := pool.ExecContext(NewContext(t), statement)
-		require.NoError(t, err, "%.200s", statement)
+		require.NoError(t, sqlclient.Execute(NewContext(t), executor, statement))
 	}
 }
 

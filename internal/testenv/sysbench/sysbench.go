@@ -1,0 +1,34 @@
+// Package sysbench runs the sysbench program for tests and benchmarks.
+package sysbench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+
+	"github.com/transload/transload/internal/sqlclient"
+)
+
+const errorOutputSize = 2000
+
+// Run returns the combined output of sysbench, also when it fails. The connections are spread over
+// endpoints, which must share one host and one account.
+func Run(ctx context.Context, endpoints []sqlclient.Endpoint, database string, arguments ...string) (string, error) {
+	host, ports := "", make([]string, len(endpoints))
+	for index, endpoint := range endpoints {
+		var err error
+		if host, ports[index], err = net.SplitHostPort(endpoint.Address); err != nil {
+			return "", err
+		}
+	}
+	output, err := exec.CommandContext(ctx, "sysbench", append([]string{
+		"--db-driver=mysql", "--mysql-host=" + host, "--mysql-port=" + strings.Join(ports, ","), "--mysql-db=" + database,
+		"--mysql-user=" + endpoints[0].User, "--mysql-password=" + endpoints[0].Password,
+	}, arguments...)...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("sysbench %s: %w\n%s", strings.Join(arguments, " "), err, output[max(0, len(output)-errorOutputSize):])
+	}
+	return string(output), err
+}
