@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -74,8 +75,9 @@ func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
 const StoredTableSuffix = "\x00"
 
 var (
-	expressionType = reflect.TypeFor[sqlparser.Expr]()
-	leafTypes      = []reflect.Type{
+	negationPattern = regexp.MustCompile(`(?i)^(not\b|!)`)
+	expressionType  = reflect.TypeFor[sqlparser.Expr]()
+	leafTypes       = []reflect.Type{
 		reflect.TypeFor[sqlparser.SQLVal](), reflect.TypeFor[sqlparser.ColName](), reflect.TypeFor[sqlparser.AuthInformation](),
 		reflect.TypeFor[sqlparser.TableName](), reflect.TypeFor[sqlparser.ColIdent](), reflect.TypeFor[sqlparser.AsOf](),
 	}
@@ -167,6 +169,9 @@ func (p *TreePreparer) prepareNode(node any) {
 		}
 	case *sqlparser.AliasedExpr:
 		node.InputExpression = syntax.RemoveMarkers(node.InputExpression)
+		if _, isNot := node.Expr.(*sqlparser.NotExpr); isNot && node.InputExpression != "" && !negationPattern.MatchString(node.InputExpression) {
+			node.InputExpression = "NOT " + node.InputExpression // The parser drops it from the first select item.
+		}
 		if literal := getLiteral(node.Expr); literal != nil && literal.Type == sqlparser.StrVal && len(literal.Val) > 0 && node.InputExpression != "" {
 			node.InputExpression = string(literal.Val)
 		}

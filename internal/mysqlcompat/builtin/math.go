@@ -100,7 +100,7 @@ func bindIntegerPart(b *binder, onDecimal func(sqlvalue.Decimal) sqlvalue.Decima
 	case sqlvalue.ClassDecimal:
 		resultType := sqlvalue.NewDecimal(t.GetIntegerDigits()+min(t.Scale, 1), 0)
 		if resultType.Length >= maxBigIntLength {
-			return newStrict(resultType, func(c *Call) datum { return onDecimal(c.getDecimal(0)) })
+			return newStrict(resultType, func(c *Call) datum { return onDecimal(c.getDecimal(0)).Round(0) })
 		}
 		return newStrict(sqlvalue.TypeSigned, func(c *Call) datum {
 			result, _ := sqlvalue.RoundToInteger(onDecimal(c.getDecimal(0)), false)

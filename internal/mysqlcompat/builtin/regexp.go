@@ -191,7 +191,7 @@ func bindRegexpSubstring(b *binder) *Function {
 
 func bindRegexpReplace(b *binder) *Function {
 	f := newRegexpFunction(b, 3, 5)
-	return newStrict(f.rule.NewString(maxBlobWidth), func(c *Call) datum {
+	return newStrict(f.rule.NewString(maxBlobWidth).With(markQuietAsDouble), func(c *Call) datum {
 		s := f.startSearch(c, 0)
 		if s == nil {
 			return nil

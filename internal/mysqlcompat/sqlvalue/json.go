@@ -95,12 +95,12 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 }
 
 func getBinaryFieldType(t *Type) byte {
-	switch {
-	case t.Kind == catalog.KindBit:
+	switch t.Kind {
+	case catalog.KindBit:
 		return fieldTypeBit
-	case t.Kind == catalog.KindBinary:
+	case catalog.KindBinary:
 		return fieldTypeString
-	case t.Kind == catalog.KindBlob:
+	case catalog.KindBlob:
 		return fieldTypeBlob
 	default:
 		return fieldTypeVarChar

@@ -151,7 +151,8 @@ func (s storer) convertInteger(v Value) uint64 {
 
 func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	t := &s.column.Type
-	number, isInRange, isTruncated := Decimal{}, true, false
+	var number Decimal
+	var isInRange, isTruncated bool
 	if isText(v) {
 		scanned := scanNumber(strings.TrimLeft(s.getNumberText(v), whiteSpace), false)
 		number, isInRange = scanned.toDecimal()

@@ -11,6 +11,9 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
+// maxStoredDoubleLength is the length beyond which MySQL may store a number in another notation than it shows.
+const maxStoredDoubleLength = 22
+
 // typeStoredDecimal shows the digits that were computed: 1/3 is stored in a string column as 0.333333333.
 var typeStoredDecimal = NewDecimal(MaxPrecision, MaxScale).With(func(t *Type) { t.ShowsOwnScale = true })
 
@@ -26,6 +29,9 @@ func (s storer) convertString(v Value) string {
 		v.Type = typeStoredDecimal
 	}
 	original, from := s.GetText(v)
+	if v.Type.Class() == ClassDouble && len(original) > maxStoredDoubleLength {
+		s.Refuse("storing a floating-point number of more than %d characters in the string column '%s'", maxStoredDoubleLength, s.column.Name)
+	}
 	text, isExact := Transcode(original, t.Collation, from)
 	invalidOffset := -1
 	if validLength := GetValidLength(text, t.Collation); validLength < len(text) {

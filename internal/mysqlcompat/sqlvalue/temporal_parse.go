@@ -230,7 +230,7 @@ func parseTime(text string) (result parsedTemporal) {
 	afterFirst := s.rest
 	s.rest = strings.TrimLeft(s.rest, whiteSpace)
 	var fields [3]int
-	count := 0
+	var count int
 	if len(s.rest) > 1 && len(s.rest) < len(afterFirst) && s.hasDigitAt(0) {
 		fields[0], _ = s.readNumber(math.MaxInt)
 		fields[0], count = fields[0]+first*24, 1

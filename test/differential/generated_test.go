@@ -1,0 +1,118 @@
+//go:build mysql
+
+package differential
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// generator expands the productions of grammar. A production names another symbol as {symbol}.
+type generator struct{ *rand.Rand }
+
+// expand replaces each expression symbol by one of its leaves once depth is used up.
+func (g generator) expand(symbol string, depth int) string {
+	if leaves := symbol + " leaf"; grammar[leaves] != nil {
+		if depth--; depth < 0 || g.IntN(3) == 0 {
+			symbol = leaves
+		}
+	}
+	productions, found := grammar[symbol]
+	if !found {
+		panic("the grammar has no symbol " + symbol)
+	}
+	var text strings.Builder
+	for rest := productions[g.IntN(len(productions))]; rest != ""; {
+		before, after, _ := strings.Cut(rest, "{")
+		name, remainder, _ := strings.Cut(after, "}")
+		switch text.WriteString(before); {
+		case len(before) == len(rest):
+			rest = ""
+		case name == "" || name[0] < 'a' || name[0] > 'z': // a brace of JSON text
+			text.WriteString("{")
+			rest = after
+		default:
+			text.WriteString(g.expand(name, depth))
+			rest = remainder
+		}
+	}
+	return text.String()
+}
+
+// family is one kind of generated statement.
+type family struct {
+	symbol string
+	// percent is the family's share of the statements.
+	percent int
+	// changedTable is compared after each statement, which is then rolled back.
+	changedTable string
+}
+
+var families = []family{
+	{"expression query", 42, ""}, {"prepared query", 4, ""}, {"prepared store", 2, "target"},
+	{"filter query", 10, ""}, {"join query", 7, ""}, {"aggregate query", 7, ""},
+	{"subquery query", 7, ""}, {"window query", 5, ""}, {"set query", 3, ""}, {"store statement", 8, "target"}, {"change statement", 5, "parts"},
+}
+
+// sessionSettings are used in turn.
+var sessionSettings = []string{
+	"sql_mode = DEFAULT, time_zone = '+00:00'", "sql_mode = DEFAULT, time_zone = '+05:30'", "sql_mode = 'ONLY_FULL_GROUP_BY', time_zone = '-08:00'",
+	"sql_mode = 'STRICT_TRANS_TABLES,ONLY_FULL_GROUP_BY,NO_UNSIGNED_SUBTRACTION,TIME_TRUNCATE_FRACTIONAL', time_zone = '+00:00'",
+}
+
+func TestGeneratedStatements(t *testing.T) {
+	both, total := startServers(t), &tally{}
+	t.Cleanup(func() {
+		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d known differences",
+			total.totalCount, total.refusedCount, len(total.diagnostics), total.knownCount)
+		require.LessOrEqual(t, len(total.diagnostics), total.totalCount/500)
+		require.LessOrEqual(t, total.refusedCount, total.totalCount/40)
+	})
+	for index, current := range families {
+		t.Run(current.symbol, func(t *testing.T) {
+			t.Parallel()
+			s, counts := both.openSession(t, fmt.Sprint("generated", index)), &tally{toleratesDiagnostics: true}
+			s.prepare(schemaStatements...)
+			// Only Transload has these indexes: its index lookups must agree with MySQL's scans.
+			for _, statement := range indexStatements {
+				_, err := s.transload.Execute(statement)
+				require.NoError(t, err, statement)
+			}
+			// MySQL's hash join matches a DECIMAL with any number beyond its range. Its nested loops compare exactly.
+			// Its semi joins in the condition of an outer join repeat rows.
+			_, err := s.mysql.Execute("SET optimizer_switch = 'block_nested_loop=off,semijoin=off'")
+			require.NoError(t, err)
+			g := generator{rand.New(rand.NewPCG(*seed, uint64(index)))}
+			count := (*statementCount*current.percent + 99) / 100
+			for _, settings := range sessionSettings {
+				s.prepare("SET " + settings)
+				for range (count + len(sessionSettings) - 1) / len(sessionSettings) {
+					s.compareGenerated(counts, settings, g.expand(current.symbol, 1+g.IntN(2)), current.changedTable)
+				}
+			}
+			counts.report(t)
+			total.mutex.Lock()
+			defer total.mutex.Unlock()
+			total.knownCount += counts.knownCount
+			total.diagnostics = append(total.diagnostics, counts.diagnostics...)
+			total.totalCount, total.refusedCount = total.totalCount+counts.totalCount, total.refusedCount+counts.refusedCount
+		})
+	}
+}
+
+func (s session) compareGenerated(counts *tally, settings, statement, changedTable string) {
+	if changedTable != "" {
+		s.prepare("BEGIN")
+		defer s.prepare("ROLLBACK")
+	}
+	expected, actual := s.run(statement)
+	if changedTable != "" {
+		expectedTable, actualTable := s.run("SELECT * FROM " + changedTable)
+		expected.rows, actual.rows = expectedTable.rows, actualTable.rows
+	}
+	counts.add(settings, statement, expected, actual)
+}
