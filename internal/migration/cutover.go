@@ -163,7 +163,8 @@ func (t *term) waitForLowLag(ctx context.Context) error {
 
 // runCutoverAttempt completes the attempt, or aborts it after a failure or its timeout.
 func (t *term) runCutoverAttempt(ctx context.Context, current record) error {
-	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.completeCutover(ctx, current) })
+	var freezeStart time.Time
+	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.completeCutover(ctx, current, &freezeStart) })
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
@@ -186,15 +187,18 @@ func abortCutover(current *record, transaction *command.Transaction, cause strin
 	current.Phase, current.AttemptFailure, transaction.Gate = PhaseUnfencing, cause, current.newGate(command.GateFollowing)
 }
 
-func (t *term) completeCutover(ctx context.Context, current record) error {
+// completeCutover sets freezeStart at its first try, so that the reported freeze includes retries.
+func (t *term) completeCutover(ctx context.Context, current record, freezeStart *time.Time) error {
 	session, err := t.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	failpoint.Trigger("cutover-before-fence")
-	freezeStart := time.Now()
-	if err := session.fenceSource(ctx, current.Fence); err != nil {
+	if freezeStart.IsZero() {
+		*freezeStart = time.Now()
+	}
+	if err := session.fenceSource(ctx, current.Source, current.Fence); err != nil {
 		return err
 	}
 	failpoint.Trigger("cutover-after-fence")
@@ -220,7 +224,7 @@ func (t *term) completeCutover(ctx context.Context, current record) error {
 		return enableWrites(updated, transaction, t.machine.State(), final, taken)
 	})
 	if err == nil {
-		t.freezeDuration.Store(int64(time.Since(freezeStart)))
+		t.freezeDuration.Store(int64(time.Since(*freezeStart)))
 		failpoint.Trigger("cutover-after-enable")
 	}
 	return err

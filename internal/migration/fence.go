@@ -88,14 +88,56 @@ func readFence(ctx context.Context, conn *source.Conn) (fence, error) {
 	return fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
 }
 
+// interruptRowLockWaits interrupts each statement that waits for a row lock, until stop is called.
+//
+// The fence waits for running write statements, and blocks new ones. If a running one waits for a row
+// lock whose holder has been blocked, MySQL detects no deadlock, and all writes stall until the fence
+// times out. With hot rows that is the normal case. The interrupted transactions could not have
+// committed after the fence anyway. Without the privileges for this, the fence relies on retries.
+func interruptRowLockWaits(ctx context.Context, config source.Config) (stop func(), err error) {
+	const interval = 5 * time.Millisecond
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer conn.Close()
+		for poll.Sleep(ctx, interval) == nil {
+			rows, err := conn.Query(ctx, "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w "+
+				"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL")
+			if err != nil {
+				return
+			}
+			for _, row := range rows {
+				if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {
+					_ = conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id))
+				}
+			}
+		}
+	}()
+	return cancel, nil
+}
+
+func (s controlSession) setSuperReadOnly(ctx context.Context, config source.Config) error {
+	if !s.IsTransload() {
+		stop, err := interruptRowLockWaits(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	return s.Execute(ctx, "SET PERSIST super_read_only = ON")
+}
+
 // fenceSource returns when no transaction can commit on the source any more, and every committed one
 // is in its gtid_executed.
-func (s controlSession) fenceSource(ctx context.Context, method fence) error {
+func (s controlSession) fenceSource(ctx context.Context, config source.Config, method fence) error {
 	if method.IsExternal {
 		if err := s.confirmExternalFence(ctx); err != nil {
 			return err
 		}
-	} else if err := s.Execute(ctx, "SET PERSIST super_read_only = ON"); source.IsAccessDenied(err) {
+	} else if err := s.setSuperReadOnly(ctx, config); source.IsAccessDenied(err) {
 		return fmt.Errorf("%w; grant SYSTEM_VARIABLES_ADMIN to the source account, or stop all writes yourself and use --external-fence", err)
 	} else if err != nil {
 		return err

@@ -293,3 +293,26 @@ func TestReplicationFilterOnTheSourceRulesOutRollback(t *testing.T) {
 	k.requireRefusal("may have skipped", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 }
+
+// The waiting statement holds up the fence for as long as the row's owner stays idle.
+func TestRowLockWaitDoesNotBlockTheFence(t *testing.T) {
+	const errorInterrupted = 1317
+	k := newMySQLTakeover(t, 1, "--innodb-lock-wait-timeout=3600")
+	k.createLedger()
+	k.follow()
+	executeOn(t, k.openSession(k.source), "BEGIN", "UPDATE totals SET entry_count = 1")
+	result := make(chan error, 1)
+	go func() {
+		_, err := k.source.ExecContext(t.Context(), "UPDATE totals SET entry_count = 2")
+		result <- err
+	}()
+	clustertest.WaitUntil(t, func() error {
+		if queryValue(t, k.source, "SELECT COUNT(*) FROM performance_schema.data_lock_waits") == "0" {
+			return errors.New("the update is not waiting yet")
+		}
+		return nil
+	})
+	k.RunCLI("migrate", "cutover")
+	require.EqualValues(t, errorInterrupted, sqlclient.GetErrorNumber(<-result))
+	k.requireSameData()
+}
