@@ -16,8 +16,8 @@ import (
 
 const (
 	changeService = "change"
-	// changeTimeout, in election timeouts, bounds a membership request.
-	changeTimeout = 30
+	// changeTimeout bounds a membership request.
+	changeTimeout relativeDuration = 30
 )
 
 // operation is a kind of changeRequest. Each is idempotent.
@@ -95,7 +95,7 @@ func (n *Node) findMember(address string) (Member, error) {
 
 // requestChange sends request to the leader until it is carried out or refused.
 func (n *Node) requestChange(ctx context.Context, request changeRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout*n.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
 	for lastErr := error(nil); ; {
 		leader, _, err := n.WaitForLeader(ctx)

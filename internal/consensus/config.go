@@ -102,6 +102,13 @@ const (
 	defaultSegmentSize            = 32 << 20
 )
 
+// relativeDuration is a duration in election timeouts.
+type relativeDuration int
+
+func (d relativeDuration) scale(electionTimeout time.Duration) time.Duration {
+	return time.Duration(d) * electionTimeout
+}
+
 // resolveConfig validates config and fills in its defaults.
 func resolveConfig(config Config) (Config, error) {
 	config.ListenAddress = cmp.Or(config.ListenAddress, config.PeerAddress)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// The source of a partial transfer is awaited for minimumSourceTimeout election
-	// timeouts, plus the time that it would take to fetch the staged bytes again.
-	minimumSourceTimeout = 10
+	// The source of a partial transfer is awaited for minimumSourceTimeout,
+	// plus the time that it would take to fetch the staged bytes again.
+	minimumSourceTimeout relativeDuration = 10
 	// maximumSourceFailureCount is how often a reachable source may fail without
 	// progress before another is tried.
 	maximumSourceFailureCount = 3
@@ -49,7 +49,7 @@ func (r *replica) fetchSnapshots() error {
 		if !r.needsSnapshot() {
 			select {
 			case <-r.wakeFetcher:
-			case <-time.After(minimumSourceTimeout * node.config.ElectionTimeout):
+			case <-time.After(minimumSourceTimeout.scale(node.config.ElectionTimeout)):
 			case <-r.ctx.Done():
 				return nil
 			}
@@ -86,7 +86,7 @@ func (r *replica) chooseSnapshotSource(failureCounts map[string]int, lastProgres
 			return peers[found].Member
 		}
 		refetchTime := time.Duration(staged.ReceivedBytes/node.config.SnapshotBytesPerSecond) * time.Second
-		if time.Since(lastProgressTime) < min(snapshot.Expiry, minimumSourceTimeout*node.config.ElectionTimeout+refetchTime) {
+		if time.Since(lastProgressTime) < min(snapshot.Expiry, minimumSourceTimeout.scale(node.config.ElectionTimeout)+refetchTime) {
 			return Member{}
 		}
 	}
@@ -114,7 +114,7 @@ func (r *replica) downloadSnapshot(source Member) (snapshot.Manifest, error) {
 	r.workers.Go(func() {
 		for poll.Sleep(ctx, node.config.ElectionTimeout) == nil {
 			last, _ := node.loadReport(source.ID)
-			if !r.needsSnapshot() || time.Since(last.receiveTime) > minimumSourceTimeout*node.config.ElectionTimeout {
+			if !r.needsSnapshot() || time.Since(last.receiveTime) > minimumSourceTimeout.scale(node.config.ElectionTimeout) {
 				cancel()
 			}
 		}

@@ -14,7 +14,7 @@ import (
 // overrideHint names the operator's ways out when a node cannot prove that its disk is current.
 const overrideHint = "if this data directory is certainly the newest copy, start the node once with --trust-disk"
 
-// joinCluster returns once the node is a member. An empty node founds a cluster
+// joinCluster returns once the node is a member. An empty node forms a cluster
 // with its initial peers or joins theirs. A node whose id is spent joins under a
 // new one and keeps its data, which is still a valid prefix of the cluster's.
 func (n *Node) joinCluster() error {
@@ -32,7 +32,7 @@ func (n *Node) joinCluster() error {
 			}
 		}
 		if known = result.findNewestConfiguration(n.identity.Configuration); known == nil {
-			known = n.foundCluster(self, result)
+			known = n.bootstrapCluster(self, result)
 		} else if _, isMember := known.FindByID(self.ID); !isMember {
 			var err error
 			if known, err = n.requestAdmission(self, known, result); err != nil {
@@ -51,9 +51,9 @@ func (n *Node) joinCluster() error {
 	}
 }
 
-// foundCluster returns the first configuration if this node is the first of the
+// bootstrapCluster returns the first configuration if this node is the first of the
 // initial peers and all of them are empty. The others adopt it from this node.
-func (n *Node) foundCluster(self Member, result survey) *membership.Configuration {
+func (n *Node) bootstrapCluster(self Member, result survey) *membership.Configuration {
 	initialPeers := n.config.InitialPeers
 	if len(initialPeers) == 0 {
 		return &membership.Configuration{ClusterID: rand.Text(), Version: 1, Members: []Member{self}}
@@ -62,7 +62,7 @@ func (n *Node) foundCluster(self Member, result survey) *membership.Configuratio
 		n.setWaitingFor("a member of the cluster to answer%s", result.formatFailures())
 		return nil
 	}
-	founded := &membership.Configuration{ClusterID: rand.Text(), Version: 1}
+	initial := &membership.Configuration{ClusterID: rand.Text(), Version: 1}
 	for _, address := range initialPeers {
 		described, hasAnswered := result.descriptions[address]
 		switch {
@@ -76,13 +76,13 @@ func (n *Node) foundCluster(self Member, result survey) *membership.Configuratio
 			return nil
 		}
 		described.Member.Learner = false
-		founded.Members = append(founded.Members, described.Member)
+		initial.Members = append(initial.Members, described.Member)
 	}
 	if initialPeers[0] != self.PeerAddress {
 		n.setWaitingFor("%s to form the cluster", initialPeers[0])
 		return nil
 	}
-	return founded
+	return initial
 }
 
 // requestAdmission asks the leader to replace the member at this node's address
@@ -102,7 +102,7 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 	case !hasLeader:
 		n.setWaitingFor("a leader to admit this node%s; if a majority is lost permanently, recover the cluster from a surviving node", result.formatFailures())
 	default:
-		ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout*n.config.ElectionTimeout)
+		ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout.scale(n.config.ElectionTimeout))
 		defer cancel()
 		response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{Operation: operationJoin, Member: self})
 		if err != nil {

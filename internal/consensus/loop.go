@@ -11,9 +11,9 @@ import (
 	"github.com/transload/transload/internal/consensus/membership"
 )
 
-// outcomeTimeout is how long, in election timeouts, a deposed leader waits to
+// outcomeTimeout is how long a deposed leader waits to
 // learn the outcome of its proposals.
-const outcomeTimeout = 4
+const outcomeTimeout relativeDuration = 4
 
 // snapshotHint is the context of an empty append at the leader's compaction
 // point. A follower whose log does not match there needs a snapshot.
@@ -244,7 +244,7 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 		if !hasTermChanged {
 			r.broadcastSignal(signal{frameStepDown, [5]uint64{term}})
 		}
-		time.AfterFunc(outcomeTimeout*r.node.config.ElectionTimeout, func() { r.node.proposals.abandonThrough(previous.GetTerm()) })
+		time.AfterFunc(outcomeTimeout.scale(r.node.config.ElectionTimeout), func() { r.node.proposals.abandonThrough(previous.GetTerm()) })
 	}
 	if isLeader && r.termStartIndex == 0 {
 		r.termStartIndex, r.termStartTick = entries[len(entries)-1].GetIndex(), r.tickCount

@@ -46,27 +46,27 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	cluster := newTestCluster(t, 4, withShortRetention, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:3] })
-	founders, added := cluster.nodes[:3], cluster.nodes[3]
+	initialNodes, added := cluster.nodes[:3], cluster.nodes[3]
 	cluster.startNodes(cluster.nodes...)
-	cluster.compactBeyond(10, founders...)
+	cluster.compactBeyond(10, initialNodes...)
 	added.waitForReason("add " + added.config.PeerAddress + " as a member")
 
 	stopWriters := cluster.startWriters(2, 100)
-	require.NoError(t, founders[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
 	added.waitForRole(RoleFollower)
-	require.ErrorContains(t, founders[1].node().AddMember(cluster.ctx, founders[0].config.PeerAddress), "already a member")
+	require.ErrorContains(t, initialNodes[1].node().AddMember(cluster.ctx, initialNodes[0].config.PeerAddress), "already a member")
 
-	require.NoError(t, founders[1].node().TransferLeadership(cluster.ctx, added.config.SQLAddress))
-	require.NoError(t, founders[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress))
+	require.NoError(t, initialNodes[1].node().TransferLeadership(cluster.ctx, added.config.SQLAddress))
+	require.NoError(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress))
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
-	require.Len(t, founders[2].node().Members(), 3)
+	require.Len(t, initialNodes[2].node().Members(), 3)
 	added.kill()
 	cluster.startNodes(added)
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
-	require.ErrorContains(t, founders[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress), "no member has the address")
+	require.ErrorContains(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress), "no member has the address")
 
 	added.kill()
-	require.NoError(t, founders[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
 	cluster.startNodes(added)
 	added.waitForRole(RoleFollower)
 	stopWriters()

@@ -115,14 +115,6 @@ type charge struct {
 
 func newProposalQueue() *proposalQueue { return &proposalQueue{wake: make(chan struct{}, 1)} }
 
-// notify wakes the receiver of a channel with capacity one, without blocking.
-func notify(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 func (q *proposalQueue) enqueue(ctx context.Context, proposal *Proposal) error {
 	for {
 		changed, err := q.tryEnqueue(proposal)

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// The timeouts of a read, in election timeouts.
-	readConfirmTimeout = 6
-	readApplyTimeout   = 30
+	readConfirmTimeout relativeDuration = 6
+	readApplyTimeout   relativeDuration = 30
 	// maximumReadBatchCount bounds the unconfirmed batches of one node.
 	maximumReadBatchCount = 64
 )
@@ -105,7 +104,7 @@ func (c *readCoordinator) joinBatch() (*readBatch, error) {
 		c.markSucceeded()
 		return nil, nil
 	}
-	batch := &readBatch{deadline: time.Now().Add(readConfirmTimeout * c.electionTimeout)}
+	batch := &readBatch{deadline: time.Now().Add(readConfirmTimeout.scale(c.electionTimeout))}
 	if c.open.Store(batch); len(c.probed) == 0 {
 		c.probeOpenBatch()
 		notify(c.activity)
@@ -139,7 +138,7 @@ func (c *readCoordinator) confirmBatches() {
 	}
 	for _, batch := range c.probed[:count] {
 		batch.index = c.evidence.leaderCommitIndex
-		batch.deadline = batch.deadline.Add(readApplyTimeout * c.electionTimeout)
+		batch.deadline = batch.deadline.Add(readApplyTimeout.scale(c.electionTimeout))
 	}
 	c.confirmed = append(c.confirmed, c.probed[:count]...)
 	c.probed = slices.Delete(c.probed, 0, count)

@@ -189,3 +189,11 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 		Index: new(state.CompactedIndex), Term: new(state.CompactedTerm), ConfState: s.configuration().ConfState(),
 	}}, nil
 }
+
+// notify wakes the receiver of a channel with capacity one, without blocking.
+func notify(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

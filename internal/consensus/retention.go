@@ -33,10 +33,10 @@ const (
 	maximumThrottledRate = 64 << 20
 	minimumThrottledRate = 64 << 10
 
-	// Durations in election timeouts.
-	sweepInterval = 10
+	// roundsPerSweep is the number of retention rounds between sweeps of the bulk files.
+	roundsPerSweep = 10
 	// startupGracePeriod lets the peers' pins arrive before anything is compacted.
-	startupGracePeriod = 6
+	startupGracePeriod relativeDuration = 6
 )
 
 // maintainStorage compacts the log and deletes the files that nobody needs.
@@ -46,7 +46,7 @@ func (r *replica) maintainStorage() error {
 		if err := r.compactLog(); err != nil {
 			return err
 		}
-		if round%sweepInterval == 0 {
+		if round%roundsPerSweep == 0 {
 			if err := errors.Join(r.sweepFiles(), node.snapshotSender.RemoveExpired()); err != nil {
 				return fmt.Errorf("delete obsolete files: %w", err)
 			}
@@ -69,7 +69,7 @@ func (r *replica) compactLog() error {
 			return fmt.Errorf("flush the state machine: %w", err)
 		}
 	}
-	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod*node.config.ElectionTimeout {
+	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod.scale(node.config.ElectionTimeout) {
 		return nil
 	}
 	index, throttledRate := r.planRetention()

@@ -35,8 +35,6 @@ type Status struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// LogBytes counts the retained log and bulk files.
 	LogBytes int64 `json:"log_bytes"`
-	// LeaderChangeCount counts the leaders seen since the process started.
-	LeaderChangeCount uint64 `json:"leader_change_count"`
 
 	Members []MemberStatus `json:"members"`
 	// Snapshot is set while this node receives a snapshot.
@@ -73,7 +71,7 @@ func (n *Node) Status() Status {
 		ClusterID: current.clusterID(), ID: current.id, Role: current.role, Term: current.term, LeaderID: current.leaderID,
 		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: own.lastIndex,
 		CommitIndex: max(n.reads.loadCommitIndex(), own.appliedIndex), AppliedIndex: own.appliedIndex,
-		LogBytes: n.log.MeasureBytesAfter(0), LeaderChangeCount: current.leaderChangeCount,
+		LogBytes: n.log.MeasureBytesAfter(0),
 	}
 	if progress := n.snapshotReceiver.Progress(); progress.Source != "" {
 		status.Snapshot = new(SnapshotStatus(progress))

@@ -13,8 +13,8 @@ import (
 
 const (
 	describeService = "describe"
-	// surveyTimeout, in election timeouts, bounds the wait for one peer's description.
-	surveyTimeout = 4
+	// surveyTimeout bounds the wait for one peer's description.
+	surveyTimeout relativeDuration = 4
 )
 
 // description is what a node says about itself, in any state.
@@ -69,7 +69,7 @@ func (n *Node) surveyPeers(ctx context.Context, id uint64, configuration *member
 	}
 	slices.Sort(addresses)
 
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout*n.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
 	result := survey{descriptions: map[string]description{}}
 	var mutex sync.Mutex

@@ -30,8 +30,8 @@ const (
 	// progressTickCount is how long proposals may wait while nothing is applied. It
 	// is well above the write stalls of a saturated state machine.
 	progressTickCount = 16 * electionTickCount
-	// windowTimeout, in election timeouts, bounds the wait for followers to apply.
-	windowTimeout = 4
+	// windowTimeout bounds the wait for followers to apply.
+	windowTimeout relativeDuration = 4
 )
 
 // timers counts ticks. A paused process misses ticks, so it suspects nobody.
@@ -188,7 +188,7 @@ func (r *replica) tickLeader() {
 			r.rawNode.ReportSnapshot(id, raft.SnapshotFailure)
 		}
 	}
-	r.node.proposals.releaseWindow(r.node.appliedIndex.Load(), r.computeQuorumAppliedIndex(), time.Now().Add(-windowTimeout*r.node.config.ElectionTimeout))
+	r.node.proposals.releaseWindow(r.node.appliedIndex.Load(), r.computeQuorumAppliedIndex(), time.Now().Add(-windowTimeout.scale(r.node.config.ElectionTimeout)))
 
 	syncedIndex := r.node.loadLastEntry().Index
 	if (!r.node.views.load().isEstablishedLeader() && r.isPoorLeader()) || r.needsSnapshot() || (syncedIndex == r.stalledIndex && syncedIndex < r.status.GetCommit()) {

@@ -13,12 +13,11 @@ import (
 type view struct {
 	id uint64
 	// configuration is nil until the node has joined a cluster.
-	configuration     *membership.Configuration
-	role              Role
-	term, leaderID    uint64
-	appliedTerm       uint64
-	leaderChangeCount uint64
-	waitingFor        string
+	configuration  *membership.Configuration
+	role           Role
+	term, leaderID uint64
+	appliedTerm    uint64
+	waitingFor     string
 
 	// leadership is cancelled when term or leaderID changes.
 	leadership       context.Context
@@ -72,9 +71,6 @@ func (p *viewPublisher) update(modify func(next *view)) {
 		// Cancelling follows the store, so whoever it wakes sees the new view.
 		defer previous.cancelLeadership()
 		next.leadership, next.cancelLeadership = context.WithCancel(context.Background())
-		if next.leaderID != 0 {
-			next.leaderChangeCount++
-		}
 	}
 	next.replaced = make(chan struct{})
 	p.current.Store(&next)

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/secret"
 )
 
 // byteSize is a flag value such as 512MiB or 2GB.
@@ -62,4 +67,38 @@ func validateAddresses(flagName string, addresses ...string) error {
 		}
 	}
 	return nil
+}
+
+// checkReachable refuses an address that other machines could not dial.
+func checkReachable(flagName, address string) error {
+	if err := validateAddresses(flagName, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return errors.New("other nodes cannot reach " + address + "; set --" + flagName + " to this machine's HOST:PORT")
+	}
+	return nil
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func addDataDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "data-dir", "", "`directory` of the data")
+	requireFlags(command, "data-dir")
+}
+
+func addPasswordFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "password-file", "", "`file` with the password, in place of $"+secret.PasswordVariable)
+}
+
+// readPassword returns the content of path if that is set, and otherwise the environment variable, which may be empty.
+func readPassword(path, variable string) (string, error) {
+	if path == "" {
+		return os.Getenv(variable), nil
+	}
+	return secret.Read(path)
 }

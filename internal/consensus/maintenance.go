@@ -8,9 +8,9 @@ import (
 	"github.com/transload/transload/internal/poll"
 )
 
-// promotionTimeout, in election timeouts, is how soon a learner must apply what
+// promotionTimeout is how soon a learner must apply what
 // was committed at some moment, to count as caught up.
-const promotionTimeout = 4
+const promotionTimeout relativeDuration = 4
 
 // catchUpRound is a learner's attempt to reach index, which was committed at startTime.
 type catchUpRound struct {
@@ -85,7 +85,7 @@ func (r *replica) investigateMissingLeader(configuration *membership.Configurati
 func (r *replica) publishAddresses(current *view) {
 	self := r.node.Self()
 	if recorded, _ := current.configuration.FindByID(r.id); recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress {
-		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout*r.node.config.ElectionTimeout)
+		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout.scale(r.node.config.ElectionTimeout))
 		defer cancel()
 		_ = r.node.requestChange(ctx, changeRequest{Operation: operationUpdate, Member: self}) // The next round retries.
 	}
@@ -94,7 +94,7 @@ func (r *replica) publishAddresses(current *view) {
 // maintainConfiguration makes at most one change that a leader owes.
 func (r *replica) maintainConfiguration(configuration *membership.Configuration, rounds map[uint64]catchUpRound) {
 	node := r.node
-	ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout*node.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout.scale(node.config.ElectionTimeout))
 	defer cancel()
 	var request changeRequest
 	for _, learner := range node.listReachablePeers() {
@@ -103,7 +103,7 @@ func (r *replica) maintainConfiguration(configuration *membership.Configuration,
 		case !learner.Learner:
 			delete(rounds, learner.ID)
 		case isRunning && learner.appliedIndex < round.index:
-		case isRunning && time.Since(round.startTime) < promotionTimeout*node.config.ElectionTimeout:
+		case isRunning && time.Since(round.startTime) < promotionTimeout.scale(node.config.ElectionTimeout):
 			request = changeRequest{Operation: operationPromote, Member: learner.Member}
 		default:
 			rounds[learner.ID] = catchUpRound{node.reads.loadCommitIndex(), time.Now()}
