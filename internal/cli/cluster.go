@@ -25,11 +25,6 @@ func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Run a cluster on this machine", newClusterUpCommand(), newClusterDownCommand())
 }
 
-func addDataDirectoryFlag(command *cobra.Command, directory *string) {
-	command.Flags().StringVar(directory, "data-dir", "", "`directory` of the data")
-	requireFlags(command, "data-dir")
-}
-
 func newClusterUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "up [-- NODE_FLAGS]",

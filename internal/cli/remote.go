@@ -89,18 +89,6 @@ func callAndPrint[Request, Response any](ctx context.Context, session *remote, o
 	return printResult(session, response, printText)
 }
 
-func addPasswordFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "password-file", "", "`file` with the password, in place of $"+secret.PasswordVariable)
-}
-
-// readPassword returns the content of path if that is set, and otherwise the environment variable, which may be empty.
-func readPassword(path, variable string) (string, error) {
-	if path == "" {
-		return os.Getenv(variable), nil
-	}
-	return secret.Read(path)
-}
-
 func loadClientTLSConfig(authorityPath string) (*tls.Config, error) {
 	if authorityPath == "" {
 		// Every node offers TLS, by default with a self-signed certificate. Calls carry passwords and data,

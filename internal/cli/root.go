@@ -53,9 +53,3 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	group.AddCommand(subcommands...)
 	return group
 }
-
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
-}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"time"
 
@@ -117,32 +115,4 @@ func (f *serverFlags) run(command *cobra.Command) error {
 		}()
 	}
 	return node.Run(ctx, f.config)
-}
-
-func newUpstreamCommand(version string) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "upstream",
-		Short:   "Run a single server that acts as a MySQL source, with a row binlog and GTIDs",
-		Example: "  transload upstream --data-dir upstream --listen 127.0.0.1:3307 --retention 24h",
-	}
-	var flags serverFlags
-	flags.register(command, version)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := flags.resolve(command.ErrOrStderr()); err != nil {
-			return err
-		}
-		return flags.run(command)
-	}
-	return command
-}
-
-// checkReachable refuses an address that other machines could not dial.
-func checkReachable(flagName, address string) error {
-	if err := validateAddresses(flagName, address); err != nil {
-		return err
-	}
-	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return errors.New("other nodes cannot reach " + address + "; set --" + flagName + " to this machine's HOST:PORT")
-	}
-	return nil
 }
