@@ -210,12 +210,3 @@ func (t *Type) String() string {
 	}
 	return text
 }
-
-var stringEscaper = strings.NewReplacer("'", "''", `\`, `\\`, "\x00", `\0`, "\n", `\n`, "\r", `\r`)
-
-// QuoteString returns text as a string literal, escaped as SHOW CREATE TABLE does. The literal is
-// valid unless sql_mode has NO_BACKSLASH_ESCAPES.
-func QuoteString(text string) string { return "'" + stringEscaper.Replace(text) + "'" }
-
-// QuoteIdentifier returns name in backticks.
-func QuoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

@@ -44,14 +44,6 @@ func formatIf(condition bool, text string) string {
 	return ""
 }
 
-func joinIdentifiers(names []string, separator string) string {
-	quoted := make([]string, len(names))
-	for i, name := range names {
-		quoted[i] = catalog.QuoteIdentifier(name)
-	}
-	return strings.Join(quoted, separator)
-}
-
 func showsCollation(collation catalog.Collation) bool {
 	return !collation.IsDefault() || collation == catalog.CollationDefault
 }
@@ -74,12 +66,13 @@ func formatColumn(table *catalog.Table, column *catalog.Column, zone *time.Locat
 	if value := formatDefault(column, zone); value != "" {
 		text += " DEFAULT " + value
 	}
-	return text + formatIf(column.OnUpdateCurrentTimestamp, " ON UPDATE "+formatCurrentTimestamp(t)) +
+	return text + formatIf(column.OnUpdateCurrentTimestamp, " ON UPDATE "+FormatCurrentTimestamp(t)) +
 		formatIf(column.AutoIncrement, " AUTO_INCREMENT") + formatIf(column.Invisible, " /*!80023 INVISIBLE */") +
 		formatIf(column.Comment != "", " COMMENT "+catalog.QuoteString(column.Comment))
 }
 
-func formatCurrentTimestamp(t *catalog.Type) string {
+// FormatCurrentTimestamp returns CURRENT_TIMESTAMP with the precision of t.
+func FormatCurrentTimestamp(t *catalog.Type) string {
 	return "CURRENT_TIMESTAMP" + formatIf(t.Scale > 0, "("+strconv.Itoa(t.Scale)+")")
 }
 
@@ -91,7 +84,7 @@ func formatDefault(column *catalog.Column, zone *time.Location) string {
 	case column.Default.Expression != "":
 		return "(" + column.Default.Expression + ")"
 	case column.Default.CurrentTimestamp:
-		return formatCurrentTimestamp(t)
+		return FormatCurrentTimestamp(t)
 	case column.Default.IsNull():
 		return formatIf(t.Kind != catalog.KindText && t.Kind != catalog.KindBlob, "NULL")
 	}
@@ -143,9 +136,9 @@ func FormatForeignKey(table *catalog.Table, foreignKey *catalog.ForeignKey) stri
 	for i, position := range foreignKey.Columns {
 		names[i] = table.Columns[position].Name
 	}
-	return "CONSTRAINT " + catalog.QuoteIdentifier(foreignKey.Name) + " FOREIGN KEY (" + joinIdentifiers(names, ", ") + ") REFERENCES " +
+	return "CONSTRAINT " + catalog.QuoteIdentifier(foreignKey.Name) + " FOREIGN KEY (" + catalog.JoinIdentifiers(names, ", ") + ") REFERENCES " +
 		formatIf(foreignKey.ReferencedDatabase != table.Database, catalog.QuoteIdentifier(foreignKey.ReferencedDatabase)+".") +
-		catalog.QuoteIdentifier(foreignKey.ReferencedTable) + " (" + joinIdentifiers(foreignKey.ReferencedColumns, ", ") + ")" +
+		catalog.QuoteIdentifier(foreignKey.ReferencedTable) + " (" + catalog.JoinIdentifiers(foreignKey.ReferencedColumns, ", ") + ")" +
 		formatIf(foreignKey.OnDelete != catalog.ActionNoAction, " ON DELETE "+foreignKey.OnDelete.String()) +
 		formatIf(foreignKey.OnUpdate != catalog.ActionNoAction, " ON UPDATE "+foreignKey.OnUpdate.String())
 }

@@ -125,7 +125,7 @@ func formatCreateView(view *catalog.Object, algorithm string) string {
 	text := "CREATE ALGORITHM=" + cmp.Or(algorithm, "UNDEFINED") + " " + formatDefiner(view) + " SQL SECURITY " + security +
 		" VIEW " + catalog.QuoteIdentifier(view.Name)
 	if len(view.ColumnNames) > 0 {
-		text += " (" + joinIdentifiers(view.ColumnNames, ",") + ")"
+		text += " (" + catalog.JoinIdentifiers(view.ColumnNames, ",") + ")"
 	}
 	if text += " AS " + view.Body; view.CheckOption != "" {
 		text += " WITH " + view.CheckOption + " CHECK OPTION"

@@ -36,7 +36,7 @@ func (b *tableBuilder) resolveType(name string, written *syntax.DataType) catalo
 		t.Unsigned, t.ZeroFill = written.Unsigned, written.ZeroFill
 		b.resolveNumericType(name, &t, length, written.Scale)
 	case kind == catalog.KindBit:
-		if t.Length = orDefault(length, 1); t.Length > 64 {
+		if t.Length = getLengthOrDefault(length, 1); t.Length > 64 {
 			b.fail(1439, "Display width out of range for column '%s' (max = 64)", name)
 		} else if t.Length == 0 {
 			b.fail(3013, "Invalid size for column '%s'.", name)
@@ -44,15 +44,15 @@ func (b *tableBuilder) resolveType(name string, written *syntax.DataType) catalo
 	case kind == catalog.KindYear && length != syntax.NoLength && length != 4:
 		b.fail(1818, "Invalid display width. Use YEAR instead.")
 	case kind.IsTemporal():
-		if t.Scale = orDefault(length, 0); t.Scale > maxTemporalScale {
+		if t.Scale = getLengthOrDefault(length, 0); t.Scale > maxTemporalScale {
 			b.fail(1426, "Too-big precision %d specified for '%s'. Maximum is %d.", t.Scale, name, maxTemporalScale)
 		}
 	case kind == catalog.KindVector:
-		if t.Length = orDefault(length, 2048); t.Length < 1 || t.Length > maxVectorDimensions {
+		if t.Length = getLengthOrDefault(length, 2048); t.Length < 1 || t.Length > maxVectorDimensions {
 			b.fail(6137, "Data size of column '%s' is outside 1 to %d dimensions", name, maxVectorDimensions)
 		}
 	case kind.IsString():
-		t.Collation, t.Length = b.resolveColumnCollation(written), orDefault(length, 1)
+		t.Collation, t.Length = b.resolveColumnCollation(written), getLengthOrDefault(length, 1)
 		if kind == catalog.KindText || kind == catalog.KindBlob {
 			if t.Length = written.BlobLength; length > catalog.LongBlobLength {
 				b.fail(1439, "Display width out of range for column '%s' (max = %d)", name, catalog.LongBlobLength)
@@ -68,7 +68,7 @@ func (b *tableBuilder) resolveType(name string, written *syntax.DataType) catalo
 	return t
 }
 
-func orDefault(length, defaultLength int) int {
+func getLengthOrDefault(length, defaultLength int) int {
 	if length == syntax.NoLength {
 		return defaultLength
 	}

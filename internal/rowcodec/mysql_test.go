@@ -25,10 +25,7 @@ import (
 type oracle struct{ *sql.Conn }
 
 func (o oracle) execute(t *testing.T, statements ...string) {
-	for _, statement := range statements {
-		_, err := o.ExecContext(t.Context(), statement)
-		require.NoError(t, err, "%.200s", statement)
-	}
+	require.NoError(t, sqlclient.Execute(t.Context(), o, statements...))
 }
 
 func (o oracle) query(t *testing.T, query string) (rows [][][]byte) {

@@ -7,7 +7,14 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-const errorContextLength = 80
+// ErrorContextLength is the number of characters of a statement that an error quotes.
+const ErrorContextLength = 80
+
+// NewSyntaxError returns error 1064 for a statement that is invalid from the text near on.
+func NewSyntaxError(near string, line int) error {
+	return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; check the manual that corresponds to your "+
+		"MySQL server version for the right syntax to use near '%.*s' at line %d", ErrorContextLength, near, line)
+}
 
 // Cursor is the position of a recursive-descent parser. The first error moves it to the end of the
 // text, so a parser checks Err once, and every loop that needs a token terminates. A copy of a
@@ -57,9 +64,7 @@ func (c *Cursor) Fail(err error) {
 func (c *Cursor) FailSyntax() {
 	if c.err == nil {
 		text, offset := c.lexer.text, c.Token.Offset
-		c.Fail(sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; check the manual that corresponds to your "+
-			"MySQL server version for the right syntax to use near '%.*s' at line %d",
-			errorContextLength, text[offset:], 1+strings.Count(text[:offset], "\n")))
+		c.Fail(NewSyntaxError(text[offset:], 1+strings.Count(text[:offset], "\n")))
 	}
 }
 

@@ -119,8 +119,8 @@ func (l *Lexer) Next() Token {
 	case isDigit(rest[0]) && (start != l.nameEnd+1 || l.text[l.nameEnd] != '.'),
 		rest[0] == '.' && len(rest) > 1 && isDigit(rest[1]) && start != l.nameEnd:
 		kind = l.scanNumber()
-	case isWordByte(rest[0]):
-		l.skipWhile(isWordByte)
+	case IsWordByte(rest[0]):
+		l.skipWhile(IsWordByte)
 		kind = Word
 	case rest[0] == '`', rest[0] == '"' && l.mode.ANSIQuotes:
 		kind = l.scanQuoted(QuotedIdentifier, false)
@@ -148,7 +148,8 @@ func getSymbolLength(text string) int {
 
 func isDigit(character byte) bool { return character-'0' <= 9 }
 
-func isWordByte(character byte) bool {
+// IsWordByte reports whether character may be part of an unquoted identifier.
+func IsWordByte(character byte) bool {
 	return character|0x20-'a' < 26 || isDigit(character) || character == '_' || character == '$' || character >= 0x80
 }
 
@@ -178,10 +179,10 @@ func (l *Lexer) scanNumber() Kind {
 			return Float
 		}
 	}
-	if kind == Decimal || l.offset == len(l.text) || !isWordByte(l.text[l.offset]) {
+	if kind == Decimal || l.offset == len(l.text) || !IsWordByte(l.text[l.offset]) {
 		return kind
 	}
-	l.skipWhile(isWordByte)
+	l.skipWhile(IsWordByte)
 	switch word := l.text[start:l.offset]; {
 	case len(word) > 2 && word[:2] == "0x" && strings.Trim(word[2:], "0123456789abcdefABCDEF") == "":
 		return Hex

@@ -142,14 +142,14 @@ func (c converter) convertToTime(dst []byte, value rowcodec.Value) ([]byte, loss
 		if !isKnown || (d.Month == 0 && d.Day != 0) {
 			return nil, lossUnsupported
 		}
-		duration = newDuration(d.Hour, d.Minute, d.Second, d.Microsecond)
+		duration = scalar.NewDuration(d.Hour, d.Minute, d.Second, d.Microsecond)
 	case kind.IsString(), kind.IsInteger(), kind == catalog.KindDecimal:
 		text, _ := c.formatSourceAsUTF8(value)
 		f := matchFields(timePatterns, text)
 		if f == nil || f[2] > 59 || f[3] > 59 {
 			return nil, lossUnsupported
 		}
-		if duration = newDuration(f[1], f[2], f[3], f[4]); text[0] == '-' {
+		if duration = scalar.NewDuration(f[1], f[2], f[3], f[4]); text[0] == '-' {
 			duration = -duration
 		}
 	default:
@@ -159,8 +159,4 @@ func (c converter) convertToTime(dst []byte, value rowcodec.Value) ([]byte, loss
 		return nil, lossUnsupported
 	}
 	return rowcodec.AppendTime(dst, c.to, duration), lossNone
-}
-
-func newDuration(hour, minute, second, microsecond int) time.Duration {
-	return time.Duration(hour*3600+minute*60+second)*time.Second + time.Duration(microsecond)*time.Microsecond
 }

@@ -62,6 +62,11 @@ func UnpackDateTime(packed int64) DateTime {
 	}
 }
 
+// NewDuration returns the TIME value with the given fields.
+func NewDuration(hour, minute, second, microsecond int) time.Duration {
+	return time.Duration(hour*3600+minute*60+second)*time.Second + time.Duration(microsecond)*time.Microsecond
+}
+
 // PackTime returns MySQL's packed form of a TIME value.
 func PackTime(duration time.Duration) int64 {
 	if duration < 0 {
@@ -151,7 +156,7 @@ func ParseTime(text []byte) (time.Duration, error) {
 	if hour|minute|second|microsecond < 0 {
 		return 0, ErrSyntax
 	}
-	duration := time.Duration(hour*3600+minute*60+second)*time.Second + time.Duration(microsecond)*time.Microsecond
+	duration := NewDuration(hour, minute, second, microsecond)
 	if minute > 59 || second > 59 || duration > MaxTime {
 		return 0, ErrRange
 	}
