@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/workload"
@@ -14,17 +15,15 @@ import (
 
 const (
 	errorUnknownDatabase = 1049
+	errorDuplicateKey    = 1062
 	errorUnknownTable    = 1146
+	errorUnknownKey      = 1176
 	errorNotWritable     = 1290
 )
 
 // check compares the records with the final state. All clients and faults have ended.
 func (r *run) check(ctx context.Context) error {
 	ledger := r.ledger.History()
-	sourceLedger := ledger.Filter(func(record workload.Record) bool { return record.Address == r.Source.Address })
-	if _, err := r.dataset.Check(ctx, r.Source, sourceLedger); err != nil {
-		return err
-	}
 	commits, err := readSourceCommits(ctx, r.Source, r.dataset.FirstTransactionID())
 	if err != nil {
 		return err
@@ -37,19 +36,40 @@ func (r *run) check(ctx context.Context) error {
 	var clientErrors []error
 	for _, record := range ledger {
 		// The freight database does not exist on the cluster until the load has created it.
-		if number := sqlclient.GetErrorNumber(record.Err); number != errorUnknownDatabase && number != errorUnknownTable {
+		if record.Start.After(r.loadEnd) || !isMissingObjectError(record.Err) {
 			clientErrors = append(clientErrors, checkErrorIsAllowed(record.Address, record.Err))
 		}
 	}
 	_, consistencyError := r.client.CheckReplicas(ctx)
 	return errors.Join(
 		history.CheckPrefixes(r.sampler.samples, commits, r.Source.Address, ledger),
+		history.CheckRecency(r.sampler.samples, r.Source.Address, ledger),
 		history.CheckSingleWriter(ledger, r.Source.Address),
-		r.checkSourceIsFenced(ctx),
+		checkIsFenced(ctx, r.Source),
 		r.recorder.check(ctx, r.Nodes[0]),
+		r.claims.check(ctx, r.Nodes[0]),
 		findFirstError(clientErrors),
 		consistencyError,
+		r.checkSource(ctx, ledger),
 	)
+}
+
+func isMissingObjectError(err error) bool {
+	number := sqlclient.GetErrorNumber(err)
+	return number == errorUnknownDatabase || number == errorUnknownTable
+}
+
+// checkSource requires the source's own transactions on it, and after a rollback also those of the cluster.
+func (r *run) checkSource(ctx context.Context, ledger workload.History) error {
+	if !r.RollBack {
+		_, err := r.dataset.Check(ctx, r.Source, ledger.Filter(func(record workload.Record) bool { return record.Address == r.Source.Address }))
+		return err
+	}
+	if _, err := admin.RollBack.Call(ctx, r.client, migration.RollbackRequest{}); err != nil {
+		return fmt.Errorf("roll back: %w", err)
+	}
+	_, err := r.dataset.Check(ctx, r.Source, ledger)
+	return errors.Join(err, r.recorder.check(ctx, r.Source), r.claims.check(ctx, r.Source), checkIsFenced(ctx, r.Nodes[0]))
 }
 
 func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger workload.History, commits []history.SourceCommit) error {
@@ -69,11 +89,15 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 	if _, err := r.dataset.Check(ctx, node, ledger); err != nil {
 		return err
 	}
+	if err := checkIndex(ctx, pool); err != nil {
+		return fmt.Errorf("%s: %w", node.Address, err)
+	}
 	// The final state has writes of the cluster, so CheckPrefixes requires all of commits in it.
 	final.Address = node.Address
 	if err := history.CheckPrefixes([]history.Sample{final}, commits, r.Source.Address, ledger); err != nil {
 		return err
 	}
+	r.sampler.samples = append(r.sampler.samples, final)
 	status, err := admin.GetStatus.CallNode(ctx, node, admin.Empty{})
 	if err == nil && status.Migration.Cutover.FinalGTIDSet != status.Migration.AppliedGTIDSet {
 		return fmt.Errorf("%s applied %s, but the cutover recorded %s", node.Address, status.Migration.AppliedGTIDSet, status.Migration.Cutover.FinalGTIDSet)
@@ -81,11 +105,11 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 	return err
 }
 
-func (r *run) checkSourceIsFenced(ctx context.Context) error {
-	pool := r.Source.Open(workload.Database)
+func checkIsFenced(ctx context.Context, endpoint sqlclient.Endpoint) error {
+	pool := endpoint.Open(workload.Database)
 	defer pool.Close()
 	if _, err := pool.ExecContext(ctx, "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"); sqlclient.GetErrorNumber(err) != errorNotWritable {
-		return errors.Join(errors.New("the source is not fenced after the cutover"), err)
+		return errors.Join(fmt.Errorf("%s is not fenced", endpoint.Address), err)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// checksDatabase is not migrated, so its clients write to the cluster in every phase.
+	// checksDatabase is migrated only with Takeover.RollBack. Otherwise its clients write to the cluster in every phase.
 	checksDatabase = "checks"
 
 	keyCount = 3000
@@ -52,6 +52,7 @@ func createChecksDatabase(ctx context.Context, endpoint sqlclient.Endpoint) erro
 	for _, statement := range []string{
 		"CREATE DATABASE IF NOT EXISTS checks",
 		"CREATE TABLE IF NOT EXISTS checks.cells (id INT PRIMARY KEY, register BIGINT NOT NULL, list MEDIUMTEXT NOT NULL)",
+		createClaimsTable,
 		"INSERT IGNORE INTO checks.cells VALUES " + strings.Join(rows, ","),
 	} {
 		if _, err := pool.ExecContext(ctx, statement); err != nil {

@@ -42,6 +42,7 @@ var allFaults = []fault{
 	{"slow links", 1, injection.slowLinks},
 	{"wipe disk", 1, injection.wipeDisk},
 	{"old disk", 1, injection.restoreOldDisk},
+	{"old disk while cut off", 1, injection.restoreOldDiskInPartition},
 	{"old disk decides the quorum", nodeCount, injection.restoreDecidingOldDisk},
 	{"drop source connections", 0, injection.dropSourceConnections},
 	{"restart source", 0, injection.restartSource},
@@ -116,6 +117,17 @@ func (i injection) restoreOldDisk(ctx context.Context, victims []int) error {
 	return errors.Join(err, i.start(ctx, victims...))
 }
 
+// restoreOldDiskInPartition starts a node that cannot catch up, so any answer from it is stale.
+func (i injection) restoreOldDiskInPartition(ctx context.Context, victims []int) error {
+	err := errors.Join(i.saveDisk(ctx, victims[0]), i.Nodes[victims[0]].WaitUntilServing(ctx), i.hold(ctx), i.restoreDisk(ctx, victims[0]))
+	if i.variant {
+		err = errors.Join(err, i.deleteWitnesses(victims...))
+	}
+	i.setBoundaryCondition(victims, blocked)
+	defer i.setBoundaryCondition(victims, proxy.Condition{})
+	return errors.Join(err, i.start(ctx, victims...), i.hold(ctx))
+}
+
 // restoreDecidingOldDisk lets three nodes acknowledge writes, then leaves only the two others and an old disk of one
 // of the three. They are a majority without those writes, so they must elect no leader.
 func (i injection) restoreDecidingOldDisk(ctx context.Context, victims []int) error {
@@ -155,5 +167,5 @@ func (i injection) dropSourceConnections(ctx context.Context, _ []int) error {
 }
 
 func (i injection) restartSource(ctx context.Context, _ []int) error {
-	return errors.Join(i.source.Kill(ctx), i.hold(ctx), i.source.Start(ctx), i.source.WaitUntilServing(ctx))
+	return errors.Join(i.source.kill(ctx), i.hold(ctx), i.source.start(ctx))
 }

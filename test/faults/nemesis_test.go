@@ -31,7 +31,7 @@ const (
 // nemesis draws faults from a seed. The seed fixes the faults and their durations; which node leads does not follow from it.
 type nemesis struct {
 	*environment
-	source     *localcluster.Process
+	source     sourceServer
 	sourceLink *proxy.Proxy
 	random     *rand.Rand
 	faults     []fault

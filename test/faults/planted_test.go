@@ -53,7 +53,7 @@ func requireTestFails(t *testing.T, packagePath, testName string, mutations ...m
 
 func requireViolation(t *testing.T, expectedPattern, faultName string) {
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault fault) bool { return fault.name != faultName })
-	err := runTakeover(t, 1, faults)
+	err := runTakeover(t, 1, faults, startUpstreamSource(t))
 	require.Error(t, err)
 	t.Logf("caught: %.600s", err)
 	require.Regexp(t, expectedPattern, err.Error())
@@ -113,4 +113,20 @@ func TestPlantedReadWithoutReadIndex(t *testing.T) {
 
 func TestPlantedOldDiskVotes(t *testing.T) {
 	require.ErrorContains(t, checkDecidingOldDisk(t, "--trust-disk"), "is missing, but")
+}
+
+func TestPlantedLocalReadBeforeCatchingUp(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/commit/pipeline.go", "err := p.log.ConfirmCaughtUp(ctx)", "err := error(nil)"})
+	requireViolation(t, "went back", "old disk while cut off")
+}
+
+func TestPlantedCounterLostAtLeaderChange(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/commit/counter.go", "CounterAdvance{ID: id, Value: value}", "CounterAdvance{ID: id, Value: value / 2}"})
+	requireViolation(t, "AUTO_INCREMENT id \\d+ was reused", "kill")
+}
+
+func TestPlantedMissedDuplicateKey(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/txn/write.go", "if !bytes.Equal(cursor.primaryKey, w.oldKey) {",
+		"if !bytes.Equal(cursor.primaryKey, w.oldKey) && cursor.primaryKey[len(cursor.primaryKey)-1] != 0 {"})
+	requireViolation(t, `has name \d+ twice|table claims: register \d+ is not linearizable`, "kill")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/poll"
@@ -19,24 +20,30 @@ const samplePause = 200 * time.Millisecond
 // sampler reads the whole freight database and its GTID set in one snapshot, again and again.
 type sampler struct {
 	dataset *workload.Dataset
+	// isLoaded is set once the load has published the tables.
+	isLoaded atomic.Bool
 
 	mutex     sync.Mutex
 	samples   []history.Sample
 	violation error
 }
 
-// run alternates local and linearizable reads on one node until ctx ends. A failed read is not a violation.
-func (s *sampler) run(ctx context.Context, endpoint sqlclient.Endpoint) {
-	pool := endpoint.Open(workload.Database)
+// run reads with one consistency on one node until ctx ends. A read may fail only with a documented error.
+func (s *sampler) run(ctx context.Context, endpoint sqlclient.Endpoint, consistency string) {
+	// A database in the login would need a linearizable read.
+	pool := endpoint.Open("")
 	defer pool.Close()
-	for count := 0; poll.Sleep(ctx, samplePause) == nil; count++ {
-		sample, err := s.takeSample(ctx, pool, []string{"local", "linearizable"}[count%2])
+	for poll.Sleep(ctx, samplePause) == nil {
+		isLoaded := s.isLoaded.Load()
+		sample, err := s.takeSample(ctx, pool, consistency)
 		sample.Address = endpoint.Address
 		s.mutex.Lock()
 		if _, isMismatch := errors.AsType[*workload.MismatchError](err); isMismatch && s.violation == nil {
 			s.violation = fmt.Errorf("%s showed a state that never existed, at %s: %w", sample.Address, sample.GTIDSet, err)
 		} else if err == nil {
 			s.samples = append(s.samples, sample)
+		} else if s.violation == nil && (isLoaded || !isMissingObjectError(err)) {
+			s.violation = checkErrorIsAllowed(sample.Address, err)
 		}
 		s.mutex.Unlock()
 	}
@@ -48,13 +55,16 @@ func (s *sampler) takeSample(ctx context.Context, pool *sql.DB, consistency stri
 		return sample, err
 	}
 	defer connection.Close()
+	sample.IsLinearizable, sample.Start = consistency == "linearizable", time.Now()
 	for _, statement := range []string{
-		"ROLLBACK", "SET transload_read_consistency = '" + consistency + "'", "START TRANSACTION READ ONLY, WITH CONSISTENT SNAPSHOT",
+		"ROLLBACK", "SET transload_read_consistency = '" + consistency + "'", "USE " + workload.Database,
+		"START TRANSACTION READ ONLY, WITH CONSISTENT SNAPSHOT",
 	} {
 		if _, err := connection.ExecContext(ctx, statement); err != nil {
 			return sample, err
 		}
 	}
+	sample.End = time.Now()
 	if sample.TransactionIDs, err = s.dataset.ReadCommittedIDs(ctx, connection); err != nil {
 		return sample, err
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 	"github.com/go-mysql-org/go-mysql/replication"
@@ -27,6 +29,10 @@ func readSourceCommits(ctx context.Context, source sqlclient.Endpoint, firstTran
 	if err != nil {
 		return nil, err
 	}
+	serverUUID, err := sqlclient.QueryColumn(ctx, pool, "SELECT @@server_uuid")
+	if err != nil {
+		return nil, err
+	}
 	host, portText, _ := net.SplitHostPort(source.Address)
 	port, _ := strconv.ParseUint(portText, 10, 16)
 	syncer := replication.NewBinlogSyncer(replication.BinlogSyncerConfig{
@@ -40,7 +46,7 @@ func readSourceCommits(ctx context.Context, source sqlclient.Endpoint, firstTran
 		return nil, err
 	}
 	var commits []history.SourceCommit
-	for {
+	for isComplete := false; !isComplete; {
 		event, err := stream.GetEvent(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("read the source's binlog: %w", err)
@@ -53,13 +59,15 @@ func readSourceCommits(ctx context.Context, source sqlclient.Endpoint, firstTran
 			}
 			commits = append(commits, history.SourceCommit{GTID: next.String()})
 		case *replication.RowsEvent:
-			if id := body.Rows[0][0].(int64); string(body.Table.Table) == "tracking_events" && id >= firstTransactionID {
+			if id, _ := body.Rows[0][0].(int64); string(body.Table.Table) == "tracking_events" && id >= firstTransactionID {
 				commits[len(commits)-1].TransactionID = id
 			}
 		case *replication.XIDEvent:
-			if body.GSet.Contain(executed) {
-				return commits, nil
-			}
+			isComplete = body.GSet.Contain(executed)
+		case *replication.QueryEvent:
+			isComplete = string(body.Query) != "BEGIN" && body.GSet.Contain(executed)
 		}
 	}
+	// The others came from the cluster, through the reverse stream.
+	return slices.DeleteFunc(commits, func(commit history.SourceCommit) bool { return !strings.HasPrefix(commit.GTID, serverUUID[0]) }), nil
 }

@@ -5,12 +5,14 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/admin"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/workload"
@@ -19,8 +21,6 @@ import (
 const (
 	freightClientCount = 8
 	clientsPerNode     = 2
-	// throttledLoadDuration keeps the load running while its faults are injected; the throttle is then lifted.
-	throttledLoadDuration = 12 * time.Second
 )
 
 // Injector causes faults. Each method returns when its faults have ended.
@@ -40,7 +40,11 @@ type Takeover struct {
 	Seed          uint64
 	DatabaseBytes int64
 	// Rate is the number of freight transactions per second.
-	Rate     int
+	Rate int
+	// LoadDuration sets the throttle that keeps the load running while its faults are injected. It is then lifted.
+	LoadDuration time.Duration
+	// RollBack makes the source follow the cluster after the cutover, and ends with a rollback. It needs MySQL as the source.
+	RollBack bool
 	Injector Injector
 }
 
@@ -48,16 +52,21 @@ type Takeover struct {
 type Result struct {
 	Acknowledged, Refused, Unknown       int
 	RegisterOperations, ListTransactions int
-	Samples                              int
+	ClaimOperations, GeneratedIDs        int
+	Samples, SchemaChanges               int
 }
 
 type run struct {
 	Takeover
-	client   *admin.Client
-	dataset  *workload.Dataset
-	ledger   *workload.Ledger
-	recorder *recorder
-	sampler  *sampler
+	client        *admin.Client
+	dataset       *workload.Dataset
+	ledger        *workload.Ledger
+	recorder      *recorder
+	claims        *claimRecorder
+	sampler       *sampler
+	schemaChanger schemaChanger
+	// loadEnd is when the load was seen to have published the tables.
+	loadEnd time.Time
 }
 
 // Run runs the takeover until ctx ends at the latest. Any error is a violated promise or a lack of progress.
@@ -65,7 +74,7 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 	dataset := workload.NewDataset(t.Seed, t.DatabaseBytes)
 	r := &run{
 		Takeover: t, client: admin.NewClient(t.Nodes), dataset: dataset, ledger: workload.NewLedger(dataset),
-		recorder: &recorder{epoch: time.Now()}, sampler: &sampler{dataset: dataset},
+		recorder: &recorder{epoch: time.Now()}, claims: &claimRecorder{epoch: time.Now()}, sampler: &sampler{dataset: dataset},
 	}
 	if err := dataset.Populate(ctx, t.Source, nil); err != nil {
 		return Result{}, err
@@ -77,8 +86,9 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 	ledger := r.ledger.History()
 	return Result{
 		ledger.Count(workload.Acknowledged), ledger.Count(workload.Refused), ledger.Count(workload.Unknown),
-		len(r.recorder.operations), len(r.recorder.transactions), len(r.sampler.samples),
-	}, errors.Join(err, r.sampler.violation)
+		len(r.recorder.operations), len(r.recorder.transactions), len(r.claims.operations), len(r.claims.ids),
+		len(r.sampler.samples), r.schemaChanger.changeCount,
+	}, errors.Join(err, r.sampler.violation, r.schemaChanger.violation)
 }
 
 func (r *run) migrateUnderTraffic(ctx context.Context) error {
@@ -86,34 +96,51 @@ func (r *run) migrateUnderTraffic(ctx context.Context) error {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
-	clients.Go(r.dataset.Start(ctx, r.ledger, workload.Options{
-		Endpoints: append([]sqlclient.Endpoint{r.Source}, r.Nodes...), ClientCount: freightClientCount, Rate: r.Rate,
-	}).Wait)
-
-	request := migration.StartRequest{
-		SourceURL: r.SourceURL, Databases: []string{workload.Database},
-		MaxBytesPerSecond: r.DatabaseBytes / int64(throttledLoadDuration.Seconds()),
+	endpoints := append([]sqlclient.Endpoint{r.Source}, r.Nodes...)
+	clients.Go(r.dataset.Start(ctx, r.ledger, workload.Options{Endpoints: endpoints, ClientCount: freightClientCount, Rate: r.Rate}).Wait)
+	clients.Go(func() { r.schemaChanger.run(ctx, endpoints) })
+	for _, node := range r.Nodes {
+		// A linearizable read blocks on a node that is cut off, and must not delay the local reads there.
+		clients.Go(func() { r.sampler.run(ctx, node, "linearizable") })
+		clients.Go(func() { r.sampler.run(ctx, node, "local") })
 	}
-	if _, err := admin.StartMigration.Call(ctx, r.client, request); err != nil {
-		return err
-	}
-	if err := poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) }); err != nil {
-		return err
-	}
-	for nodeIndex, node := range r.Nodes {
-		clients.Go(func() { r.sampler.run(ctx, node) })
-		for clientIndex := range clientsPerNode {
-			random := rand.New(rand.NewPCG(r.Seed, uint64(nodeIndex*clientsPerNode+clientIndex)))
-			clients.Go(func() { r.recorder.runClient(ctx, node, random) })
+	startChecksClients := func(ctx context.Context) error {
+		for index := range clientsPerNode * len(r.Nodes) {
+			node := r.Nodes[index/clientsPerNode]
+			clients.Go(func() { r.recorder.runClient(ctx, node, rand.New(rand.NewPCG(r.Seed, uint64(index)))) })
+			clients.Go(func() { r.claims.runClient(ctx, node, rand.New(rand.NewPCG(^r.Seed, uint64(index)))) })
 		}
+		return nil
 	}
 
-	for _, step := range []func(context.Context) error{r.load, r.follow, r.cutOver, r.serve} {
+	steps := []func(context.Context) error{r.start, startChecksClients, r.load, r.follow, r.cutOver, r.serve}
+	if r.RollBack {
+		steps = []func(context.Context) error{r.start, r.load, startChecksClients, r.follow, r.cutOver, r.serve}
+	}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) start(ctx context.Context) error {
+	request := migration.StartRequest{
+		SourceURL: r.SourceURL, Databases: []string{workload.Database},
+		MaxBytesPerSecond: r.DatabaseBytes / int64(r.LoadDuration.Seconds()),
+	}
+	if r.RollBack {
+		// A cutover with a reverse stream refuses tables that only the cluster has.
+		if err := createChecksDatabase(ctx, r.Source); err != nil {
+			return err
+		}
+		request.Databases = append(request.Databases, checksDatabase)
+	}
+	if _, err := admin.StartMigration.Call(ctx, r.client, request); err != nil || r.RollBack {
+		return err
+	}
+	return poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) })
 }
 
 func (r *run) load(ctx context.Context) error {
@@ -126,6 +153,8 @@ func (r *run) load(ctx context.Context) error {
 	_, err := r.client.WaitForMigration(ctx, func(migration.Status) {}, func(status migration.Status) bool {
 		return status.Phase == migration.PhaseFollowing
 	})
+	r.loadEnd = time.Now()
+	r.sampler.isLoaded.Store(true)
 	return err
 }
 
@@ -133,7 +162,18 @@ func (r *run) follow(ctx context.Context) error {
 	if err := r.Injector.InjectFaults(ctx, migration.PhaseFollowing); err != nil {
 		return err
 	}
-	_, err := r.client.WaitForCatchUp(ctx, func(migration.Status) {})
+	if _, err := r.client.WaitForCatchUp(ctx, func(migration.Status) {}); err != nil {
+		return err
+	}
+	// A fault may interrupt the verification, but must never make it report a difference.
+	var report *verify.Report
+	err := poll.WaitUntil(ctx, func() (err error) {
+		report, err = admin.VerifyMigration.Call(ctx, r.client, admin.Empty{})
+		return err
+	})
+	if err == nil && !report.IsEqual {
+		return fmt.Errorf("the verification found differences: %+v", *report)
+	}
 	return err
 }
 
@@ -141,7 +181,7 @@ func (r *run) follow(ctx context.Context) error {
 func (r *run) cutOver(ctx context.Context) error {
 	return r.Injector.DisturbCutover(ctx, func() error {
 		return poll.WaitUntil(ctx, func() error {
-			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{NoReverseStream: true})
+			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{NoReverseStream: !r.RollBack})
 			return err
 		})
 	})

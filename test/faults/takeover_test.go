@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -25,17 +27,33 @@ func TestTakeoverUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, runTakeover(t, seed, allFaults))
+			require.NoError(t, runTakeover(t, seed, allFaults, startUpstreamSource(t)))
 		})
 	}
 }
 
-func runTakeover(t *testing.T, seed uint64, faults []fault) error {
+// sourceServer is the built-in upstream or MySQL.
+type sourceServer struct {
+	sqlclient.Endpoint
+	canReplicate bool
+	kill         func(context.Context) error
+	// start returns when the server accepts statements.
+	start func(context.Context) error
+}
+
+func startUpstreamSource(t *testing.T) sourceServer {
+	upstream := clustertest.StartUpstream(t)
+	return sourceServer{Endpoint: upstream.Endpoint, kill: upstream.Kill, start: func(ctx context.Context) error {
+		return errors.Join(upstream.Start(ctx), upstream.WaitUntilServing(ctx))
+	}}
+}
+
+func runTakeover(t *testing.T, seed uint64, faults []fault, source sourceServer) error {
 	start := time.Now()
 	nemesis := &nemesis{
 		// The small retention makes nodes that were away need snapshots.
 		environment: startEnvironment(t, "--log-retention=16MiB"),
-		source:      clustertest.StartUpstream(t),
+		source:      source,
 		random:      rand.New(rand.NewPCG(seed, 0)),
 		faults:      faults,
 		counts:      map[string]int{},
@@ -49,8 +67,8 @@ func runTakeover(t *testing.T, seed uint64, faults []fault) error {
 	ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout)
 	defer cancel()
 	result, runError := Takeover{
-		Source: nemesis.source.Endpoint, SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
-		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, Injector: nemesis,
+		Source: nemesis.source.Endpoint, RollBack: source.canReplicate, SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
+		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, LoadDuration: 12 * time.Second, Injector: nemesis,
 	}.Run(ctx)
 	summary, err := json.Marshal(struct {
 		Result
@@ -61,6 +79,8 @@ func runTakeover(t *testing.T, seed uint64, faults []fault) error {
 	if runError == nil {
 		require.Positive(t, result.Samples)
 		require.Positive(t, result.RegisterOperations)
+		require.Positive(t, result.GeneratedIDs)
+		require.Positive(t, result.SchemaChanges)
 	}
 	return runError
 }

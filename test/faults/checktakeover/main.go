@@ -26,6 +26,7 @@ func (i externalInjector) InjectFaults(ctx context.Context, phase migration.Phas
 }
 
 func (externalInjector) DisturbCutover(_ context.Context, cutOver func() error) error {
+	log.Print("cutover")
 	return cutOver()
 }
 
@@ -36,6 +37,7 @@ func main() {
 	databaseBytes := flag.Int64("bytes", 64<<20, "initial size of the database")
 	rate := flag.Int("rate", 300, "freight transactions per second")
 	phaseDuration := flag.Duration("phase-duration", time.Minute, "duration of the load, of the stream and of the traffic after cutover")
+	rollBack := flag.Bool("rollback", false, "keep the source, which must be MySQL, following the cluster, and end with a rollback")
 	flag.Parse()
 
 	newEndpoint := func(address string) sqlclient.Endpoint {
@@ -43,7 +45,8 @@ func main() {
 	}
 	takeover := faults.Takeover{
 		Source: newEndpoint(*source), SourceURL: newEndpoint(*source).FormatURL() + "?ssl-mode=disabled",
-		Seed: *seed, DatabaseBytes: *databaseBytes, Rate: *rate, Injector: externalInjector{*phaseDuration},
+		Seed: *seed, DatabaseBytes: *databaseBytes, Rate: *rate, LoadDuration: *phaseDuration, RollBack: *rollBack,
+		Injector: externalInjector{*phaseDuration},
 	}
 	for address := range strings.SplitSeq(*nodes, ",") {
 		takeover.Nodes = append(takeover.Nodes, newEndpoint(address))

@@ -84,3 +84,24 @@ func TestCheckSingleWriter(t *testing.T) {
 	require.NoError(t, CheckSingleWriter(workload.History{record("source", 0), record("node", 2)}, "source"))
 	require.Error(t, CheckSingleWriter(workload.History{record("node", 0), record("source", 2)}, "source"))
 }
+
+func TestCheckGeneratedIDs(t *testing.T) {
+	require.NoError(t, CheckGeneratedIDs([]GeneratedID{{1, 10}, {2, 11}, {1, 10}}))
+	require.ErrorContains(t, CheckGeneratedIDs([]GeneratedID{{1, 10}, {1, 11}}), "was reused")
+	require.ErrorContains(t, CheckGeneratedIDs([]GeneratedID{{1, 10}, {2, 10}}), "has both")
+}
+
+func TestCheckRecency(t *testing.T) {
+	newSample := func(address string, isLinearizable bool, second int64, ids ...int64) Sample {
+		return Sample{Address: address, IsLinearizable: isLinearizable, Start: time.Unix(second, 0), End: time.Unix(second+1, 0), TransactionIDs: ids}
+	}
+	ledger := workload.History{
+		{ID: 1, Address: "source", Outcome: acknowledged, End: time.Unix(0, 0)}, {ID: 2, Address: "a", Outcome: acknowledged, End: time.Unix(10, 0)},
+	}
+	check := func(samples ...Sample) error { return CheckRecency(samples, "source", ledger) }
+	require.NoError(t, check(newSample("a", true, 2), newSample("a", false, 4, 1), newSample("b", false, 12), newSample("b", true, 14, 1, 2)))
+	require.ErrorContains(t, check(newSample("a", false, 2, 1), newSample("a", false, 4)), "went back")
+	require.ErrorContains(t, check(newSample("a", false, 2, 1), newSample("b", true, 4)), "went back")
+	require.ErrorContains(t, check(newSample("a", false, 2, 1), newSample("b", false, 2, 2)), "diverge")
+	require.ErrorContains(t, check(newSample("b", true, 12, 1)), "had acknowledged")
+}

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
@@ -22,6 +23,10 @@ type Sample struct {
 	GTIDSet string
 	// TransactionIDs are the visible freight transactions, sorted.
 	TransactionIDs []int64
+
+	IsLinearizable bool
+	// Start and End enclose the statement that took the snapshot.
+	Start, End time.Time
 }
 
 // CheckPrefixes checks that the source's part of each sample's GTID set is a prefix of commits, and that exactly
@@ -60,7 +65,7 @@ func checkPrefix(sample Sample, commits []SourceCommit, commitSets []mysql.GTIDS
 		if !isApplied && firstMissingGTID == "" {
 			firstMissingGTID = commit.GTID
 		}
-		if _, isVisible := slices.BinarySearch(sample.TransactionIDs, commit.TransactionID); commit.TransactionID != 0 && isVisible != isApplied {
+		if isVisible := sample.contains(commit.TransactionID); commit.TransactionID != 0 && isVisible != isApplied {
 			return fmt.Errorf("transaction %d (%s): visible is %t, but in the set is %t", commit.TransactionID, commit.GTID, isVisible, isApplied)
 		}
 	}

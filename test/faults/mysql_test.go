@@ -1,0 +1,28 @@
+//go:build mysql
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+// The source follows the cluster during the faults after the cutover, and must have every write after the rollback.
+func TestMySQLTakeoverAndRollbackUnderFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			server := mysqltest.Start(t)
+			kill := func(context.Context) error {
+				server.Kill()
+				return nil
+			}
+			require.NoError(t, runTakeover(t, seed, allFaults, sourceServer{Endpoint: server.Endpoint, canReplicate: true, kill: kill, start: server.Restart}))
+		})
+	}
+}
