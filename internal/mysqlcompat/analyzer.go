@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// droppedRules are the analyzer rules that never run. journal/sql-engine.md has an example for each wrong one.
+// droppedRules are the analyzer rules that never run. journal/sql-engine.md has examples of wrong results.
 var droppedRules = []string{
 	// Wrong results: these fold constants, hash and order values by go-mysql-server's comparison, or remove needed sorts.
 	"simplifyFilters", "pushNotFilters", "applyHashIn", "replaceAgg", "replaceIdxSort", "flattenDistinct",

@@ -108,7 +108,7 @@ func (m *merger) merge(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		input = alias.Child
 	}
 	table, ok := input.(*plan.ResolvedTable)
-	if !ok || m.referenceCounts[table.Id()] != 1 || table.Columns().Intersects(m.correlated) || hasFilter && !IsReusableExpression(ctx, filter.Expression) {
+	if !ok || m.referenceCounts[table.Id()] != 1 || table.Columns().Intersects(m.correlated) || hasFilter && !IsMovable(filter.Expression) {
 		return node, nil
 	}
 	replacements := map[sql.ColumnId]*expression.GetField{}

@@ -37,8 +37,8 @@ func IsMovable(e sql.Expression) bool {
 }
 
 // copyConditions repeats the conditions of a filter inside the views and derived tables below it, where indexes can serve them.
-func copyConditions(ctx *sql.Context, filter *plan.Filter) (sql.Node, error) {
-	child, err := filter.Child, error(nil)
+func copyConditions(ctx *sql.Context, filter *plan.Filter) (_ sql.Node, err error) {
+	child := filter.Child
 	for _, condition := range expression.SplitConjunction(ctx, filter.Expression) {
 		if IsMovable(condition) {
 			if child, err = copyCondition(ctx, child, condition); err != nil {

@@ -73,6 +73,11 @@ func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	switch node := node.(type) {
 	case *plan.Filter:
 		return copyConditions(ctx, node)
+	case *plan.SubqueryAlias:
+		// As in MySQL, a join evaluates a derived table once, even if it calls RAND or UUID.
+		if node.Volatile && !node.IsLateral {
+			return node.WithVolatile(false), nil
+		}
 	case *plan.Sort:
 		if _, isDistinct := node.Child.(*plan.Distinct); isDistinct {
 			return referToAliases(ctx, node)

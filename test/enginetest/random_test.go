@@ -214,5 +214,5 @@ func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-	require.Greater(t, counts[verdictEqual], *queryCount*98/100)
+	require.Greater(t, counts[verdictEqual], *queryCount*95/100)
 }

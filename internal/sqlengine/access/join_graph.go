@@ -30,9 +30,8 @@ type joinInput struct {
 	node    sql.Node
 	columns sql.ColSet
 	// kind is inner, left outer, semi or anti. Only the latter three have conditions of their own.
-	kind           plan.JoinType
-	conditions     []joinCondition
-	hasLateralJoin bool
+	kind       plan.JoinType
+	conditions []joinCondition
 	// rowCount and scanCost describe reading the input by itself.
 	rowCount, scanCost float64
 }
@@ -61,6 +60,7 @@ func newJoinGraph(ctx *sql.Context, root sql.Node) *joinGraph {
 			conditions := input.conditions
 			input.kind, input.conditions = plan.JoinTypeInner, nil
 			graph.addConditions(conditions)
+			graph.pushConditions(ctx, input)
 		}
 	}
 	return graph
@@ -89,6 +89,19 @@ func (g *joinGraph) addRecursiveColumns(ctx *sql.Context, root sql.Node) {
 				g.columns.Add(field.Id())
 			}
 			return true
+		})
+	}
+}
+
+// pushConditions moves the conditions on one table into its filter, where they count for its estimates.
+func (g *joinGraph) pushConditions(ctx *sql.Context, input *joinInput) {
+	if _, isTable := matchTableReference(input.node); isTable {
+		g.conditions = slices.DeleteFunc(g.conditions, func(condition joinCondition) bool {
+			isLocal := !condition.columns.Empty() && condition.columns.SubsetOf(input.columns)
+			if isLocal {
+				input.node = addFilter(ctx, input.node, []joinCondition{condition})
+			}
+			return isLocal
 		})
 	}
 }
@@ -131,8 +144,7 @@ func (g *joinGraph) addInput(ctx *sql.Context, node sql.Node, kind plan.JoinType
 	}
 	transform.Inspect(node, func(node sql.Node) bool {
 		derived, isDerived := node.(*plan.SubqueryAlias)
-		join, isJoin := node.(*plan.JoinNode)
-		input.hasLateralJoin = input.hasLateralJoin || isJoin && join.Op.IsLateral()
+		_, isJoin := node.(*plan.JoinNode)
 		g.isOrderFixed = g.isOrderFixed || isDerived && derived.IsLateral || isJoin && kind == plan.JoinTypeInner
 		return !isDerived
 	})

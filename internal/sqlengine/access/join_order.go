@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/mysqlcompat"
@@ -27,6 +28,18 @@ const (
 	maxFirstInputs = 6
 )
 
+// errNestedLateralJoin exists because the executor of a lateral join misplaces the columns of an enclosing row.
+var errNestedLateralJoin = sqlerror.NewUnsupported("a LATERAL join inside a subquery or the right operand of another join")
+
+func hasLateralJoin(ctx *sql.Context, root sql.Node) (isFound bool) {
+	transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+		join, isJoin := node.(*plan.JoinNode)
+		isFound = isFound || isJoin && join.Op.IsLateral()
+		return !isFound
+	})
+	return isFound
+}
+
 // joinStep adds one input to the rows so far.
 type joinStep struct {
 	input *joinInput
@@ -42,9 +55,8 @@ type joinStep struct {
 // loses conditions when it reorders outer joins, and knows nothing of rows per key.
 func chooseJoin(ctx *sql.Context, root sql.Node, above request) (sql.Node, bool, error) {
 	graph := newJoinGraph(ctx, root)
-	if slices.ContainsFunc(graph.inputs[1:], func(input *joinInput) bool { return input.hasLateralJoin }) {
-		// The executor of a lateral join misplaces the columns of the rows before it.
-		return nil, false, sqlerror.NewUnsupported("a LATERAL join inside the right operand of another join")
+	if slices.ContainsFunc(graph.inputs[1:], func(input *joinInput) bool { return hasLateralJoin(ctx, input.node) }) {
+		return nil, false, errNestedLateralJoin
 	}
 	getState(ctx).UsedStatistics = true
 	limit, err := mysqlcompat.EvaluateCount(ctx, above.counts...)
