@@ -10,6 +10,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/transload/transload/internal/catalog"
 )
 
 // RecordName is the state machine record that holds all accounts.
@@ -33,9 +35,9 @@ type Name struct {
 func (n Name) String() string { return "'" + n.User + "'@'" + n.Host + "'" }
 
 // Quote returns the name as SQL text.
-func (n Name) Quote() string { return quoteIdentifier(n.User) + "@" + quoteIdentifier(n.Host) }
-
-func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+func (n Name) Quote() string {
+	return catalog.QuoteIdentifier(n.User) + "@" + catalog.QuoteIdentifier(n.Host)
+}
 
 // IsReserved reports whether the account belongs to one server's own administration. Such an account is neither
 // taken from a source nor written to the binlog: a source's root@localhost would hide the cluster's administrator.

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/transload/transload/internal/catalog"
 )
 
 // Listing is the one-column result of a SHOW statement.
@@ -167,7 +169,7 @@ func (a *Account) formatPrivileges(object Object) string {
 		for _, grant := range a.Grants {
 			if object.Level == TableLevel && grant.Level == ColumnLevel && grant.Database == object.Database &&
 				grant.Name == object.Name && grant.Privileges&(1<<position) != 0 {
-				columns = append(columns, quoteIdentifier(grant.Column))
+				columns = append(columns, catalog.QuoteIdentifier(grant.Column))
 			}
 		}
 		if slices.Sort(columns); len(columns) > 0 {
@@ -182,9 +184,9 @@ func formatObject(object Object) string {
 	case GlobalLevel:
 		return "*.*"
 	case DatabaseLevel:
-		return quoteIdentifier(object.Database) + ".*"
+		return catalog.QuoteIdentifier(object.Database) + ".*"
 	case TableLevel:
-		return quoteIdentifier(object.Database) + "." + quoteIdentifier(object.Name)
+		return catalog.QuoteIdentifier(object.Database) + "." + catalog.QuoteIdentifier(object.Name)
 	}
-	return strings.ToUpper(string(object.Level)) + " " + quoteIdentifier(object.Database) + "." + quoteIdentifier(object.Name)
+	return strings.ToUpper(string(object.Level)) + " " + catalog.QuoteIdentifier(object.Database) + "." + catalog.QuoteIdentifier(object.Name)
 }

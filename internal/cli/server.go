@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/pidfile"
 	"github.com/transload/transload/internal/ports"
 	"github.com/transload/transload/internal/secret"
+	"github.com/transload/transload/internal/sqlserver"
 )
 
 const (
@@ -47,8 +48,8 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	flags.StringVar(&f.keyPath, "sql-tls-key", "", "key `file` of --sql-tls-cert")
 	flags.Var((*byteSize)(&config.MemoryBudget), "memory", "memory budget of the process")
 	flags.DurationVar(&config.BinlogRetention, "retention", binlogserver.DefaultRetention, "age at which the binlog is purged")
-	flags.IntVar(&config.MaxConnections, "max-connections", 4096, "limit on client connections")
-	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", time.Second, "log statements that take longer")
+	flags.IntVar(&config.MaxConnections, "max-connections", sqlserver.DefaultMaxConnections, "limit on client connections")
+	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", sqlserver.DefaultSlowQueryThreshold, "log statements that take longer")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.StringVar(&f.pidPath, "pid-file", "", "`file` in which to record the process id")

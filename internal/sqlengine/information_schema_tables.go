@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine/access"
@@ -89,16 +90,12 @@ func describeType(t *catalog.Type) []any {
 	return []any{t.Name(), characters, octets, precision, scale, fraction, characterSet, collation, t.String()}
 }
 
-func formatCurrentTimestamp(t *catalog.Type) string {
-	return "CURRENT_TIMESTAMP" + choose(t.Scale > 0, fmt.Sprintf("(%d)", t.Scale), "")
-}
-
 func (l *listing) formatDefault(column *catalog.Column) any {
 	switch value := column.Default; {
 	case value == nil:
 		return nil
 	case value.CurrentTimestamp:
-		return formatCurrentTimestamp(&column.Type)
+		return ddl.FormatCurrentTimestamp(&column.Type)
 	case value.Expression != "":
 		return value.Expression
 	case value.Value == nil:
@@ -118,7 +115,7 @@ func formatExtra(column *catalog.Column) string {
 	parts := []string{
 		choose(column.AutoIncrement, "auto_increment", ""),
 		choose(column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != ""), "DEFAULT_GENERATED", ""),
-		choose(column.OnUpdateCurrentTimestamp, "on update "+formatCurrentTimestamp(&column.Type), ""),
+		choose(column.OnUpdateCurrentTimestamp, "on update "+ddl.FormatCurrentTimestamp(&column.Type), ""),
 	}
 	if column.Generated != nil {
 		parts = append(parts, choose(column.Generated.Stored, "STORED", "VIRTUAL")+" GENERATED")
@@ -261,6 +258,6 @@ func describePartitions(l *listing, table *catalog.Table) {
 		if i < len(partitioning.Partitions) {
 			name = partitioning.Partitions[i].Name
 		}
-		l.add("def", table.Database, table.Name, name, nil, i+1, partitioning.Method, cmp.Or(partitioning.Expression, joinIdentifiers(partitioning.Columns)), nil)
+		l.add("def", table.Database, table.Name, name, nil, i+1, partitioning.Method, cmp.Or(partitioning.Expression, catalog.JoinIdentifiers(partitioning.Columns, ", ")), nil)
 	}
 }

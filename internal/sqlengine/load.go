@@ -70,7 +70,7 @@ func (s *Session) planLoad(ctx *sql.Context, built *queryPlan, tree *sqlparser.L
 	}
 	positions, ok := table.FindColumns(columns)
 	if !ok {
-		return sqlerror.New(sqlerror.UnknownColumn, "Unknown column in 'field list' %s", joinIdentifiers(columns))
+		return sqlerror.New(sqlerror.UnknownColumn, "Unknown column in 'field list' %s", catalog.JoinIdentifiers(columns, ", "))
 	}
 	// The server cannot stop the client's transfer, so LOCAL implies IGNORE.
 	built.write = &dml.Insert{Table: table, Columns: positions, Source: source, Replaces: replaces, Ignores: !replaces}

@@ -176,17 +176,9 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefi
 		text = "CREATE VIEW " + catalog.QuoteIdentifier(view.DefaultDatabase) + "." + catalog.QuoteIdentifier(name)
 	}
 	if len(view.ColumnNames) > 0 {
-		text += " (" + joinIdentifiers(view.ColumnNames) + ")"
+		text += " (" + catalog.JoinIdentifiers(view.ColumnNames, ", ") + ")"
 	}
 	return sql.ViewDefinition{Name: name, TextDefinition: query.Text, CreateViewStatement: text + " AS " + query.Text, SqlMode: view.SQLMode}, true, nil
-}
-
-func joinIdentifiers(names []string) string {
-	quoted := make([]string, len(names))
-	for i, name := range names {
-		quoted[i] = catalog.QuoteIdentifier(name)
-	}
-	return strings.Join(quoted, ", ")
 }
 
 func (database) AllViews(*sql.Context) ([]sql.ViewDefinition, error)   { return nil, nil }

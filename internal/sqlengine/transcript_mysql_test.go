@@ -42,8 +42,8 @@ func describeMySQLResult(result *mysql.Result) string {
 	return describeRows(names, strings.Join(rows, "; "))
 }
 
-// askMySQL describes the error, else the last result set, else the OK packet.
-func askMySQL(t *testing.T, connection *client.Conn, statement string) (outcome string) {
+// executeOnMySQL describes the error, else the last result set, else the OK packet.
+func executeOnMySQL(t *testing.T, connection *client.Conn, statement string) (outcome string) {
 	_, err := connection.ExecuteMultiple(statement, func(result *mysql.Result, err error) {
 		if refusal, ok := errors.AsType[*mysql.MyError](err); ok {
 			outcome = describeError(refusal.Code, refusal.State)
@@ -66,11 +66,11 @@ func TestTranscriptsAreThoseOfMySQL(t *testing.T) {
 			require.NoError(t, err)
 			defer connection.Close()
 			for _, statement := range []string{"SET NAMES utf8mb4", "DROP DATABASE IF EXISTS test", "CREATE DATABASE test", "USE test"} {
-				require.NotContains(t, askMySQL(t, connection, statement), "error")
+				require.NotContains(t, executeOnMySQL(t, connection, statement), "error")
 			}
 			var recorded strings.Builder
 			for _, expected := range readTranscript(t, path) {
-				actual := askMySQL(t, connection, expected.statement)
+				actual := executeOnMySQL(t, connection, expected.statement)
 				if recorded.WriteString(expected.statement + "\n" + outcomePrefix + actual + "\n"); !*updatesTranscripts {
 					assert.Equal(t, expected.outcome, actual, expected.statement)
 				}

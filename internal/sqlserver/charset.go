@@ -14,22 +14,19 @@ import (
 	"github.com/transload/transload/internal/sqllexer"
 )
 
-// defaultCollation is utf8mb4_0900_ai_ci.
-const defaultCollation catalog.Collation = 255
-
 // getLoginCollation returns the collation of the handshake. Like MySQL, it ignores one that is unknown or whose
 // character set does not extend ASCII.
 func (c *connection) getLoginCollation() catalog.Collation {
 	collation := catalog.Collation(c.login.Collation)
-	if !collation.IsSupported() || slices.Contains([]string{"ucs2", "utf16", "utf16le", "utf32"}, collation.CharsetName()) {
-		return defaultCollation
+	if !collation.IsSupported() || rowcodec.GetMinCharacterSize(collation) > 1 {
+		return catalog.CollationDefault
 	}
 	return collation
 }
 
 // applyLoginCollation runs before the first statement instead of at login, so that a login needs no quorum.
 func (c *connection) applyLoginCollation(ctx context.Context) error {
-	if collation := c.getLoginCollation(); collation != defaultCollation {
+	if collation := c.getLoginCollation(); collation != catalog.CollationDefault {
 		parsed, _, err := c.session.engine.Parse("SET NAMES '" + collation.CharsetName() + "' COLLATE '" + collation.Name() + "'")
 		if err == nil {
 			_, err = c.session.engine.Execute(ctx, parsed, nil, &c.encoder)
@@ -55,7 +52,7 @@ func (c *connection) getSourceCollation(encoded []byte) (catalog.Collation, bool
 }
 
 func appendUTF8(destination []byte, source catalog.Collation, encoded []byte) ([]byte, error) {
-	destination, isExact := rowcodec.Transcode(destination, defaultCollation, source, encoded)
+	destination, isExact := rowcodec.Transcode(destination, catalog.CollationDefault, source, encoded)
 	if !isExact {
 		return nil, sqlerror.New(1300, "Invalid %s character string", source.CharsetName())
 	}

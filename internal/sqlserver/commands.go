@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/plancache"
-	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -204,7 +204,7 @@ func (c *connection) listFields(ctx context.Context, arguments []byte) error {
 	if err != nil {
 		return err
 	}
-	parsed, _, err := c.parse(ctx, "SELECT * FROM "+sqlclient.QuoteIdentifier(table), true)
+	parsed, _, err := c.parse(ctx, "SELECT * FROM "+catalog.QuoteIdentifier(table), true)
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,7 @@ import (
 	"encoding/hex"
 	"strings"
 
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
-	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/sqlengine"
@@ -79,34 +77,4 @@ func readAdjacentTokens(cursor *sqllexer.Cursor) string {
 		text.WriteString(cursor.Advance().Text)
 	}
 	return text.String()
-}
-
-type column struct {
-	name      string
-	valueType querypb.Type
-	// isEmptyNull sends an empty value as NULL.
-	isEmptyNull bool
-}
-
-func newTextColumn(name string) column { return column{name: name, valueType: sqltypes.VarChar} }
-
-func writeTable(writer sqlengine.ResultWriter, columns []column, rows ...[]string) error {
-	fields := make([]*querypb.Field, len(columns))
-	for index, column := range columns {
-		fields[index] = &querypb.Field{Name: column.name, Type: column.valueType, Charset: mysql.CharacterSetBinary, ColumnLength: 1 << 24}
-		if column.valueType == sqltypes.VarChar {
-			fields[index].Charset = uint32(defaultCollation)
-		}
-	}
-	err := writer.WriteFields(fields)
-	values := make([]sqltypes.Value, len(columns))
-	for index := 0; index < len(rows) && err == nil; index++ {
-		for position, text := range rows[index] {
-			if values[position] = sqltypes.MakeTrusted(columns[position].valueType, []byte(text)); text == "" && columns[position].isEmptyNull {
-				values[position] = sqltypes.NULL
-			}
-		}
-		err = writer.WriteRow(values)
-	}
-	return err
 }

@@ -161,7 +161,10 @@ func (c *connection) authenticate(set *accounts.Set, login mysqlwire.Login) (*ac
 	case err != nil:
 		return nil, err
 	case !isValid || account.RequiresTLS && c.tls == nil:
-		usingPassword := map[bool]string{true: "YES", false: "NO"}[hasPassword]
+		usingPassword := "NO"
+		if hasPassword {
+			usingPassword = "YES"
+		}
 		return nil, sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s' (using password: %s)", login.User, c.address, usingPassword)
 	case account.Locked:
 		return nil, sqlerror.New(3118, "Access denied for user '%s'@'%s'. Account is locked.", login.User, c.address)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 var durationBounds = [...]time.Duration{
@@ -16,7 +18,7 @@ var durationBounds = [...]time.Duration{
 var errorClasses = [...]struct {
 	number uint16
 	label  string
-}{{1180, "outcome_unknown"}, {1205, "lock_timeout"}, {1213, "rolled_back"}, {1290, "refused"}, {0, "other"}}
+}{{sqlerror.ErrorDuringCommit, "outcome_unknown"}, {sqlerror.LockWaitTimeout, "lock_timeout"}, {sqlerror.Deadlock, "rolled_back"}, {sqlerror.OptionPrevents, "refused"}, {0, "other"}}
 
 type statementOutcome struct {
 	// errorNumber is 0 for success.

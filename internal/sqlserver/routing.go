@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqllexer"
 )
@@ -53,10 +54,8 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result sqlen
 		if !c.canRepeat(err) || time.Now().After(deadline) {
 			return result, forwarded, err
 		}
-		select {
-		case <-ctx.Done():
-			return result, forwarded, ctx.Err()
-		case <-time.After(leaderRetryDelay):
+		if err := poll.Sleep(ctx, leaderRetryDelay); err != nil {
+			return result, forwarded, err
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/tabledigest"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
+	"github.com/transload/transload/internal/testenv/sysbench"
 )
 
 // Paths of Debian's packages.
@@ -131,14 +132,12 @@ func testNode(t *testing.T, endpoint sqlclient.Endpoint) {
 }
 
 func testSysbench(t *testing.T, endpoint sqlclient.Endpoint) {
-	host, port, err := net.SplitHostPort(endpoint.Address)
-	require.NoError(t, err)
 	database := createDatabase(t, endpoint)
 	run := func(arguments ...string) string {
-		return runProgram(t, endpoint, database, "", append([]string{
-			"sysbench", "--mysql-host=" + host, "--mysql-port=" + port, "--mysql-user=" + endpoint.User,
-			"--mysql-password=" + endpoint.Password, "--mysql-db=" + database, "--threads=4", "--time=0", "--events=200",
-		}, arguments...)...)
+		output, err := sysbench.Run(clustertest.NewContext(t), []sqlclient.Endpoint{endpoint}, database,
+			append([]string{"--threads=4", "--time=0", "--events=200"}, arguments...)...)
+		require.NoError(t, err)
+		return output
 	}
 	size := []string{"--tables=2", "--table-size=2000"}
 	run(append(size, "oltp_read_write", "prepare")...)

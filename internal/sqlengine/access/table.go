@@ -62,7 +62,7 @@ type Table struct {
 	Definition *catalog.Table
 	Options    mysqlcompat.TableOptions
 	planner    *Planner
-	// fullSchema has all columns. positions maps each column of schema to its place in fullSchema.
+	// fullSchema has all columns. positions maps each column of schema to its index in fullSchema.
 	fullSchema, schema sql.Schema
 	positions          []int
 	projections        []string

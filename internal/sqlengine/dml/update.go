@@ -14,7 +14,7 @@ import (
 
 // assignment is column = value.
 type assignment struct {
-	// position is the column's place in its table, and index its place in the row that value is evaluated on.
+	// position is the column's index in its table, and index is its index in the row that value is evaluated on.
 	position, index int
 	// value is nil for DEFAULT.
 	value sql.Expression
@@ -53,7 +53,7 @@ func (w *Writer) applyAssignments(ctx *sql.Context, rules *Rules, assignments []
 
 // target is a table that UPDATE or DELETE changes.
 type target struct {
-	// index is the place of the table's access.StoredRowColumn in the input row.
+	// index is the position of the table's access.StoredRowColumn in the input row.
 	index       int
 	assignments []assignment
 }

@@ -5,11 +5,8 @@ package syntax
 import (
 	"strings"
 
-	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
-
-const errorContextLength = 80
 
 // Mode holds the parts of sql_mode that affect parsing.
 type Mode struct {
@@ -33,11 +30,6 @@ type cursor struct {
 
 func newCursor(text string, mode Mode) cursor {
 	return cursor{Cursor: sqllexer.NewCursor(text, mode.Mode), text: text, mode: mode}
-}
-
-func newSyntaxError(near string, line int) error {
-	return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; check the manual that corresponds to your "+
-		"MySQL server version for the right syntax to use near '%.*s' at line %d", errorContextLength, near, line)
 }
 
 func (c *cursor) parseIdentifier() string {

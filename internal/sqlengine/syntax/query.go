@@ -202,7 +202,7 @@ func (c *cursor) parseExpressionText(text string) *Query {
 	}
 	query.IsExpression = true
 	if tree, ok := query.tree.(*sqlparser.Select); !ok || len(tree.SelectExprs) != 1 || tree.From != nil {
-		c.Fail(newSyntaxError(text, 1))
+		c.Fail(sqllexer.NewSyntaxError(text, 1))
 	}
 	return query
 }

@@ -107,7 +107,7 @@ func (q *Query) convertParserError(err error) error {
 	isValid := completeError == nil
 	lexer := sqllexer.NewLexer(q.Text[offset:], q.Mode.Mode)
 	if token := lexer.Next(); isValid || slices.ContainsFunc(unsupportedWords, token.Is) || soundsPattern.MatchString(q.Text[:offset]) {
-		return sqlerror.NewUnsupported("the syntax near %.*s", errorContextLength, q.Text[offset:])
+		return sqlerror.NewUnsupported("the syntax near %.*s", sqllexer.ErrorContextLength, q.Text[offset:])
 	}
-	return newSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
+	return sqllexer.NewSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
 }

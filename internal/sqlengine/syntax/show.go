@@ -17,7 +17,6 @@ type Show struct {
 	Full, Global bool
 	// Like is the text of the pattern literal. Clauses is the text of a WHERE or LIMIT clause.
 	Like, Clauses string
-	Mode          Mode
 }
 
 // showKinds maps each spelling to its Kind.
@@ -41,7 +40,7 @@ func (c *cursor) parseShow() Command {
 	if c.Accept("count", "(", "*", ")") {
 		return c.parseExpressionText("@@session." + strings.TrimSuffix(c.parseLowercaseIdentifier(), "s") + "_count")
 	}
-	show := &Show{Full: c.Accept("full"), Global: c.Accept("global"), Mode: c.mode}
+	show := &Show{Full: c.Accept("full"), Global: c.Accept("global")}
 	_ = c.Accept("session") || c.Accept("local")
 	words := strings.ToLower(c.Advance().Text)
 	if show.Kind = showKinds[words]; show.Kind == "" {
@@ -92,7 +91,7 @@ func (c *cursor) parseDescribe() Command {
 	if c.IsAt("select", "with", "(", "table", "insert", "replace", "update", "delete") {
 		return &Explain{Query: c.parseQuery()}
 	}
-	show := &Show{Kind: "columns", Object: c.parseName(), Mode: c.mode}
+	show := &Show{Kind: "columns", Object: c.parseName()}
 	if !c.IsAtEnd() {
 		show.Like = "'" + strings.ReplaceAll(c.parseIdentifierOrString(), "'", "''") + "'"
 	}
