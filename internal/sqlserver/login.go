@@ -213,6 +213,7 @@ func (c *connection) receiveEncryptedPassword(message []byte) ([]byte, error) {
 // checkLoginRestrictions refuses statements that the way the client logged in does not cover.
 func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *statement) error {
 	if c.passwordExpired {
+		c.server.refreshAccounts(ctx) // A follower may not yet have applied the change that this session forwarded.
 		set, err := c.server.getAccounts()
 		if err != nil {
 			return err
