@@ -3,9 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,8 +12,6 @@ import (
 	"github.com/transload/transload/internal/migration/follow"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/migration/verify"
-	"github.com/transload/transload/internal/statemachine"
 )
 
 var errStreamNotRunning = fmt.Errorf("the stream is not running: %w", source.ErrRetry)
@@ -88,76 +84,4 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	}
 	t.copyTask.setRetryError(nil)
 	return follower.Run(ctx)
-}
-
-// Verify compares the cluster with the source at one GTID set, while both keep running.
-func (m *Manager) Verify(ctx context.Context) (result *verify.Report, err error) {
-	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
-		current, err := readRecord(t.machine.State())
-		if err != nil {
-			return err
-		}
-		if err := checkStreamIsRunning("verify", &current); err != nil {
-			return err
-		}
-		result, err = verify.Run(ctx, verify.Options{Source: current.Source, Databases: current.Databases, Throttle: t.throttle, ViewAt: t.openViewAt})
-		return err
-	})
-	return result, err
-}
-
-func (t *term) openViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
-	follower := t.follower.Load()
-	if follower == nil {
-		return nil, errStreamNotRunning
-	}
-	return follower.ViewAt(ctx, openSnapshot)
-}
-
-func (t *term) getLoadStatus(state *statemachine.State) *LoadStatus {
-	tables, err := load.ReadProgress(state)
-	if err != nil {
-		return nil // The load fails on the same record and reports it.
-	}
-	status := &LoadStatus{Tables: make([]TableStatus, len(tables))}
-	for index, table := range tables {
-		status.Tables[index] = TableStatus{
-			Database: table.Database, Name: table.Name, CopiedRows: table.CopiedRows, CopiedBytes: table.CopiedBytes,
-			EstimatedRows: table.EstimatedRows, EstimatedBytes: table.EstimatedBytes, Complete: table.IsComplete,
-		}
-		status.CopiedRows += table.CopiedRows
-		status.CopiedBytes += table.CopiedBytes
-		status.EstimatedRows += table.EstimatedRows
-		status.EstimatedBytes += table.EstimatedBytes
-	}
-	if status.BytesPerSecond = t.loadRate.update(status.CopiedBytes, time.Now()); status.BytesPerSecond > 0 {
-		status.ETASeconds = new(float64(status.EstimatedBytes-status.CopiedBytes) / status.BytesPerSecond)
-	}
-	return status
-}
-
-// rateEstimator derives a rate from readings of a total that arrive at any intervals.
-type rateEstimator struct {
-	mutex sync.Mutex
-	// The rate is measured from older, which is one to two windows old while readings are frequent.
-	older, newer reading
-}
-
-type reading struct {
-	total int64
-	time  time.Time
-}
-
-func (e *rateEstimator) update(total int64, now time.Time) float64 {
-	const window = 10 * time.Second
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	switch latest := (reading{total, now}); {
-	case e.older.time.IsZero() || total < e.newer.total:
-		e.older, e.newer = latest, latest
-		return 0
-	case now.Sub(e.newer.time) > window:
-		e.older, e.newer = e.newer, latest
-	}
-	return float64(total-e.older.total) / max(now.Sub(e.older.time).Seconds(), 0.001)
 }

@@ -29,10 +29,9 @@ const preferredLag = 150 * time.Millisecond
 
 // Cutover fences the source, applies its last transactions and opens the cluster for writes.
 func (m *Manager) Cutover(ctx context.Context, request CutoverRequest) (result CutoverResult, err error) {
-	if request.Timeout < 0 {
-		return result, fmt.Errorf("timeout must not be negative, got %s", request.Timeout)
+	if request.Timeout, err = resolveTimeout(request.Timeout); err != nil {
+		return result, err
 	}
-	request.Timeout = cmp.Or(request.Timeout, DefaultTimeout)
 	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
 		current, err := readRecord(t.machine.State())
 		if err != nil {
@@ -172,6 +171,14 @@ func (t *term) runCutoverAttempt(ctx context.Context, current record) error {
 		abortCutover(updated, transaction, describeError(err))
 		return nil
 	})
+}
+
+// resolveTimeout returns the timeout of an attempt for the one in its request.
+func resolveTimeout(requested time.Duration) (time.Duration, error) {
+	if requested < 0 {
+		return 0, fmt.Errorf("timeout must not be negative, got %s", requested)
+	}
+	return cmp.Or(requested, DefaultTimeout), nil
 }
 
 // runAttempt retries run after transient errors until the attempt's timeout.

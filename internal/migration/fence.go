@@ -151,7 +151,7 @@ func (s controlSession) fenceSource(ctx context.Context, config source.Config, m
 	return s.drainXATransactions(ctx)
 }
 
-// confirmExternalFence cannot prove that writes have stopped, but it catches a fence that is not in place.
+// confirmExternalFence cannot prove that writes have stopped, but it catches a missing fence.
 func (s controlSession) confirmExternalFence(ctx context.Context) error {
 	const quietPeriod = time.Second
 	before, err := s.ReadExecutedGTIDSet(ctx)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"time"
 
@@ -75,80 +74,6 @@ func (t *term) commitAccountChange(statements ...string) error {
 	})
 }
 
-// channel is a replication channel on the source.
-type channel struct {
-	conn *source.Conn
-	name string
-}
-
-func (c channel) execute(ctx context.Context, statement string) error {
-	return c.conn.Execute(ctx, statement+" FOR CHANNEL "+catalog.QuoteString(c.name))
-}
-
-// remove succeeds if the channel does not exist.
-func (c channel) remove(ctx context.Context) error {
-	if err := ignoreMissingChannel(c.execute(ctx, "STOP REPLICA")); err != nil {
-		return err
-	}
-	return ignoreMissingChannel(c.execute(ctx, "RESET REPLICA ALL"))
-}
-
-func ignoreMissingChannel(err error) error {
-	if source.GetErrorNumber(err) == errorNoSuchChannel {
-		return nil
-	}
-	return err
-}
-
-// pointAt configures a channel whose receiver is stopped to connect to this node.
-func (c channel) pointAt(ctx context.Context, config *Config, user, password string, options ...string) error {
-	host, port, err := net.SplitHostPort(config.SQLAddress)
-	if err != nil {
-		return err
-	}
-	// The password comes last: an error quotes only the start of a statement.
-	return c.execute(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_CONNECT_RETRY = 1, "+
-		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
-		catalog.QuoteString(host), port, strings.Join(append(options, "SOURCE_SSL = 1"), ", "), catalog.QuoteString(user), catalog.QuoteString(password)))
-}
-
-// channelState is the state of a channel's receiver and applier.
-type channelState struct {
-	isReceiving, isApplying            bool
-	receiverErrorNumber, receiverError string
-	applierError                       string
-}
-
-func (c channel) readState(ctx context.Context) (channelState, error) {
-	row, err := c.conn.QueryRow(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
-		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
-		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME) "+
-		"FROM performance_schema.replication_connection_status r JOIN performance_schema.replication_applier_status a USING (CHANNEL_NAME) "+
-		"WHERE CHANNEL_NAME = "+catalog.QuoteString(c.name), 6)
-	if err != nil {
-		return channelState{}, err
-	}
-	state := channelState{isReceiving: row[0] == "ON", receiverErrorNumber: row[1], receiverError: row[2], isApplying: row[3] == "ON", applierError: row[4]}
-	if state.applierError == "" {
-		state.applierError = row[5]
-	}
-	return state, nil
-}
-
-// getError returns nil if the channel is running.
-func (s channelState) getError() error {
-	switch {
-	case s.isReceiving && s.isApplying:
-		return nil
-	case s.applierError != "":
-		return errors.New(s.applierError)
-	case s.receiverError != "":
-		return errors.New(s.receiverError)
-	default:
-		return errors.New("the source's replication channel is not running")
-	}
-}
-
 // checkReverseStream has the source really connect to this node as a replica. The probe asks for a
 // binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
 func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err error) {
@@ -176,7 +101,7 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 	if err := errors.Join(probe.remove(ctx), channel{conn, reverseChannel}.remove(ctx)); err != nil {
 		return err
 	}
-	if err := probe.pointAt(ctx, &t.manager.config, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
+	if err := probe.changeSource(ctx, &t.manager.config, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
 		return err
 	}
 	if err := probe.execute(ctx, "START REPLICA IO_THREAD"); err != nil {
@@ -266,7 +191,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 			return err
 		}
 	}
-	if err := stream.pointAt(ctx, &t.manager.config, reverseUser, reverse.Password, position...); err != nil {
+	if err := stream.changeSource(ctx, &t.manager.config, reverseUser, reverse.Password, position...); err != nil {
 		return err
 	}
 	if err := stream.execute(ctx, "START REPLICA"); err != nil {

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +20,12 @@ import (
 
 // Rollback fences the cluster, waits until the source has applied its last transactions, and unfences the source.
 func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status, error) {
-	if request.Timeout < 0 {
-		return m.Status(), fmt.Errorf("timeout must not be negative, got %s", request.Timeout)
+	timeout, err := resolveTimeout(request.Timeout)
+	if err != nil {
+		return m.Status(), err
 	}
 	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		if err := t.beginRollback(ctx, cmp.Or(request.Timeout, DefaultTimeout)); err != nil {
+		if err := t.beginRollback(ctx, timeout); err != nil {
 			return err
 		}
 		current, err := t.waitForAttemptEnd(ctx)
@@ -154,39 +154,4 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 		updated.Phase, updated.Attempt, updated.Reverse = PhaseRolledBack, nil, nil
 		return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
 	})
-}
-
-// Finish ends the reverse stream and forgets the source's password. After a cutover, the source stays fenced.
-func (m *Manager) Finish(ctx context.Context) (Status, error) {
-	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		var previous record
-		err := t.updateRecord(func(current *record, transaction *command.Transaction) error {
-			if (current.Phase != PhaseCompleted && current.Phase != PhaseRolledBack) || current.Attempt != nil {
-				return newPhaseError("finish", current.Phase)
-			}
-			previous = *current
-			current.Source.Password, current.Reverse, current.Cutover.ReverseStream = "", nil, false
-			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
-		})
-		if err != nil || previous.Reverse == nil {
-			return err
-		}
-		t.reconcileTasks()
-		if err := t.removeReverseChannel(ctx, previous); err != nil {
-			return fmt.Errorf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
-				"FOR CHANNEL '%s' there: %w", reverseChannel, err)
-		}
-		return nil
-	})
-}
-
-func (t *term) removeReverseChannel(ctx context.Context, previous record) error {
-	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
-	defer cancel()
-	session, err := t.openControlSession(ctx, previous)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	return channel{session.Conn, reverseChannel}.remove(ctx)
 }

@@ -13,13 +13,7 @@ import (
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/migration/follow"
-	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/statemachine"
-)
-
-const (
-	minimumRetryDelay = 20 * time.Millisecond
-	maximumRetryDelay = time.Second
 )
 
 // term is the manager during one term of leadership. Operations only change the record; the term
@@ -186,84 +180,6 @@ func (t *term) waitForAttemptEnd(ctx context.Context) (current record, err error
 		err = errors.Join(err, errors.New("the leader keeps retrying: "+retryError))
 	}
 	return current, err
-}
-
-// taskKey identifies what a task works on. The zero value means that no task should run.
-type taskKey struct {
-	phase  Phase
-	number uint64
-}
-
-// task is a function that is repeated until it succeeds or its key changes.
-type task struct {
-	key        taskKey
-	stop       func()
-	retryError atomic.Pointer[string]
-}
-
-func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
-	if key == k.key {
-		return
-	}
-	if k.stop != nil {
-		k.stop()
-	}
-	k.key, k.stop = key, nil
-	k.setRetryError(nil)
-	if key == (taskKey{}) {
-		return
-	}
-	ctx, cancel := context.WithCancel(t.ctx)
-	done := make(chan struct{})
-	k.stop = func() {
-		cancel()
-		<-done
-	}
-	go func() {
-		defer close(done)
-		_ = retry(ctx, func(err error) bool {
-			if errors.Is(err, errSuperseded) {
-				return false
-			}
-			if describeError(err) != k.getRetryError() {
-				t.logger.Warn("migration step failed; retrying", "error", err)
-				k.setRetryError(err)
-			}
-			return true
-		}, run)
-	}()
-}
-
-func (k *task) setRetryError(err error) {
-	if err == nil {
-		k.retryError.Store(nil)
-	} else {
-		k.retryError.Store(new(describeError(err)))
-	}
-}
-
-func (k *task) getRetryError() string {
-	if text := k.retryError.Load(); text != nil {
-		return *text
-	}
-	return ""
-}
-
-// retry repeats run while shouldRetry accepts its error. When ctx ends, the result also has the last such error.
-func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.Context) error) error {
-	var previous error
-	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
-		err := run(ctx)
-		if err != nil && ctx.Err() != nil {
-			return errors.Join(err, previous)
-		}
-		if err == nil || !shouldRetry(err) {
-			return err
-		}
-		if previous = err; poll.Sleep(ctx, delay) != nil {
-			return errors.Join(context.Cause(ctx), err)
-		}
-	}
 }
 
 func (t *term) addMeasurements(status *Status, current *record, state *statemachine.State) {

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/go-mysql-server/sql/variables"
-)
 
-const defaultSQLMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+)
 
 // sqlModes lists the members of sql_mode in MySQL's order.
 var sqlModes = strings.Fields(`REAL_AS_FLOAT PIPES_AS_CONCAT ANSI_QUOTES IGNORE_SPACE ONLY_FULL_GROUP_BY NO_UNSIGNED_SUBTRACTION
@@ -70,7 +70,7 @@ var registerVariables = sync.OnceFunc(func() {
 	define(session, false, map[string]any{"warning_count": 0, "error_count": 0})
 	define(session, true, map[string]any{"timestamp": 0.0, "last_insert_id": 0, "identity": 0})
 	define(both, true, map[string]any{
-		"optimizer_switch": "", "sql_mode": defaultSQLMode, "time_zone": "SYSTEM", "binlog_format": "ROW", "binlog_row_image": "FULL", "sql_log_bin": on,
+		"optimizer_switch": "", "sql_mode": sqlvalue.DefaultSQLMode, "time_zone": "SYSTEM", "binlog_format": "ROW", "binlog_row_image": "FULL", "sql_log_bin": on,
 		"sql_select_limit": uint64(math.MaxUint64), "group_concat_max_len": 1024, "max_execution_time": 0, "max_allowed_packet": 64 << 20,
 		"innodb_lock_wait_timeout": 50, "lock_wait_timeout": 31536000, "innodb_strict_mode": on, "sql_generate_invisible_primary_key": off,
 		"explicit_defaults_for_timestamp": on, "character_set_server": "utf8mb4", "character_set_client": "utf8mb4",

@@ -1,0 +1,43 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/transload/transload/internal/command"
+)
+
+// Finish ends the reverse stream and forgets the source's password. After a cutover, the source stays fenced.
+func (m *Manager) Finish(ctx context.Context) (Status, error) {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+		var previous record
+		err := t.updateRecord(func(current *record, transaction *command.Transaction) error {
+			if (current.Phase != PhaseCompleted && current.Phase != PhaseRolledBack) || current.Attempt != nil {
+				return newPhaseError("finish", current.Phase)
+			}
+			previous = *current
+			current.Source.Password, current.Reverse, current.Cutover.ReverseStream = "", nil, false
+			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+		})
+		if err != nil || previous.Reverse == nil {
+			return err
+		}
+		t.reconcileTasks()
+		if err := t.removeReverseChannel(ctx, previous); err != nil {
+			return fmt.Errorf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
+				"FOR CHANNEL '%s' there: %w", reverseChannel, err)
+		}
+		return nil
+	})
+}
+
+func (t *term) removeReverseChannel(ctx context.Context, previous record) error {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	session, err := t.openControlSession(ctx, previous)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return channel{session.Conn, reverseChannel}.remove(ctx)
+}

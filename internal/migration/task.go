@@ -1,0 +1,93 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/poll"
+)
+
+const (
+	minimumRetryDelay = 20 * time.Millisecond
+	maximumRetryDelay = time.Second
+)
+
+// taskKey identifies what a task works on. The zero value means that no task should run.
+type taskKey struct {
+	phase  Phase
+	number uint64
+}
+
+// task is a function that is repeated until it succeeds or its key changes.
+type task struct {
+	key        taskKey
+	stop       func()
+	retryError atomic.Pointer[string]
+}
+
+func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
+	if key == k.key {
+		return
+	}
+	if k.stop != nil {
+		k.stop()
+	}
+	k.key, k.stop = key, nil
+	k.setRetryError(nil)
+	if key == (taskKey{}) {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	done := make(chan struct{})
+	k.stop = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		_ = retry(ctx, func(err error) bool {
+			if errors.Is(err, errSuperseded) {
+				return false
+			}
+			if describeError(err) != k.getRetryError() {
+				t.logger.Warn("migration step failed; retrying", "error", err)
+				k.setRetryError(err)
+			}
+			return true
+		}, run)
+	}()
+}
+
+func (k *task) setRetryError(err error) {
+	if err == nil {
+		k.retryError.Store(nil)
+	} else {
+		k.retryError.Store(new(describeError(err)))
+	}
+}
+
+func (k *task) getRetryError() string {
+	if text := k.retryError.Load(); text != nil {
+		return *text
+	}
+	return ""
+}
+
+// retry repeats run while shouldRetry accepts its error. When ctx ends, the result also has the last such error.
+func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.Context) error) error {
+	var previous error
+	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
+		err := run(ctx)
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(err, previous)
+		}
+		if err == nil || !shouldRetry(err) {
+			return err
+		}
+		if previous = err; poll.Sleep(ctx, delay) != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
