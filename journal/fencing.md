@@ -61,3 +61,38 @@ The first version ran `STOP REPLICA`, `CHANGE REPLICATION SOURCE`, `START REPLIC
 old leader dies inside a transaction, MySQL's parallel applier waits 60 s for the rest before it stops.
 `TestReverseStreamMovesToNewLeaderInsideTransaction` reproduces that. Now only the receiver is stopped, and the applier rolls the
 partial transaction back by itself.
+
+## Wrong guess: the fence takes a few milliseconds
+
+At 100 and 1,650 tx/s the longest commit gap was 64 and 69 ms. With 64 clients on hot rows, two of three runs showed 1.00 s, while
+the leader reported 94 ms, because it timed only its last try. The fence needs the global read lock. It waits for a running
+statement, which waits for a row lock, whose holder's next statement waits for the fence. The cycle spans metadata locks and
+InnoDB locks, so MySQL does not see it, and `lock_wait_timeout` cannot be below one second.
+
+| Option | Result |
+|---|---|
+| Wait and retry | Gaps of 1005, 1003 and 44 ms. An idle lock holder blocks the cutover until its timeout. |
+| Interrupt the statements in `data_lock_waits` (chosen for the fence: they cannot commit afterwards anyway) | 110, 63, 74 and 55 ms |
+| Cancel our own statement after 25 ms and retry (chosen for snapshots, which must not fail the application's statements) | See below |
+
+`FLUSH TABLES WITH READ LOCK` has the same cycle. Of 30 snapshots under that traffic, 5 stalled the source for 986 to 991 ms and
+failed. With short tries none failed, and the longest gap was 115 ms. All these runs were on a shared 32-core machine at a load
+average of 50 to 110, where the clients reached only 1,000 to 2,750 of the 6,000 tx/s that they asked for.
+
+## What the sets do not prove
+
+Equal GTID sets show that the source has *recorded* every transaction. An independent review found two ways in which a rollback or the
+reverse stream still lost data:
+
+- A replication filter, which a former replica often has, records GTIDs and skips their rows. The cutover now refuses filters,
+  and one that appears later rules out the rollback permanently.
+- After `--databases shop`, `DROP DATABASE IF EXISTS other` did nothing on the cluster and dropped the real database on the source.
+  Denying the source's other databases by name would miss those that the account cannot see, so DDL gets an allow-list.
+
+## Each test can fail
+
+| Planted bug | Test that failed |
+|---|---|
+| The control session takes no lock | `TestPausedLeaderCannotUnfenceAfterCutover`: the source accepted a write after the cutover |
+| No XA drain | `TestXATransactionsCannotCommitAfterCutover` |
+| No cascades | `TestDifferentialMigration` |

@@ -59,7 +59,7 @@ func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOpti
 		return err
 	}
 	defer locker.Close()
-	if err := blockCommits(ctx, locker, options.Databases); err != nil {
+	if err := blockCommits(ctx, locker, s.Connections[0], options.Databases); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -116,7 +116,7 @@ func (c *Conn) ReleaseMetadataLocks(ctx context.Context) error {
 
 // blockCommits returns once every commit that has begun is visible and no other can change
 // databases. It holds until UNLOCK TABLES.
-func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
+func blockCommits(ctx context.Context, locker, canceller *Conn, databases []string) error {
 	if err := locker.Execute(ctx, lockSessionSetup); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func blockCommits(ctx context.Context, locker *Conn, databases []string) error {
 			return err
 		}
 	}
-	flushError := locker.Execute(ctx, "FLUSH TABLES WITH READ LOCK")
+	flushError := takeGlobalReadLock(ctx, locker, canceller)
 	if !IsAccessDenied(flushError) {
 		return flushError
 	}
