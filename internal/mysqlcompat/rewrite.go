@@ -70,7 +70,12 @@ var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replaceP
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
 
 func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	if err := refuseOuterAggregates(ctx, node); err != nil {
+		return nil, err
+	}
 	switch node := node.(type) {
+	case *plan.Project:
+		return reuseComputedAliases(ctx, node)
 	case *plan.Filter:
 		return copyConditions(ctx, node)
 	case *plan.SubqueryAlias:

@@ -52,11 +52,14 @@ type TreePreparer struct {
 	unqualifiedTables, qualifiedTables []*sqlparser.AliasedTableExpr
 	commonTableNames                   []string
 	block                              blockCalls
+	randomCallCount                    int
+	randomTables                       []randomCommonTable
 }
 
 // Prepare modifies tree in place.
 func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
 	p.walk(reflect.ValueOf(tree))
+	p.refuseRepeatedRandomTables()
 	for _, table := range p.qualifiedTables {
 		name := table.Expr.(sqlparser.TableName)
 		if slices.ContainsFunc(p.commonTableNames, func(other string) bool { return strings.EqualFold(other, name.Name.String()) }) {
@@ -102,7 +105,11 @@ func (p *TreePreparer) walk(value reflect.Value) {
 				defer func() { p.block = before }()
 				p.block = blockCalls{}
 			}
+			callCount, tableCount := p.randomCallCount, len(p.unqualifiedTables)
 			p.walk(value.Elem())
+			if common, ok := value.Interface().(*sqlparser.CommonTableExpr); ok && p.randomCallCount > callCount {
+				p.randomTables = append(p.randomTables, randomCommonTable{common.As.String(), p.unqualifiedTables[tableCount:]})
+			}
 			p.countCalls(value.Interface(), before)
 			p.prepareNode(value.Interface())
 		}
@@ -164,8 +171,11 @@ func (p *TreePreparer) prepareNode(node any) {
 		node.Comments = nil
 		p.refuseIf(p.block.windowCount > 0 && len(node.GroupBy) > 0, windowWithGrouping)
 		p.applyLock(node.From, node.Lock)
+		if p.randomCallCount > 0 {
+			sortByAliases(node)
+		}
 		for i := range node.GroupBy {
-			restoreInteger(&node.GroupBy[i])
+			restorePosition(&node.GroupBy[i])
 		}
 	case *sqlparser.AliasedExpr:
 		node.InputExpression = syntax.RemoveMarkers(node.InputExpression)
@@ -176,7 +186,7 @@ func (p *TreePreparer) prepareNode(node any) {
 			node.InputExpression = string(literal.Val)
 		}
 	case *sqlparser.Order:
-		restoreInteger(&node.Expr)
+		restorePosition(&node.Expr)
 	case *sqlparser.Limit:
 		restoreInteger(&node.Offset)
 		restoreInteger(&node.Rowcount)
@@ -184,7 +194,12 @@ func (p *TreePreparer) prepareNode(node any) {
 		restoreInteger(&node.Expr)
 		_, isCount := node.Expr.(*sqlparser.SQLVal)
 		p.refuseIf(node.Expr != nil && !isCount, "a window frame whose offset is not an integer")
+	case *sqlparser.FuncExpr:
+		if slices.Contains(randomFunctions, node.Name.Lowered()) {
+			p.randomCallCount++
+		}
 	case *sqlparser.SetOp:
+		isolateLimit(node)
 		if last, ok := node.Right.(*sqlparser.Select); ok {
 			p.applyLock(last.From, node.Lock)
 		}
