@@ -171,6 +171,8 @@ func (p *TreePreparer) prepareNode(node any) {
 		node.Comments = nil
 		p.refuseIf(p.block.windowCount > 0 && len(node.GroupBy) > 0, windowWithGrouping)
 		p.applyLock(node.From, node.Lock)
+		p.refuseSameNames(node.From)
+		resolveHavingAliases(node)
 		if p.randomCallCount > 0 {
 			sortByAliases(node)
 		}
@@ -204,9 +206,11 @@ func (p *TreePreparer) prepareNode(node any) {
 			p.applyLock(last.From, node.Lock)
 		}
 	case *sqlparser.Insert:
+		p.refuseSameNameAsDestination(node)
 		p.refuseIf(node.Returning != nil, "RETURNING")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")
 	case *sqlparser.Update:
+		p.refuseSameNames(node.TableExprs)
 		p.refuseIf(node.Returning != nil, "RETURNING")
 		p.markTargets(node.TableExprs, func(name string) bool {
 			return slices.ContainsFunc(node.Exprs, func(assignment *sqlparser.AssignmentExpr) bool {
@@ -215,6 +219,7 @@ func (p *TreePreparer) prepareNode(node any) {
 		})
 		p.visitTables(node.TableExprs, func(_ string, options *TableOptions) { options.IsUpdated = options.IsTarget })
 	case *sqlparser.Delete:
+		p.refuseSameNames(node.TableExprs)
 		p.refuseIf(node.Returning != nil, "RETURNING")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")
 		p.markDeleteTargets(node)
@@ -246,29 +251,22 @@ func (p *TreePreparer) prepareNode(node any) {
 
 // visitTables calls visit with the alias or name of each named table of a FROM clause.
 func (p *TreePreparer) visitTables(tables sqlparser.TableExprs, visit func(name string, options *TableOptions)) {
-	for _, table := range tables {
-		switch table := table.(type) {
-		case *sqlparser.JoinTableExpr:
-			p.visitTables(sqlparser.TableExprs{table.LeftExpr, table.RightExpr}, visit)
-		case *sqlparser.ParenTableExpr:
-			p.visitTables(table.Exprs, visit)
-		case *sqlparser.AliasedTableExpr:
-			name, ok := table.Expr.(sqlparser.TableName)
-			if !ok {
-				continue
-			}
-			if table.AsOf == nil {
-				table.AsOf = &sqlparser.AsOf{Time: sqlparser.InjectedExpr{Expression: &TableOptions{}}}
-			}
-			if injected, ok := table.AsOf.Time.(sqlparser.InjectedExpr); ok {
-				alias := table.As
-				if alias.IsEmpty() {
-					alias = name.Name
-				}
-				visit(alias.String(), injected.Expression.(*TableOptions))
-			}
+	visitTableExpressions(tables, func(table *sqlparser.AliasedTableExpr) {
+		name, ok := table.Expr.(sqlparser.TableName)
+		if !ok {
+			return
 		}
-	}
+		if table.AsOf == nil {
+			table.AsOf = &sqlparser.AsOf{Time: sqlparser.InjectedExpr{Expression: &TableOptions{}}}
+		}
+		if injected, ok := table.AsOf.Time.(sqlparser.InjectedExpr); ok {
+			alias := table.As
+			if alias.IsEmpty() {
+				alias = name.Name
+			}
+			visit(alias.String(), injected.Expression.(*TableOptions))
+		}
+	})
 }
 
 func (p *TreePreparer) applyLock(tables sqlparser.TableExprs, lock *sqlparser.Lock) {

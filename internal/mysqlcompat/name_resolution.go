@@ -1,0 +1,116 @@
+package mysqlcompat
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// This file corrects or refuses the names that go-mysql-server's binder resolves differently from MySQL.
+
+const sameTableNames = "tables of the same name from different databases in one statement; give them aliases"
+
+// columnVisitor receives a column reference and the settable interface value that holds it.
+type columnVisitor func(column *sqlparser.ColName, holder reflect.Value, isAggregated bool)
+
+// visitBlockColumns calls visit for each column reference in value that is outside subqueries.
+func visitBlockColumns(value reflect.Value, isAggregated bool, visit columnVisitor) {
+	switch value.Kind() {
+	case reflect.Interface:
+		if column, ok := value.Interface().(*sqlparser.ColName); ok {
+			visit(column, value, isAggregated)
+			return
+		}
+		visitBlockColumns(value.Elem(), isAggregated, visit)
+	case reflect.Pointer:
+		switch node := value.Interface().(type) {
+		case *sqlparser.Subquery:
+			return
+		case *sqlparser.FuncExpr:
+			isAggregated = isAggregated || node != nil && node.Over == nil && slices.Contains(aggregateNames, node.Name.Lowered())
+		}
+		visitBlockColumns(value.Elem(), isAggregated, visit)
+	case reflect.Struct:
+		for i := 0; i < value.NumField() && !slices.Contains(leafTypes, value.Type()); i++ {
+			if field := value.Field(i); field.CanInterface() {
+				visitBlockColumns(field, isAggregated, visit)
+			}
+		}
+	case reflect.Slice:
+		for i := 0; i < value.Len() && value.Type().Elem().Kind() != reflect.Uint8; i++ {
+			visitBlockColumns(value.Index(i), isAggregated, visit)
+		}
+	default:
+	}
+}
+
+// resolveHavingAliases replaces an alias in HAVING by its expression if an aggregate reads a column of the same name, as in
+// SUM(x) AS x. The binder would take the column, which MySQL does only if the query is grouped by it.
+func resolveHavingAliases(query *sqlparser.Select) {
+	if query.Having == nil {
+		return
+	}
+	isShadowed := map[string]bool{}
+	visitBlockColumns(reflect.ValueOf([]sqlparser.SQLNode{query.SelectExprs, query.Having, query.OrderBy}), false,
+		func(column *sqlparser.ColName, _ reflect.Value, isAggregated bool) {
+			isShadowed[column.Name.Lowered()] = isShadowed[column.Name.Lowered()] || isAggregated
+		})
+	for _, key := range query.GroupBy {
+		if column, ok := key.(*sqlparser.ColName); ok {
+			delete(isShadowed, column.Name.Lowered())
+		}
+	}
+	visitBlockColumns(reflect.ValueOf(query.Having), false, func(column *sqlparser.ColName, holder reflect.Value, isAggregated bool) {
+		if isAggregated || !column.Qualifier.IsEmpty() || !isShadowed[column.Name.Lowered()] || !holder.CanSet() {
+			return
+		}
+		for _, item := range query.SelectExprs {
+			if item, ok := item.(*sqlparser.AliasedExpr); ok && item.As.Equal(column.Name) {
+				holder.Set(reflect.ValueOf(item.Expr))
+				return
+			}
+		}
+	})
+}
+
+// refuseSameNames refuses a FROM clause with two tables of one name. The binder ignores the database in an assignment, a
+// wildcard and an aggregate, and so would read or change the wrong table.
+func (p *TreePreparer) refuseSameNames(tables sqlparser.TableExprs) {
+	databases := map[string]string{}
+	visitTableExpressions(tables, func(table *sqlparser.AliasedTableExpr) {
+		if name, ok := table.Expr.(sqlparser.TableName); ok && table.As.IsEmpty() {
+			key := strings.ToLower(name.Name.String())
+			other, isUsed := databases[key]
+			p.refuseIf(isUsed && other != name.DbQualifier.String(), sameTableNames)
+			databases[key] = name.DbQualifier.String()
+		}
+	})
+}
+
+// refuseSameNameAsDestination is refuseSameNames for ON DUPLICATE KEY UPDATE, which also sees the tables of the query.
+func (p *TreePreparer) refuseSameNameAsDestination(insert *sqlparser.Insert) {
+	query, ok := insert.Rows.(*sqlparser.Select)
+	if !ok {
+		return
+	}
+	visitBlockColumns(reflect.ValueOf(insert.OnDup), false, func(column *sqlparser.ColName, _ reflect.Value, _ bool) {
+		if !column.Qualifier.DbQualifier.IsEmpty() {
+			p.refuseSameNames(append(sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: insert.Table}}, query.From...))
+		}
+	})
+}
+
+func visitTableExpressions(tables sqlparser.TableExprs, visit func(*sqlparser.AliasedTableExpr)) {
+	for _, table := range tables {
+		switch table := table.(type) {
+		case *sqlparser.JoinTableExpr:
+			visitTableExpressions(sqlparser.TableExprs{table.LeftExpr, table.RightExpr}, visit)
+		case *sqlparser.ParenTableExpr:
+			visitTableExpressions(table.Exprs, visit)
+		case *sqlparser.AliasedTableExpr:
+			visit(table)
+		}
+	}
+}
