@@ -39,7 +39,7 @@ SELECT id FROM t WHERE COUNT(*) > 1
 SELECT SUM(COUNT(*)) FROM t
 SELECT id FROM t WHERE ROW_NUMBER() OVER () = 1
 SELECT id FROM t HAVING amount > 1
-SELECT id, (SELECT SUM(a.amount)) FROM t a GROUP BY id
+refused: SELECT id, (SELECT SUM(a.amount)) FROM t a GROUP BY id
 SELECT id AS amount FROM t GROUP BY id HAVING amount > 1
 SELECT -id AS id FROM t ORDER BY id
 SELECT -id AS id FROM t ORDER BY id + 0
