@@ -71,23 +71,6 @@ func (c *cursor) check(subject string) error {
 	return nil
 }
 
-func appendPackedUint(dst []byte, value uint64) []byte {
-	switch {
-	case value < 0xfb:
-		return append(dst, byte(value))
-	case value < 1<<16:
-		return appendUint(append(dst, 0xfc), value, 2)
-	case value < 1<<24:
-		return appendUint(append(dst, 0xfd), value, 3)
-	default:
-		return appendUint(append(dst, 0xfe), value, 8)
-	}
-}
-
-func appendPackedString(dst, value []byte) []byte {
-	return append(appendPackedUint(dst, uint64(len(value))), value...)
-}
-
 // appendUint appends the low size bytes of value in little-endian order.
 func appendUint(dst []byte, value uint64, size int) []byte {
 	return binary.LittleEndian.AppendUint64(dst, value)[:len(dst)+size]

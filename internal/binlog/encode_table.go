@@ -7,6 +7,7 @@ import (
 	"vitess.io/vitess/go/mysql/collations/charset"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlwire"
 )
 
 // Flags of a table map.
@@ -36,8 +37,8 @@ func encodeTable(table *catalog.Table) *encodedTable {
 	}
 	// Consumers cache a definition by table id, so each version of a table gets its own.
 	dst := appendUint(appendUint(nil, uint64(table.ID)<<16|uint64(uint16(table.Version)), tableIDSize), flags, 2)
-	dst = append(appendPackedString(dst, []byte(table.Database)), 0)
-	dst = append(appendPackedString(dst, []byte(table.Name)), 0)
+	dst = append(mysqlwire.AppendString(dst, []byte(table.Database)), 0)
+	dst = append(mysqlwire.AppendString(dst, []byte(table.Name)), 0)
 	var types, metadata []byte
 	nullFlags := make(bitmap, getBitmapSize(len(formats)))
 	for i, format := range formats {
@@ -46,7 +47,7 @@ func encodeTable(table *catalog.Table) *encodedTable {
 			nullFlags.set(i)
 		}
 	}
-	dst = append(appendPackedString(appendPackedString(dst, types), metadata), nullFlags...)
+	dst = append(mysqlwire.AppendString(mysqlwire.AppendString(dst, types), metadata), nullFlags...)
 	return &encodedTable{table, formats, appendOptionalMetadata(dst, table), bytes.Repeat([]byte{0xff}, len(nullFlags))}
 }
 
@@ -62,7 +63,7 @@ func hasGeneratedPrimaryKey(table *catalog.Table) bool {
 func appendOptionalMetadata(dst []byte, table *catalog.Table) []byte {
 	addField := func(field byte, value []byte) {
 		if len(value) > 0 {
-			dst = appendPackedString(append(dst, field), value)
+			dst = mysqlwire.AppendString(append(dst, field), value)
 		}
 	}
 	addColumns := func(field byte, hasEntry func(catalog.Kind) bool, appendEntry func([]byte, *catalog.Column) []byte) {
@@ -76,7 +77,9 @@ func appendOptionalMetadata(dst []byte, table *catalog.Table) []byte {
 		return func(kind catalog.Kind) bool { return kind == expected }
 	}
 	isAnyKind := func(catalog.Kind) bool { return true }
-	appendCollation := func(dst []byte, column *catalog.Column) []byte { return appendPackedUint(dst, getCollation(column)) }
+	appendCollation := func(dst []byte, column *catalog.Column) []byte {
+		return mysqlwire.AppendLength(dst, getCollation(column))
+	}
 
 	addField(metadataSignedness, packFlags(filterColumns(table, hasSignedness), isUnsigned))
 	addColumns(metadataColumnCollations, hasCollation, appendCollation)
@@ -84,17 +87,17 @@ func appendOptionalMetadata(dst []byte, table *catalog.Table) []byte {
 		return append(dst, byte(max(0, slices.Index(geometryNames, column.Type.GeometryName))))
 	})
 	addColumns(metadataVectorDimensions, isKind(catalog.KindVector), func(dst []byte, column *catalog.Column) []byte {
-		return appendPackedUint(dst, uint64(column.Type.Length))
+		return mysqlwire.AppendLength(dst, uint64(column.Type.Length))
 	})
 	addColumns(metadataColumnNames, isAnyKind, func(dst []byte, column *catalog.Column) []byte {
-		return appendPackedString(dst, []byte(column.Name))
+		return mysqlwire.AppendString(dst, []byte(column.Name))
 	})
 	addColumns(metadataLabelCollations, catalog.Kind.HasLabels, appendCollation)
 	addColumns(metadataSetLabels, isKind(catalog.KindSet), appendLabels)
 	addColumns(metadataEnumLabels, isKind(catalog.KindEnum), appendLabels)
 	var primaryKey []byte
 	for _, part := range table.Primary.Parts {
-		primaryKey = appendPackedUint(appendPackedUint(primaryKey, uint64(part.Column)), uint64(part.PrefixLength))
+		primaryKey = mysqlwire.AppendLength(mysqlwire.AppendLength(primaryKey, uint64(part.Column)), uint64(part.PrefixLength))
 	}
 	addField(metadataPrimaryKeyWithPrefix, primaryKey)
 	addField(metadataVisibility, packFlags(filterColumns(table, isAnyKind), func(column *catalog.Column) bool { return !column.Invisible }))
@@ -102,11 +105,11 @@ func appendOptionalMetadata(dst []byte, table *catalog.Table) []byte {
 }
 
 func appendLabels(dst []byte, column *catalog.Column) []byte {
-	dst = appendPackedUint(dst, uint64(len(column.Type.Labels)))
+	dst = mysqlwire.AppendLength(dst, uint64(len(column.Type.Labels)))
 	for _, label := range column.Type.Labels {
 		// A character that the character set lacks becomes '?', as it does in MySQL.
 		converted, _ := charset.ConvertFromUTF8(nil, column.Type.Collation.Charset(), []byte(label))
-		dst = appendPackedString(dst, converted)
+		dst = mysqlwire.AppendString(dst, converted)
 	}
 	return dst
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/rowcodec"
 )
 
@@ -134,7 +135,7 @@ func (e *Encoder) prependGTIDEvent(clock LogicalClock) []byte {
 	lengthStart := len(event)
 	for lengthSize := -1; lengthSize != len(event)-lengthStart; {
 		lengthSize = len(event) - lengthStart
-		event = appendPackedUint(event[:lengthStart], otherSize+uint64(lengthSize))
+		event = mysqlwire.AppendLength(event[:lengthStart], otherSize+uint64(lengthSize))
 	}
 	event = endEvent(appendUint(event, serverVersionNumber, 4), 0)
 
@@ -210,7 +211,7 @@ func (e *Encoder) startRowsEvent(operation Operation) {
 	pending.rowsStart = e.startEvent(EventWriteRows+EventType(operation-OperationInsert), 0)
 	dst := append(pending.buffer, pending.table.tableMap[:tableIDSize]...)
 	dst = append(dst, rowsFlagNoForeignKeyChecks, 0, 2, 0) // flags, and the size of no extra data
-	dst = append(appendPackedUint(dst, uint64(len(pending.table.formats))), pending.table.allColumns...)
+	dst = append(mysqlwire.AppendLength(dst, uint64(len(pending.table.formats))), pending.table.allColumns...)
 	if operation == OperationUpdate {
 		dst = append(dst, pending.table.allColumns...)
 	}

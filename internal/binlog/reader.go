@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"github.com/transload/transload/internal/gtid"
 )
 
 // Kind says how a transaction ends.
@@ -90,14 +88,6 @@ func (r *Reader) Next() (*Transaction, error) {
 		}
 	}
 	return nil, r.err
-}
-
-// CurrentGTID returns the GTID of the transaction that is being read, or in which Next failed.
-func (r *Reader) CurrentGTID() (id gtid.GTID, found bool) {
-	if r.current == nil {
-		return gtid.GTID{}, false
-	}
-	return r.current.GTID, true
 }
 
 // processEvent reads one event and returns what it completes, if anything.

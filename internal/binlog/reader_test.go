@@ -15,6 +15,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/binaryjson"
 )
@@ -79,7 +80,7 @@ func compressEvents(t testing.TB, events [][]byte, repeatCounts map[int]int) []b
 		}
 	}
 	require.NoError(t, writer.Close())
-	body := appendPackedString([]byte{payloadFieldCompression, 1, compressionZstd, payloadFieldUncompressedSize}, appendPackedUint(nil, uint64(size)))
+	body := mysqlwire.AppendString([]byte{payloadFieldCompression, 1, compressionZstd, payloadFieldUncompressedSize}, mysqlwire.AppendLength(nil, uint64(size)))
 	return encodeEvent(EventTransactionPayload, 0, append(append(body, payloadFieldEnd), compressed.Bytes()...))
 }
 
@@ -235,11 +236,11 @@ func parseJSON(t testing.TB, text string) []byte {
 }
 
 func encodeDiff(t testing.TB, operation byte, path, value string) []byte {
-	diff := appendPackedString([]byte{operation}, []byte(path))
+	diff := mysqlwire.AppendString([]byte{operation}, []byte(path))
 	if operation == diffRemove {
 		return diff
 	}
-	return appendPackedString(diff, parseJSON(t, value))
+	return mysqlwire.AppendString(diff, parseJSON(t, value))
 }
 
 func TestJSONDiffMustFitDocument(t *testing.T) {

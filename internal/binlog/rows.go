@@ -45,9 +45,6 @@ func (e *RowsEvent) NeedsCascade() bool {
 	return e.flags&(rowsFlagNoForeignKeyChecks|rowsFlagSQLForeignKeys) == 0
 }
 
-// EndsStatement reports whether this is the last event of a statement.
-func (e *RowsEvent) EndsStatement() bool { return e.flags&rowsFlagStatementEnd != 0 }
-
 // Size returns the number of bytes that the event holds.
 func (e *RowsEvent) Size() int { return len(e.body) }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/transload/transload/internal/mysqlwire"
 )
 
 // Stored rows events are rowsCodecVersion, the events, and a CRC-32 of all earlier bytes. An event
@@ -24,7 +26,7 @@ func AppendRowsEvents(dst []byte, events []RowsEvent) []byte {
 		if i > 0 && event.Table == events[i-1].Table {
 			tableMap = nil
 		}
-		dst = appendPackedString(appendPackedString(dst, tableMap), event.body)
+		dst = mysqlwire.AppendString(mysqlwire.AppendString(dst, tableMap), event.body)
 	}
 	return binary.LittleEndian.AppendUint32(dst, crc32.ChecksumIEEE(dst[start:]))
 }

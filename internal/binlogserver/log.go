@@ -133,9 +133,6 @@ func (l *Log) Close() error {
 	return err
 }
 
-// Retention returns the age at which commits are purged.
-func (l *Log) Retention() time.Duration { return l.options.Retention }
-
 // GetServerID returns the value of @@server_id, which every node of a cluster shares. It is at least
 // 2^30, above the ids that operators choose, because a replica ignores events that have its own id.
 func GetServerID(serverUUID [16]byte) uint32 { return crc32.ChecksumIEEE(serverUUID[:])>>2 | 1<<30 }

@@ -10,8 +10,6 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-var systemDatabases = []string{"mysql", "information_schema", "performance_schema", "sys"}
-
 func (p *planner) planDatabase() {
 	name := p.statement.Names[0].Database
 	p.checkName(1102, "database", name)
@@ -20,7 +18,7 @@ func (p *planner) planDatabase() {
 		p.checkEncryption(option.Value)
 	}
 	switch action := p.statement.Action; {
-	case action == ActionCreate && (existing != nil || slices.Contains(systemDatabases, strings.ToLower(name))):
+	case action == ActionCreate && (existing != nil || catalog.IsSystemDatabase(name)):
 		p.failUnlessConditional(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", name)
 	case action == ActionCreate:
 		p.putDatabase(name, cmp.Or(p.session.ServerCollation, catalog.CollationDefault))

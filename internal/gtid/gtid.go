@@ -10,6 +10,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"github.com/google/uuid"
 )
 
 const (
@@ -49,34 +51,19 @@ func (g GTID) String() string {
 	return g.Source.String() + ":" + strconv.FormatUint(g.Number, 10)
 }
 
-// ParseGTID parses the text form of exactly one GTID.
-func ParseGTID(text string) (GTID, error) {
-	set, err := Parse(text)
-	if err != nil {
-		return GTID{}, err
-	}
-	if count := set.Count(); count != 1 {
-		return GTID{}, fmt.Errorf("parse GTID %.80q: expected 1 GTID, actual %d", text, count)
-	}
-	return GTID{set.sequences[0].source, set.sequences[0].intervals[0].First}, nil
-}
-
-// FormatUUID returns the lowercase, hyphenated form of uuid.
-func FormatUUID(uuid [16]byte) string {
-	digits := hex.EncodeToString(uuid[:])
-	return digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:]
-}
+// FormatUUID returns the lowercase, hyphenated form of id.
+func FormatUUID(id [16]byte) string { return uuid.UUID(id).String() }
 
 // ParseUUID parses 32 hexadecimal digits, with or without the usual hyphens.
 func ParseUUID(text string) ([16]byte, error) {
-	var uuid [16]byte
+	var id [16]byte
 	digits := text
 	if len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-' {
 		digits = text[:8] + text[9:13] + text[14:18] + text[19:23] + text[24:]
 	}
 	if len(digits) == 32 {
-		if _, err := hex.Decode(uuid[:], []byte(digits)); err == nil {
-			return uuid, nil
+		if _, err := hex.Decode(id[:], []byte(digits)); err == nil {
+			return id, nil
 		}
 	}
 	return [16]byte{}, fmt.Errorf("invalid UUID %.80q", text)

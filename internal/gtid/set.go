@@ -102,15 +102,6 @@ func (s Set) Intervals() iter.Seq2[Source, Interval] {
 	}
 }
 
-// LastNumber returns the largest number of source, or 0 if it has none.
-func (s Set) LastNumber(source Source) uint64 {
-	intervals := s.getIntervals(source)
-	if len(intervals) == 0 {
-		return 0
-	}
-	return intervals[len(intervals)-1].Last
-}
-
 // FilterByUUID returns the GTIDs of uuid, under every tag.
 func (s Set) FilterByUUID(uuid [16]byte) Set {
 	result := s.Clone()

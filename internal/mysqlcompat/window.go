@@ -42,7 +42,7 @@ func getWindowFunctionType(ctx *sql.Context, name string, arguments []builtin.Ar
 	}
 }
 
-// windowRow is an input row with its place in one window.
+// windowRow is an input row with its position in one window.
 type windowRow struct {
 	input, output sql.Row
 	// key is the partition's key, whose length is partitionSize, and then the key of the window's order.

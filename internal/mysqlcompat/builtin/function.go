@@ -79,7 +79,7 @@ type definition struct {
 
 var definitions = mergeDefinitions(
 	arithmeticDefinitions, mathDefinitions, comparisonDefinitions, controlDefinitions, castDefinitions, stringDefinitions,
-	searchDefinitions, encodingDefinitions, regexpDefinitions, datePartDefinitions, dateArithmeticDefinitions,
+	searchDefinitions, encodingDefinitions, identifierDefinitions, regexpDefinitions, datePartDefinitions, dateArithmeticDefinitions,
 	dateConversionDefinitions, dateFormatDefinitions, jsonQueryDefinitions, jsonUpdateDefinitions,
 )
 
@@ -343,4 +343,9 @@ func deriveKeyed[T any](c *Call, index, variant int, derive func() T) T {
 		c.cache[key] = result
 	}
 	return result
+}
+
+func markVolatile(function *Function) *Function {
+	function.IsVolatile = true
+	return function
 }

@@ -36,14 +36,7 @@ func IsASCII(text string) bool {
 }
 
 // IsWide reports whether ASCII characters take more than one byte in the collation's character set.
-func IsWide(collation catalog.Collation) bool {
-	switch collation.Charset().(type) {
-	case charset.Charset_ucs2, charset.Charset_utf16, charset.Charset_utf16le, charset.Charset_utf32:
-		return true
-	default:
-		return false
-	}
-}
+func IsWide(collation catalog.Collation) bool { return rowcodec.GetMinCharacterSize(collation) > 1 }
 
 // Transcode converts text between the character sets of two collations. A character without an
 // equivalent becomes '?', and isExact is then false. Binary strings keep their bytes.

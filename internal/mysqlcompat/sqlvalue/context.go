@@ -58,14 +58,6 @@ type Settings struct {
 	MaxPacketSize int
 }
 
-// NewDefaultSettings returns MySQL's defaults, with UTC as the time zone.
-func NewDefaultSettings() Settings {
-	return Settings{
-		Mode: ParseMode(DefaultSQLMode), TimeZone: time.UTC, Collation: catalog.CollationDefault,
-		DivisionScaleIncrement: 4, GroupConcatMaxLength: 1024, MaxPacketSize: 64 << 20,
-	}
-}
-
 // Warning is one row of SHOW WARNINGS.
 type Warning struct {
 	IsNote  bool

@@ -64,7 +64,7 @@ func (c *Context) GetNow() Fields { return scalar.NewDateTime(c.Now.In(c.TimeZon
 
 // GetTimeOfDay returns the time since midnight.
 func GetTimeOfDay(f Fields) Time {
-	return Time(f.Hour*3600+f.Minute*60+f.Second)*time.Second + Time(f.Microsecond)*time.Microsecond
+	return scalar.NewDuration(f.Hour, f.Minute, f.Second, f.Microsecond)
 }
 
 // GetDate returns f at midnight.

@@ -264,7 +264,7 @@ func (p *parsedTemporal) setDuration(isNegative bool, hours, minutes, seconds, m
 		*p = parsedTemporal{problem: problemOutOfRange}
 		return
 	}
-	p.Duration = Time(min(hours, 1000)*3600+minutes*60+seconds)*time.Second + Time(microseconds)*time.Microsecond
+	p.Duration = scalar.NewDuration(min(hours, 1000), minutes, seconds, microseconds)
 	if p.isValid, p.HasTime = true, true; p.Duration > scalar.MaxTime {
 		p.Duration, p.problem, p.roundsUp = scalar.MaxTime, problemOutOfRange, false
 	}

@@ -1,0 +1,63 @@
+package ddl
+
+import (
+	"cmp"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
+	keySize := 0
+	for i := range index.Parts {
+		part := &index.Parts[i]
+		if part.Expression != "" {
+			b.checkExpression(indexContext, index.Name, b.parseStored(part.Expression), isOld)
+			continue
+		}
+		column := &b.table.Columns[part.Column]
+		switch t := &column.Type; {
+		case index.Kind == catalog.IndexFullText:
+			if !t.Kind.IsText() || t.Collation != b.table.Columns[index.Parts[0].Column].Type.Collation {
+				b.fail(1283, "Column '%s' cannot be part of FULLTEXT index", column.Name)
+			}
+		case index.Kind == catalog.IndexSpatial && t.Kind != catalog.KindGeometry:
+			b.fail(1687, "A SPATIAL index may only contain a geometrical type column")
+		case index.Kind == catalog.IndexSpatial:
+			if column.Nullable {
+				b.fail(1252, "All parts of a SPATIAL index must be NOT NULL")
+			}
+		case t.Kind == catalog.KindJSON:
+			b.fail(3152, "JSON column '%s' supports indexing only via generated columns on a specified JSON path.", column.Name)
+		case t.Kind == catalog.KindGeometry, t.Kind == catalog.KindVector:
+			b.fail(3728, "Column '%s' of type %s cannot be part of this index", column.Name, t.Name())
+		case isLargeObject(t) && part.PrefixLength == 0:
+			b.fail(1170, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
+		case t.MaxSize() == 0:
+			b.fail(1167, "The used storage engine can't index column '%s'", column.Name)
+		default:
+			keySize += b.limitPartSize(index, part, t)
+		}
+	}
+	if keySize > maxKeySize {
+		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
+	}
+}
+
+// limitPartSize returns the bytes of a part. Outside strict mode MySQL shortens a long part of a
+// non-unique index.
+func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPart, t *catalog.Type) int {
+	if !t.Kind.IsString() {
+		return t.MaxSize()
+	}
+	characterSize := t.Collation.MaxBytesPerCharacter()
+	limit := maxKeySize
+	if isLargeObject(t) {
+		limit = min(limit, t.Length)
+	}
+	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit || index.Unique {
+		return size
+	}
+	b.failIfStrict(1071, "Specified key was too long; max key length is %d bytes", limit)
+	part.PrefixLength = limit / characterSize
+	return part.PrefixLength * characterSize
+}
