@@ -2,7 +2,7 @@
 
 ## Problem
 
-P8 says that the source and the cluster never both accept writes. The leader that fences may crash or be paused at any
+The source and the cluster must never both accept writes. The leader that fences may crash or be paused at any
 instruction, and the fence lives on a server that knows nothing about Raft.
 
 ## Design
@@ -51,7 +51,7 @@ abort skips the unfence when the settings are unchanged.
 
 ## Abort keeps the data
 
-Dropping the copy on `abort` would be the simple way to make the cluster writable without breaking P8. But an abort is likely
+Dropping the copy on `abort` would be the simple way to make the cluster writable without ever having two writable sides. But an abort is likely
 just when the source is in trouble, and then the copy may be the only one. `abort` keeps data and position closed to writes, and
 `abort --discard` is a separate decision.
 
