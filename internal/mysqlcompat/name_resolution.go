@@ -75,6 +75,55 @@ func resolveHavingAliases(query *sqlparser.Select) {
 	})
 }
 
+// qualifyGroupedColumns gives a bare name in GROUP BY or HAVING the table that it has in GROUP BY or in the select list. If several
+// tables have such a column, the binder would take that of any of them.
+func qualifyGroupedColumns(query *sqlparser.Select) {
+	if query.Having == nil && len(query.GroupBy) == 0 || hasMergedColumns(query.From) {
+		return
+	}
+	// An alias maps to the empty qualifier, as does a name that the select list has from two tables.
+	qualifiers := map[string]sqlparser.TableName{}
+	for _, item := range query.SelectExprs {
+		if item, ok := item.(*sqlparser.AliasedExpr); ok && !item.As.IsEmpty() {
+			qualifiers[item.As.Lowered()] = sqlparser.TableName{}
+		} else if ok {
+			if column, isColumn := item.Expr.(*sqlparser.ColName); isColumn {
+				other, isUsed := qualifiers[column.Name.Lowered()]
+				if qualifiers[column.Name.Lowered()] = column.Qualifier; isUsed && other != column.Qualifier {
+					qualifiers[column.Name.Lowered()] = sqlparser.TableName{}
+				}
+			}
+		}
+	}
+	qualify := func(column *sqlparser.ColName, _ reflect.Value, isAggregated bool) {
+		if !isAggregated && column.Qualifier.IsEmpty() {
+			column.Qualifier = qualifiers[column.Name.Lowered()]
+		}
+	}
+	for _, key := range query.GroupBy {
+		if column, ok := key.(*sqlparser.ColName); ok {
+			qualify(column, reflect.Value{}, false)
+			qualifiers[column.Name.Lowered()] = column.Qualifier
+		}
+	}
+	visitBlockColumns(reflect.ValueOf(query.Having), false, qualify)
+}
+
+// hasMergedColumns reports whether a join has USING or NATURAL, so that a bare name may be a column of neither table.
+func hasMergedColumns(tables sqlparser.TableExprs) bool {
+	return slices.ContainsFunc(tables, func(table sqlparser.TableExpr) bool {
+		switch table := table.(type) {
+		case *sqlparser.JoinTableExpr:
+			return len(table.Condition.Using) > 0 || strings.HasPrefix(table.Join, "natural") ||
+				hasMergedColumns(sqlparser.TableExprs{table.LeftExpr, table.RightExpr})
+		case *sqlparser.ParenTableExpr:
+			return hasMergedColumns(table.Exprs)
+		default:
+			return false
+		}
+	})
+}
+
 // refuseSameNames refuses a FROM clause with two tables of one name. The binder ignores the database in an assignment, a
 // wildcard and an aggregate, and so would read or change the wrong table.
 func (p *TreePreparer) refuseSameNames(tables sqlparser.TableExprs) {

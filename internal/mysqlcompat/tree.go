@@ -173,6 +173,7 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.applyLock(node.From, node.Lock)
 		p.refuseSameNames(node.From)
 		resolveHavingAliases(node)
+		qualifyGroupedColumns(node)
 		if p.randomCallCount > 0 {
 			sortByAliases(node)
 		}
