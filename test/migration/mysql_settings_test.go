@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
 func TestStreamedViewKeepsTheColumnsOfItsCreation(t *testing.T) {
@@ -33,6 +36,20 @@ func TestCutoverCarriesSettingsThatChangeResults(t *testing.T) {
 	require.Zero(t, tryWrite(t, cluster))
 	require.Equal(t, "3000 0.333333 53 7 0", queryValue(t, cluster, "SELECT CONCAT_WS(' ', LENGTH(GROUP_CONCAT(REPEAT('x', 3000))), 1/3, "+
 		"WEEK('2021-01-01'), MAX(id), @@explicit_defaults_for_timestamp) FROM entries"))
+}
+
+func TestGrantStaysLiteralUnderPartialRevokes(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("SET GLOBAL partial_revokes = ON", "CREATE DATABASE a_b", "CREATE DATABASE axb", "CREATE TABLE a_b.t (id INT)",
+		"CREATE TABLE axb.t (id INT)", "CREATE USER reader IDENTIFIED BY 'reader password'", "GRANT SELECT ON a_b.* TO reader")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	endpoint := k.Leader().Endpoint
+	endpoint.User, endpoint.Password = "reader", "reader password"
+	reader := clustertest.Connect(t, endpoint, "a_b")
+	require.Equal(t, "0", queryValue(t, reader, "SELECT COUNT(*) FROM t"))
+	_, err := reader.ExecContext(t.Context(), "SELECT COUNT(*) FROM axb.t")
+	require.EqualValues(t, 1142, sqlclient.GetErrorNumber(err))
 }
 
 func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -28,6 +29,10 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]Account, error) {
 	if err != nil {
 		return nil, err
 	}
+	partialRevokes, err := c.ReadVariable(ctx, "partial_revokes")
+	if err != nil && GetErrorNumber(err) != mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
+		return nil, err
+	}
 	var result []Account
 	for _, name := range names {
 		account := Account{Name: accounts.Name{User: name[0], Host: strings.ToLower(name[1])}}
@@ -41,6 +46,9 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]Account, error) {
 					return nil, err
 				}
 				for _, row := range rows {
+					if partialRevokes == "1" {
+						row[0] = escapeWildcards(row[0])
+					}
 					account.Statements = append(account.Statements, row[0])
 				}
 			}
@@ -48,6 +56,21 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]Account, error) {
 		result = append(result, account)
 	}
 	return result, nil
+}
+
+var (
+	databaseGrantPattern = regexp.MustCompile("^GRANT [^`]* ON `((?:[^`]|``)*)`\\.\\* TO ")
+	wildcardEscaper      = strings.NewReplacer(`\`, `\\`, "_", `\_`, "%", `\%`)
+)
+
+// escapeWildcards makes the database name of a grant literal, as partial_revokes does on the source.
+// As a pattern it would open more databases.
+func escapeWildcards(grant string) string {
+	match := databaseGrantPattern.FindStringSubmatchIndex(grant)
+	if match == nil {
+		return grant
+	}
+	return grant[:match[2]] + wildcardEscaper.Replace(grant[match[2]:match[3]]) + grant[match[3]:]
 }
 
 // settingNames are the global variables that change the results of an application's statements.
