@@ -73,7 +73,7 @@ func readEdge(reader storage.Reader, span command.Span, isLast bool) (key, value
 // hasPrefix reports whether a key starts with prefix. An unbounded seek would step over every deleted
 // key after it.
 func hasPrefix(reader storage.Reader, prefix []byte) (bool, error) {
-	iterator, err := reader.NewIterator(prefix, storage.GetPrefixEnd(prefix))
+	iterator, err := reader.NewIterator(prefix, rowcodec.AppendPrefixEnd(nil, prefix))
 	if err != nil {
 		return false, err
 	}

@@ -183,8 +183,8 @@ func ListDeletedSpans(t *command.Transaction, retiredIDs []uint32) []command.Spa
 	}
 	spans := slices.Clone(t.DeleteSpans)
 	for _, id := range retiredIDs {
-		prefix := rowcodec.IndexPrefix(id)
-		spans = append(spans, command.Span{Start: prefix, End: storage.GetPrefixEnd(prefix)})
+		start, end := rowcodec.IndexBounds(id)
+		spans = append(spans, command.Span{Start: start, End: end})
 	}
 	slices.SortFunc(spans, func(a, b command.Span) int { return bytes.Compare(a.Start, b.Start) })
 	merged := spans[:1]

@@ -38,18 +38,6 @@ type Iterator interface {
 	Close() error
 }
 
-// GetPrefixEnd returns the smallest key above every key that starts with prefix, or nil if there is none.
-func GetPrefixEnd(prefix []byte) []byte {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] != 0xff {
-			end := bytes.Clone(prefix[:i+1])
-			end[i]++
-			return end
-		}
-	}
-	return nil
-}
-
 // pebbleReader adapts a Pebble database or snapshot.
 type pebbleReader struct{ reader pebble.Reader }
 
