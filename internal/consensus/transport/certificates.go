@@ -27,10 +27,7 @@ const (
 	AuthorityKeyName         = "ca.key"
 )
 
-const (
-	certificateLifetime = 10 * 365 * 24 * time.Hour
-	clockSkewAllowance  = 24 * time.Hour
-)
+const certificateLifetime = 10 * 365 * 24 * time.Hour
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
 
@@ -102,7 +99,8 @@ func createKeyPair(certificatePath, keyPath string, template *x509.Certificate, 
 	if authority == nil {
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkewAllowance), time.Now().Add(certificateLifetime)
+	// A machine that has lost power may start with its clock reset, and must still accept its peers.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(certificateLifetime)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
 	if err != nil {
 		return err

@@ -85,6 +85,14 @@ func TestTLSNeedsTheSameAuthorityAndTheRightHost(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestGeneratedCertificatesAreValidAfterAClockReset(t *testing.T) {
+	config := generateConfig(t, t.TempDir(), "127.0.0.1")
+	config.Time = func() time.Time { return time.Unix(0, 0) }
+	member, address := startTransport(t, "", config)
+	_, err := callDouble(t.Context(), member, address, 1)
+	require.NoError(t, err)
+}
+
 func TestGenerateCertificatesRefusesBadInputAndOverwritesNothing(t *testing.T) {
 	directory := t.TempDir()
 	for _, hosts := range [][]string{nil, {"../escape"}, {"host:4000"}, {""}} {
