@@ -60,7 +60,7 @@ func (r *traffic) requireExactlyOnce(t *testing.T, endpoints ...sqlclient.Endpoi
 	}
 }
 
-// P8: a write that the source accepted after the cluster's first would be missing on the cluster.
+// A write that the source accepted after the cluster's first would be missing on the cluster.
 func TestCutoverCompletesAfterLeaderCrashAtEachStep(t *testing.T) {
 	t.Parallel()
 	for _, crashPoint := range []string{"cutover-before-fence", "cutover-after-fence", "cutover-before-enable", "cutover-after-enable"} {
@@ -178,7 +178,7 @@ func checkTransactionOpenAtTheFence(t *testing.T, k *takeover) {
 	k.createLedger()
 	k.follow()
 	session := k.openSession(k.source)
-	executeOn(t, session, "BEGIN", "INSERT INTO entries (note) VALUES ('open')")
+	clustertest.Execute(t, session, "BEGIN", "INSERT INTO entries (note) VALUES ('open')")
 	k.RunCLI("migrate", "cutover")
 	_, err := session.ExecContext(t.Context(), "COMMIT")
 	require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(err), err)

@@ -27,7 +27,7 @@ func getLastGTID(t *testing.T, queryer sqlclient.Queryer) (last gtid.GTID) {
 	return last
 }
 
-// F1: the leader has read 500 transactions, and dies when exactly 200 are committed.
+// The leader has read 500 transactions, and dies when exactly 200 are committed.
 func TestLeaderCrashResumesFromCommittedGTIDSet(t *testing.T) {
 	k := newUpstreamTakeover(t, 5)
 	link := k.addProxy()
@@ -79,7 +79,6 @@ func TestBacklogSurvivesLeaderCrash(t *testing.T) {
 	k.RunCLI("migrate", "verify")
 }
 
-// P5
 func TestUpstreamTransactionsAreNotAppliedWithoutQuorum(t *testing.T) {
 	k := newUpstreamTakeover(t, 3)
 	k.createLedger()
@@ -88,7 +87,7 @@ func TestUpstreamTransactionsAreNotAppliedWithoutQuorum(t *testing.T) {
 	k.requireCaughtUp()
 	leader, applied := k.Leader(), readExecutedSet(t, k.source)
 	session := k.openSession(k.connect(leader))
-	executeOn(t, session, "SET transload_read_consistency = 'local'")
+	clustertest.Execute(t, session, "SET transload_read_consistency = 'local'")
 	for _, follower := range k.Followers() {
 		require.NoError(t, follower.Kill(t.Context()))
 	}
@@ -108,7 +107,6 @@ func TestUpstreamTransactionsAreNotAppliedWithoutQuorum(t *testing.T) {
 	k.requireCaughtUp()
 }
 
-// P6
 func TestLoadIntoNonEmptyClusterIsRefused(t *testing.T) {
 	k := newUpstreamTakeover(t, 3)
 	k.createLedger()

@@ -69,7 +69,7 @@ func (k *takeover) execute(statements ...string) {
 	k.t.Helper()
 	session := k.openSession(k.source)
 	defer discardSession(session)
-	executeOn(k.t, session, statements...)
+	clustertest.Execute(k.t, session, statements...)
 }
 
 func (k *takeover) openSession(pool *sql.DB) *sql.Conn {
@@ -85,14 +85,6 @@ func discardSession(session *sql.Conn) {
 	_ = session.Raw(func(any) error { return driver.ErrBadConn })
 }
 
-func executeOn(t *testing.T, session *sql.Conn, statements ...string) {
-	t.Helper()
-	for _, statement := range statements {
-		_, err := session.ExecContext(clustertest.NewContext(t), statement)
-		require.NoError(t, err, "%.200s", statement)
-	}
-}
-
 // createLedger creates tables for writeEntries, whose transactions are not idempotent.
 func (k *takeover) createLedger() {
 	k.execute("CREATE TABLE entries (id BIGINT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(100))",
@@ -104,7 +96,7 @@ func (k *takeover) writeEntries(pool *sql.DB, transactionCount int) {
 	session := k.openSession(pool)
 	defer session.Close()
 	for range transactionCount {
-		executeOn(k.t, session, "BEGIN", "INSERT INTO entries (note) VALUES ('entry')", "UPDATE totals SET entry_count = entry_count + 1", "COMMIT")
+		clustertest.Execute(k.t, session, "BEGIN", "INSERT INTO entries (note) VALUES ('entry')", "UPDATE totals SET entry_count = entry_count + 1", "COMMIT")
 	}
 }
 
@@ -181,7 +173,7 @@ func queryValue(t *testing.T, queryer sqlclient.Queryer, query string) string {
 
 func readExecutedSet(t *testing.T, queryer sqlclient.Queryer) gtid.Set {
 	t.Helper()
-	set, err := gtid.Parse(queryValue(t, queryer, "SELECT @@global.gtid_executed"))
+	set, err := sqlclient.ReadGTIDSet(clustertest.NewContext(t), queryer, "gtid_executed")
 	require.NoError(t, err)
 	return set
 }
@@ -220,7 +212,7 @@ func dumpDatabase(t *testing.T, pool *sql.DB) []string {
 	session, err := pool.Conn(ctx)
 	require.NoError(t, err)
 	defer discardSession(session)
-	executeOn(t, session, "SET time_zone = '+00:00'")
+	clustertest.Execute(t, session, "SET time_zone = '+00:00'")
 	columns := map[string][]string{}
 	require.NoError(t, sqlclient.VisitRows(ctx, session, "SELECT c.TABLE_NAME, c.COLUMN_NAME, c.DATA_TYPE FROM information_schema.COLUMNS c "+
 		"WHERE c.TABLE_SCHEMA = '"+database+"' ORDER BY c.TABLE_NAME, c.ORDINAL_POSITION", func(values []sql.RawBytes) error {

@@ -55,7 +55,7 @@ func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
 	k.requireOnlySourceWritable()
 
 	open := k.openSession(k.source)
-	executeOn(t, open, "XA START 'open'", "INSERT INTO entries (note) VALUES ('open')", "XA END 'open'")
+	clustertest.Execute(t, open, "XA START 'open'", "INSERT INTO entries (note) VALUES ('open')", "XA END 'open'")
 	wait := k.startCLI("migrate", "cutover", "--timeout", "2m")
 	k.waitForSourceFence()
 	k.execute("XA COMMIT 'prepared'")
@@ -195,10 +195,10 @@ func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
 
 	// The applier waits for this lock, so the rollback's drain times out.
 	blocker := k.openSession(k.source)
-	executeOn(t, blocker, "LOCK TABLES entries READ")
+	clustertest.Execute(t, blocker, "LOCK TABLES entries READ")
 	k.writeEntries(pool, 3)
 	k.requireRefusal("the cluster accepts writes again", "migrate", "rollback", "--timeout", "2s")
-	executeOn(t, blocker, "UNLOCK TABLES")
+	clustertest.Execute(t, blocker, "UNLOCK TABLES")
 	k.requireOnlyClusterWritable()
 
 	k.waitForStatus(func(status migration.Status) bool {
@@ -227,13 +227,13 @@ func TestReverseStreamMovesToNewLeaderInsideTransaction(t *testing.T) {
 	k.execute("STOP REPLICA IO_THREAD", "CHANGE REPLICATION SOURCE TO SOURCE_PORT = "+port+" FOR CHANNEL 'transload'", "START REPLICA")
 
 	session := k.openSession(k.connect(leader))
-	executeOn(t, session, "BEGIN")
+	clustertest.Execute(t, session, "BEGIN")
 	for id := range 100 {
-		executeOn(t, session, fmt.Sprintf("INSERT INTO files VALUES (%d, REPEAT('x', 200000))", id))
+		clustertest.Execute(t, session, fmt.Sprintf("INSERT INTO files VALUES (%d, REPEAT('x', 200000))", id))
 	}
-	executeOn(t, session, "COMMIT")
+	clustertest.Execute(t, session, "COMMIT")
 	uncommitted := k.openSession(k.source)
-	executeOn(t, uncommitted, "SET transaction_isolation = 'READ-UNCOMMITTED'")
+	clustertest.Execute(t, uncommitted, "SET transaction_isolation = 'READ-UNCOMMITTED'")
 	clustertest.WaitUntil(t, func() error {
 		if queryValue(t, uncommitted, "SELECT COUNT(*) FROM files") == "0" {
 			return errors.New("the source has not begun the transaction")
@@ -300,7 +300,7 @@ func TestRowLockWaitDoesNotBlockTheFence(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--innodb-lock-wait-timeout=3600")
 	k.createLedger()
 	k.follow()
-	executeOn(t, k.openSession(k.source), "BEGIN", "UPDATE totals SET entry_count = 1")
+	clustertest.Execute(t, k.openSession(k.source), "BEGIN", "UPDATE totals SET entry_count = 1")
 	result := make(chan error, 1)
 	go func() {
 		_, err := k.source.ExecContext(t.Context(), "UPDATE totals SET entry_count = 2")
