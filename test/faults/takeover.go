@@ -108,6 +108,8 @@ func (r *run) migrateUnderTraffic(ctx context.Context) error {
 		for index := range clientsPerNode * len(r.Nodes) {
 			node := r.Nodes[index/clientsPerNode]
 			clients.Go(func() { r.recorder.runClient(ctx, node, rand.New(rand.NewPCG(r.Seed, uint64(index)))) })
+		}
+		for index, node := range r.Nodes {
 			clients.Go(func() { r.claims.runClient(ctx, node, rand.New(rand.NewPCG(^r.Seed, uint64(index)))) })
 		}
 		return nil
@@ -143,8 +145,14 @@ func (r *run) start(ctx context.Context) error {
 	return poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) })
 }
 
+func (r *run) injectFaults(ctx context.Context, phase migration.Phase) error {
+	r.schemaChanger.isEnabled.Store(true)
+	defer r.schemaChanger.isEnabled.Store(false)
+	return r.Injector.InjectFaults(ctx, phase)
+}
+
 func (r *run) load(ctx context.Context) error {
-	if err := r.Injector.InjectFaults(ctx, migration.PhaseLoading); err != nil {
+	if err := r.injectFaults(ctx, migration.PhaseLoading); err != nil {
 		return err
 	}
 	if _, err := admin.ThrottleMigration.Call(ctx, r.client, migration.ThrottleRequest{}); err != nil {
@@ -159,7 +167,7 @@ func (r *run) load(ctx context.Context) error {
 }
 
 func (r *run) follow(ctx context.Context) error {
-	if err := r.Injector.InjectFaults(ctx, migration.PhaseFollowing); err != nil {
+	if err := r.injectFaults(ctx, migration.PhaseFollowing); err != nil {
 		return err
 	}
 	if _, err := r.client.WaitForCatchUp(ctx, func(migration.Status) {}); err != nil {
@@ -179,6 +187,8 @@ func (r *run) follow(ctx context.Context) error {
 
 // cutOver repeats the cutover as an operator would, since a fault may abort an attempt.
 func (r *run) cutOver(ctx context.Context) error {
+	r.schemaChanger.isEnabled.Store(true)
+	defer time.AfterFunc(2*schemaChangePause, func() { r.schemaChanger.isEnabled.Store(false) }).Stop()
 	return r.Injector.DisturbCutover(ctx, func() error {
 		return poll.WaitUntil(ctx, func() error {
 			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{NoReverseStream: !r.RollBack})
@@ -188,7 +198,7 @@ func (r *run) cutOver(ctx context.Context) error {
 }
 
 func (r *run) serve(ctx context.Context) error {
-	if err := r.Injector.InjectFaults(ctx, migration.PhaseCompleted); err != nil {
+	if err := r.injectFaults(ctx, migration.PhaseCompleted); err != nil {
 		return err
 	}
 	countBefore := r.ledger.AcknowledgedCount()
