@@ -150,7 +150,8 @@ func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd
 	}
 	prefix := os.Getenv("MYSQL_PREFIX")
 	command := exec.CommandContext(ctx, GetProgramPath("mysqld"), append([]string{
-		"--no-defaults", "--user=" + account.Username, "--basedir=" + prefix, "--plugin-dir=" + filepath.Join(prefix, "lib", "plugin"),
+		// Unlike --no-defaults, this leaves SET PERSIST in effect after a restart, as on a deployed server.
+		"--defaults-file=" + os.DevNull, "--user=" + account.Username, "--basedir=" + prefix, "--plugin-dir=" + filepath.Join(prefix, "lib", "plugin"),
 		"--datadir=" + s.DataDirectory(), "--log-error=" + s.getErrorLogPath(),
 	}, options...)...)
 	// A test that times out runs no cleanup.
