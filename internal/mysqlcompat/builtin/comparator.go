@@ -173,6 +173,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 	if b.FailWith(err); err == nil && joint.Type.Class() == sqlvalue.ClassString {
 		b.checkConversions(joint.Type.Collation, types)
 	}
+	isVariableList := b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	comparators := make([]*Comparator, len(indexes))
 	for i, index := range indexes {
 		if joint.Type.Class() == sqlvalue.ClassString {
@@ -181,7 +182,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 			comparators[i] = b.newComparator(0, index)
 		}
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
-		if comparators[i].constantIndex == 0 || b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant }) {
+		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil
 		}
 	}
