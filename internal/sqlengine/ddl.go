@@ -80,7 +80,7 @@ func (s *Session) changeSchema(ctx *sql.Context, session ddl.Session, text strin
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
 				return s.validateViews(ctx, result.Change)
 			}
-			return nil
+			return s.engine.refuseUnknownFunctions(ctx, result.Change.PutTables)
 		},
 	})
 	if err != nil {

@@ -1,0 +1,66 @@
+# Independent review of assumptions and defaults
+
+The question was what loses data, gives a wrong answer, hangs or leaks a secret. The methods were reading the code
+against its dependencies' source, takeovers and rollbacks of awkward schemas on MySQL 8.0.33, 8.4.2 and 9.6.0, and
+about 650 statements, written to probe name resolution and lexing, sent to both MySQL 8.0 and a cluster.
+
+Read in part: migration, the source connection, login and routing, the binlog writer, consensus (reads, appends, old
+disks, recovery), Pebble's options, DDL and the SQL front end. Not read: `commit`, `statemachine`, `txn`, `admin`.
+
+## Fixed
+
+Each was reproduced on real processes, except those marked "read".
+
+| Kind | Finding | Fix |
+|---|---|---|
+| Data loss | The parser takes `--x` and `//` as comments and executes `/*M! */`. `UPDATE t SET a = a--5 WHERE id = 1` lost its WHERE, unless the plan cache had made the literal a parameter | The text is corrected before the parser sees it |
+| Data loss | With `--databases`, `DROP DATABASE IF EXISTS other` on the cluster dropped the source's own `other` through the reverse stream | DDL is limited to the migrated databases while that stream exists |
+| Data loss | A global replication filter on the source dropped rows and recorded their GTIDs, so a rollback succeeded without acknowledged writes | Cutover and rollback refuse filters and skipped errors |
+| Data loss | `UPDATE d.a, d2.a SET d2.a.x = ...` changed both tables; `SUM(d2.a.x)` read the other one | Refused without aliases |
+| Data loss (read) | `resume --source` did not check the new server's binlog settings | It does |
+| Wrong answer | `SUM(x) AS x ... HAVING x > 10` tested the column, and a bare name in HAVING could come from another table | Resolved before binding |
+| Wrong answer | The LIMIT of `(A UNION B LIMIT 3) UNION C` applied to the whole; `ORDER BY (1)` was a constant; `SELECT RAND() r ORDER BY r` sorted by other values than it showed | Corrected |
+| Wrong answer | An aggregate of only outer columns; a CTE with `UUID()` that is used twice | Refused |
+| Wrong answer | A `*` in a streamed view took in later columns. A client's view was wrapped in a derived table, which breaks when a later column duplicates a name | Each `*` is replaced at creation |
+| Wrong answer | `group_concat_max_len`, `auto_increment_increment`, `div_precision_increment` and others fell back to their defaults at the cutover, without a finding | 13 more settings are carried, and the preflight names 11 that cannot be |
+| Wrong answer (read) | Source sessions inherited a character set from `init_connect` | `SET NAMES` |
+| Leak | Under `partial_revokes`, a grant on `a_b` became a pattern that also opened `axb` | Wildcards are escaped |
+| Leak (read) | Without `--tls-ca` the commands sent the source's password and backups unencrypted. The reverse stream was unencrypted without `--sql-tls-cert`. `verify-ca` without a CA accepted any public certificate | TLS by default; the last is refused |
+| Outage | A table whose default or generated column uses a refused function passed the check, the verification and the cutover, and then refused every INSERT | The preflight names such tables, views and programs |
+| No rollback | Of the first 16 statements that were written to be invalid in MySQL, 15 succeeded here and stopped the replica. The likely ones were `ALGORITHM=INPLACE`, a function without `DETERMINISTIC`, a misspelled name in a GRANT or trigger, and a value that does not fit a multi-valued index | Rejected with MySQL's error, or logged in a form that a replica accepts |
+
+A replica cannot skip a statement that fails in its parser by committing an empty transaction under its GTID: it parses
+before it looks at the GTID. So those checks matter most.
+
+For a function without `DETERMINISTIC`, error 1418 would be MySQL's default, but it would break applications whose source
+trusts function creators. The binlog declares `READS SQL DATA` instead.
+
+The first check of stored programs took `VALUES (` for the function of that name, and warned about every INSERT. A
+realistic schema showed that at once; the test had no INSERT.
+
+## Open
+
+| Finding | Effect |
+|---|---|
+| The statements under "Differences from MySQL" in `docs/schema-changes.md`; by reading, also a row that is too long for `ROW_FORMAT=COMPACT` | They stop the reverse stream. The status says so, and the rollback is refused |
+| `HAVING SUM(b.x)` or `HAVING b.x`, when an earlier table also has `x`, in some queries | Error 1054 for a valid query |
+| `INSERT ... SET a = 1, b = a`; `ON DUPLICATE KEY UPDATE` after a grouped or united SELECT | Error 1054 or 1105 for a valid statement |
+| Aliases that differ only in case are one name | Error 1052 within a query block; by reading, a subquery's alias hides the outer one |
+| A user variable forgets an explicit `COLLATE` | A comparison with it can differ |
+| A CTE that calls a stored function is evaluated at each reference | The function runs more often |
+| Under `partial_revokes`, a GRANT from the stream is a pattern until the cutover copies the accounts again | Wider read access while following |
+
+## Two changed tests
+
+**`waitUntilWhole` in the consensus fault test** restarts a node with `--trust-disk` when two others are joining. The
+wait is by design: two voters cannot give the three answers that rule out an old disk. But the condition did not ask why
+those two were joining, so it would also have hidden a healthy node that lost its identity. It now requires that the test
+itself took both disks and not the waiting node's. 60 seeds pass.
+
+**`TestRandomAlterTableMatchesMySQL`** sorts non-unique indexes. That is strict enough: their order changes no result, and
+the order of unique indexes, which decides the primary index and the reported duplicate, is still compared. Its allowance
+for error 1846 was too wide, since each such statement stops a replica. It now covers only the one cause seen in 15,600
+statements, a renamed foreign key column. 170 seeds pass after three faults were fixed.
+
+One expectation of the differential suite changed: `(SELECT SUM(a.amount))` under `GROUP BY id` is now refused. It had
+matched only because each group has one row.
