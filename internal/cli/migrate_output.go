@@ -35,7 +35,10 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	if status.Load != nil {
 		printField("Load", progress.DescribeLoad(status.Load))
 	}
-	if status.Stream != nil {
+	// During the load the stream connects only between snapshots.
+	if status.Stream != nil && status.Phase == migration.PhaseLoading {
+		printField("Load position", progress.DescribeLoadPosition(status.Stream))
+	} else if status.Stream != nil {
 		printField("Stream", progress.DescribeStream(status.Stream))
 	}
 	if reverse := status.ReverseStream; reverse != nil {

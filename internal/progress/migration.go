@@ -36,6 +36,11 @@ func DescribeLoad(load *migration.LoadStatus) string {
 		FormatBytes(load.EstimatedBytes), FormatBytes(int64(load.BytesPerSecond)), describeSeconds(", ETA ", load.ETASeconds))
 }
 
+// DescribeLoadPosition says in one line how far the copied rows are behind the source.
+func DescribeLoadPosition(stream *migration.StreamStatus) string {
+	return fmt.Sprintf("%.1f s behind the source%s", stream.LagSeconds, describeSeconds(", purge margin ", stream.PurgeMarginSeconds))
+}
+
 // DescribeStream summarizes a stream in one line.
 func DescribeStream(stream *migration.StreamStatus) string {
 	if !stream.Connected {

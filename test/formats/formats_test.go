@@ -1,0 +1,127 @@
+// Package formats opens data that released versions have stored. Fixtures are never rewritten: a release
+// that changes a format adds one with `go test -run TestStoredDataOpens ./test/formats -add-fixture NAME`.
+package formats
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/localcluster"
+	"github.com/transload/transload/internal/tabledigest"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+var fixtureName = flag.String("add-fixture", "", "name of a fixture to write with the current version")
+
+const (
+	// retentionFlag keeps the fixture's binlog, however old the fixture is.
+	retentionFlag = "--retention=876000h"
+	answersName   = "answers.json"
+)
+
+// dataQueries reach rows through each kind of index, and through a view. A backup must answer them too.
+var dataQueries = []string{
+	"SELECT * FROM shop.items",
+	"SELECT id FROM shop.items FORCE INDEX (by_name) WHERE name = 'STRASSE'",
+	"SELECT id FROM shop.items FORCE INDEX (by_price) WHERE price > 0",
+	"SELECT * FROM shop.notes",
+	"SELECT * FROM shop.names",
+	"SHOW CREATE TABLE shop.items",
+	"SHOW GRANTS FOR reader",
+}
+
+var allQueries = append([]string{"SELECT @@gtid_executed, @@gtid_purged, @@server_uuid"}, dataQueries...)
+
+func TestStoredDataOpens(t *testing.T) {
+	if *fixtureName != "" {
+		writeFixture(t, filepath.Join("testdata", *fixtureName+".tar.gz"))
+	}
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
+	}
+}
+
+func checkFixture(t *testing.T, path string) {
+	directory := t.TempDir()
+	runTar(t, "-xzf", path, "-C", directory, "--no-same-owner")
+	content, err := os.ReadFile(filepath.Join(directory, answersName))
+	require.NoError(t, err)
+	var expected map[string]tabledigest.Digest
+	require.NoError(t, json.Unmarshal(content, &expected))
+
+	server := clustertest.StartUpstream(t, retentionFlag)
+	replaceData := func(fill func() error) {
+		require.NoError(t, server.Kill(t.Context()))
+		require.NoError(t, os.RemoveAll(server.DataDirectory))
+		require.NoError(t, fill())
+		clustertest.Restart(t, server)
+	}
+	replaceData(func() error { return os.Rename(filepath.Join(directory, "data"), server.DataDirectory) })
+	require.Equal(t, expected, computeAnswers(t, server, allQueries))
+	require.Contains(t, clustertest.RunCLI(t, "migrate", "status", "--cluster", server.Address), "completed")
+	clustertest.Execute(t, clustertest.Connect(t, server.Endpoint, "shop"), "INSERT INTO items (name) VALUES ('new')", "DELETE FROM notes WHERE line = 'twice'")
+
+	replaceData(func() error {
+		clustertest.RunCLI(t, "restore", "--input", filepath.Join(directory, "backup"), "--data-dir", server.DataDirectory)
+		return nil
+	})
+	require.Subset(t, expected, computeAnswers(t, server, dataQueries))
+}
+
+// writeFixture stores a node that has taken over from a source and then crashed with rows only in its log.
+func writeFixture(t *testing.T, path string) {
+	require.NoFileExists(t, path)
+	source, server, directory := clustertest.StartUpstream(t), clustertest.StartUpstream(t, retentionFlag), t.TempDir()
+	clustertest.Execute(t, clustertest.Connect(t, source.Endpoint, ""),
+		"CREATE DATABASE shop",
+		`CREATE TABLE shop.items (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20), code CHAR(3) CHARACTER SET latin1,
+			price DECIMAL(12,3), weight FLOAT, volume DOUBLE, flags BIT(9), size ENUM('s','m'), tags SET('a','b'), made DATE, seen DATETIME(3),
+			changed TIMESTAMP(6) NULL, span TIME(2), built YEAR, image BLOB, attributes JSON, UNIQUE KEY by_name (name), KEY by_price (price DESC, code))`,
+		`INSERT INTO shop.items VALUES (7, 'Straße', 'é', 12.345, 1.5, 1e300, b'101', 'm', 'a,b', '2027-01-07', '2027-01-07 01:02:03.456',
+			'2027-01-07 01:02:03.456789', '-838:59:58.99', 2027, x'00ff', '{"a": [1, 2.5, "x", null]}')`,
+		"CREATE TABLE shop.notes (line TEXT)", "INSERT INTO shop.notes VALUES ('twice'), ('twice'), (NULL)",
+		"CREATE VIEW shop.names AS SELECT name FROM shop.items",
+		"CREATE USER reader IDENTIFIED BY 'reader-password'", "GRANT SELECT ON shop.* TO reader")
+	clustertest.RunCLI(t, "migrate", "start", "--cluster", server.Address, "--source", source.FormatURL())
+	for _, step := range []string{"wait", "cutover", "finish"} {
+		clustertest.RunCLI(t, "migrate", step, "--cluster", server.Address)
+	}
+	pool := clustertest.Connect(t, server.Endpoint, "shop")
+	clustertest.Execute(t, pool, "ALTER TABLE items ADD COLUMN stock INT NOT NULL DEFAULT 3", "INSERT INTO items (name, price) VALUES ('bolt', 0.1)")
+	clustertest.RunCLI(t, "backup", "--cluster", server.Address, "--output", filepath.Join(directory, "backup"))
+	// The backup has flushed everything. These writes cancel out, so its answers stay valid.
+	clustertest.Execute(t, pool, "INSERT INTO notes VALUES ('logged')", "DELETE FROM notes WHERE line = 'logged'")
+
+	answers, err := json.Marshal(computeAnswers(t, server, allQueries))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, answersName), answers, 0o600))
+	require.NoError(t, server.Kill(t.Context()))
+	require.NoError(t, os.Rename(server.DataDirectory, filepath.Join(directory, "data")))
+	runTar(t, "-czf", path, "-C", directory, ".")
+}
+
+func computeAnswers(t *testing.T, server *localcluster.Process, queries []string) map[string]tabledigest.Digest {
+	pool := clustertest.Connect(t, server.Endpoint, "")
+	answers := map[string]tabledigest.Digest{}
+	for _, query := range queries {
+		digest, err := tabledigest.ComputeQuery(t.Context(), pool, query)
+		require.NoError(t, err)
+		require.Positive(t, digest.RowCount, query)
+		answers[query] = digest
+	}
+	return answers
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	output, err := exec.Command("tar", arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
