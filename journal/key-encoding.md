@@ -22,7 +22,7 @@ ignorable characters, which MySQL holds equal. Trailing separators are now dropp
 
 ## Rows
 
-The design had a schema version in each row and a layout for each version. Instead a column keeps its cell
+The first plan had a schema version in each row and a layout for each version. Instead a column keeps its cell
 position for good, and a row stores its cell count. ADD COLUMN needs one value in the definition, and a
 dropped column costs one byte per row until the next rewrite. Encoding a row of 8 columns takes 74 ns and
 decoding 32 ns, without allocation.

@@ -8,7 +8,7 @@ Raft assumes that a node remembers its votes and acknowledgements. A restored di
 
 **The witness stores a batch sequence, not term, vote and index.** A log can legitimately get shorter and older when a new leader truncates it, so comparing last entries would raise false alarms. A counter of synced batches only grows. A token, replaced at each start without a witness, keeps a copy from another history of the directory from matching.
 
-**One route without a witness, not two.** The design allowed either catching up with a confirmed leader or polling n − quorum + 1 voters. A leader that is confirmed without this node needs at least as many other nodes as the poll does, so the first route adds no availability. It is also harder: the node must not acknowledge anything before it knows the current term, or it could help a deposed leader commit. So an unverified node takes no part in Raft, and only polls. The poll must include a live leader, which may still count this node's forgotten acknowledgements.
+**One route without a witness, not two.** The first plan allowed either catching up with a confirmed leader or polling n − quorum + 1 voters. A leader that is confirmed without this node needs at least as many other nodes as the poll does, so the first route adds no availability. It is also harder: the node must not acknowledge anything before it knows the current term, or it could help a deposed leader commit. So an unverified node takes no part in Raft, and only polls. The poll must include a live leader, which may still count this node's forgotten acknowledgements.
 
 **A node that lost entries keeps its data.** Under a new id its log is just an old, valid log, so it catches up by replay. Wiping it would cost a 1.5 TB snapshot.
 

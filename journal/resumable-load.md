@@ -32,7 +32,7 @@ An InnoDB snapshot does not cover names. After `RENAME TABLE a TO x, b TO a`, it
 
 ## Invalidation
 
-The design invalidates a range when a cascade or a partial row image moves an unknown row into it. Deleting a range needs its index entries, and the same workload would invalidate it again. The load discards the table and copies it under one snapshot the next time, which always ends. The cost is a second copy of that table, and that its copy must fit the retention.
+The first plan was to invalidate a range when a cascade or a partial row image moves an unknown row into it. Deleting a range needs its index entries, and the same workload would invalidate it again. The load discards the table and copies it under one snapshot the next time, which always ends. The cost is a second copy of that table, and that its copy must fit the retention.
 
 ## The lock
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design had the upstream commit to binlog files instead of Raft. That is a second commit path with its own recovery: a binlog carries
+The first plan had the upstream commit to binlog files instead of Raft. That is a second commit path with its own recovery: a binlog carries
 neither accounts nor counters nor the fence, so they would need a second log. The cluster also has to serve a binlog for rollback, which
 would have been a third piece of code.
 

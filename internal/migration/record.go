@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/source"
@@ -96,7 +97,7 @@ func (r *record) addToTransaction(transaction *command.Transaction, state *state
 	}
 	scope := command.RecordWrite{Name: schemachange.ScopeRecordName}
 	if r.Reverse != nil {
-		if scope.Value, err = schemachange.EncodeScope(r.Databases, source.ListSystemDatabases()); err != nil {
+		if scope.Value, err = schemachange.EncodeScope(r.Databases, catalog.ListSystemDatabases()); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/source"
@@ -50,7 +51,7 @@ type Options struct {
 
 func (o *Options) includesDatabase(name string) bool {
 	if len(o.Databases) == 0 {
-		return !source.IsSystemDatabase(name)
+		return !catalog.IsSystemDatabase(name)
 	}
 	return slices.Contains(o.Databases, name)
 }

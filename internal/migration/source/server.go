@@ -5,22 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
 )
-
-// ListSystemDatabases returns the names of MySQL's own databases.
-func ListSystemDatabases() []string {
-	return []string{"mysql", "sys", "information_schema", "performance_schema"}
-}
-
-// IsSystemDatabase reports whether name is one of MySQL's own databases, which are never migrated.
-func IsSystemDatabase(name string) bool {
-	return slices.Contains(ListSystemDatabases(), strings.ToLower(name))
-}
 
 // ReadVariable returns the global value of a system variable. Booleans are "0" and "1".
 func (c *Conn) ReadVariable(ctx context.Context, name string) (string, error) {
@@ -71,7 +60,7 @@ func (c *Conn) ListDatabases(ctx context.Context, selected []string) ([]string, 
 	}
 	var names []string
 	for _, row := range rows {
-		if !IsSystemDatabase(row[0]) && (len(selected) == 0 || slices.Contains(selected, row[0])) {
+		if !catalog.IsSystemDatabase(row[0]) && (len(selected) == 0 || slices.Contains(selected, row[0])) {
 			names = append(names, row[0])
 		}
 	}

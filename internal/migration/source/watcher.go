@@ -163,7 +163,7 @@ func (s *Snapshot) ReadSchema(ctx context.Context, selected []string) (*Schema, 
 	w.controlMutex.Unlock()
 	err := w.check(ctx, "schema", func() bool {
 		for database := range w.redefinedDatabases {
-			if slices.Contains(selected, database) || (len(selected) == 0 && !IsSystemDatabase(database)) {
+			if slices.Contains(selected, database) || (len(selected) == 0 && !catalog.IsSystemDatabase(database)) {
 				return true
 			}
 		}

@@ -1,0 +1,57 @@
+# Design review
+
+Eight parts of the system were written in parallel, about 100,000 lines with tests. The review was by a model that wrote none of
+them. It looked for logic that exists twice, dead code, imports against the layers, files with several jobs, and statements in
+`docs/` that the code contradicts. No behavior was meant to change.
+
+## What found what
+
+| Method | Result |
+|---|---|
+| Matching runs of lines | 88 pairs. Of the 60 longest, nearly all were import blocks and constant lists; none led to a change. |
+| Functions of one name in several packages, then token similarity of function bodies | Almost all the duplicates below. Parallel authors choose the same name for the same helper, and the helpers are shorter than a line matcher's threshold. |
+| `deadcode` | 2 functions. It keeps exported methods that reflection could reach. |
+| Counting the uses of every declared name with `go/types` | 4 more methods and 2 fields. Its false alarms were the fields of map keys and of encoded structs. |
+| Reading | The untyped timeouts, the files with several jobs, an unread counter, and the wrong statements in the manual |
+
+Read in full: `admin`, `backup`, `cli`, `commit`, `demo`, `localcluster`, `monitor`, `node`, `sqlserver`, `statemachine`, the top
+package of `migration`, and about 60% of the top package of `consensus`. The other packages were only searched and matched.
+
+## Changes
+
+| Finding | Copies | Now |
+|---|---|---|
+| Syncing a directory, creating one durably | 4 and 2 | `diskfile` |
+| Quoting an identifier, and a list of them | 3 and 2 | `catalog`; one copy remains |
+| MySQL's system databases; the default collation; the default `sql_mode` | 2 each | `catalog`, `sqlvalue` |
+| The text of error 1064; the bytes of an unquoted identifier | 2 each | `sqllexer` |
+| A TIME from its fields | 4 | `scalar.NewDuration` |
+| The end of a key prefix | 2 | `rowcodec` |
+| Which character sets are wide | 3 | `rowcodec.GetMinCharacterSize` |
+| Writing a length-encoded integer | 2 | `mysqlwire`, which moved down to the codecs |
+| Formatting a UUID | Hand-written | `google/uuid` |
+| Running sysbench | 3 | `testenv/sysbench` |
+| Executing statements, reading a GTID set through `database/sql` | 4 each | `sqlclient` |
+
+- Nine timeouts in `consensus` were untyped integers that meant election timeouts. `context.WithTimeout(ctx, changeTimeout)` would have
+  compiled, as 30 ns. They have the type `relativeDuration`.
+- Files with several jobs were split in `cli`, `commit`, `ddl`, `migration`, `mysqlcompat`, `sqlserver` and `statemachine`.
+- The package table in `docs/architecture.md` allowed any import inside a row and omitted ten packages. It is now a total order, which
+  `test/repository` reads and checks; swapping two entries makes the test fail. That needed two subpackages to be listed apart from
+  their parents: `catalog` imports `rowcodec/scalar`, and `mysqlcompat` imports `sqlengine/syntax`. A lint rule was the other option,
+  but it would have been a second copy of the table.
+- The manual was wrong in three places. A session that loses its locks gets error 1152, not 1213. A failed cutover does not always
+  leave the source writable: without a quorum it stays fenced. The replica examples used port 3306 for a node. `test/repository`
+  also checks links and the test names that the manual cites.
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| `ddl/convert` and `sqlvalue` both convert values for a column | The largest overlap, about 700 lines. `ALTER TABLE` refuses what it is not sure of, while `INSERT` warns, and `ddl` is below `mysqlcompat`. A merge changes behavior and needs both differential suites. |
+| Four byte decoders: `command`, `transport`, `binlog`, `mysqlwire` | They share a bounds check of six lines, and differ in errors and integer formats; `binlog` rejects prefixes that the client protocol allows. Two are on the apply path. |
+| Three backoff loops in `migration` | Each has its own rule for resetting the delay. |
+| `sqlclient.QuoteIdentifier` | The checkers that use it should not depend on the server's packages. |
+| Most MySQL error numbers are literals beside their messages | The message identifies each. Those that several packages use have names in `sqlerror`. |
+| `consensus.signal` carries five positional integers | Named fields would be clearer, but it is the wire form on the read path. |
+| `max` and `maximum` both occur as prefixes | A rename would touch 200 lines and clarify nothing. |
