@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/diskfile"
 )
 
 // The manifest is a manifestHeader, a fileRecord for each file, and the CRC-32 of both, in
@@ -93,21 +94,13 @@ func (l *Log) writeManifest(manifest []byte) error {
 	}
 	_, err = writer.Write(manifest)
 	// The directory entries of new files must be durable before the manifest that lists them.
-	if err := errors.Join(err, writer.Sync(), writer.Close(), l.syncDirectory(l.directory)); err != nil {
+	if err := errors.Join(err, writer.Sync(), writer.Close(), diskfile.SyncDirectory(l.options.FS, l.directory)); err != nil {
 		return err
 	}
 	if err := l.options.FS.Rename(temporaryPath, l.getPath(manifestName)); err != nil {
 		return err
 	}
-	return l.syncDirectory(l.directory)
-}
-
-func (l *Log) syncDirectory(path string) error {
-	directory, err := l.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return diskfile.SyncDirectory(l.options.FS, l.directory)
 }
 
 // recoverFiles returns to the state of the manifest. Damaged files are discarded instead of stopping
@@ -117,7 +110,7 @@ func (l *Log) recoverFiles() error {
 	if err := fileSystem.MkdirAll(l.directory, 0o700); err != nil {
 		return err
 	}
-	if err := l.syncDirectory(fileSystem.PathDir(l.directory)); err != nil {
+	if err := diskfile.SyncDirectory(l.options.FS, fileSystem.PathDir(l.directory)); err != nil {
 		return err
 	}
 	if err := l.loadManifest(); errors.Is(err, errDamaged) {

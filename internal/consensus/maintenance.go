@@ -30,7 +30,7 @@ func (r *replica) monitorMembership() error {
 			node.setWaitingFor("%s", r.describeBacklog())
 			r.publishAddresses(current)
 		} else if time.Since(lastLeaderTime) > 2*node.config.ElectionTimeout || current.leaderID != 0 {
-			if err := r.investigateMissingLeader(current.configuration); err != nil {
+			if err := r.diagnoseMissingLeader(current.configuration); err != nil {
 				return err
 			}
 			lastLeaderTime = time.Now().Add(-node.config.ElectionTimeout)
@@ -58,9 +58,9 @@ func (r *replica) describeBacklog() string {
 	return ""
 }
 
-// investigateMissingLeader learns of membership changes that this node missed, and
+// diagnoseMissingLeader learns of membership changes that this node missed, and
 // renews the vote floor, which may name a log whose holder is gone.
-func (r *replica) investigateMissingLeader(configuration *membership.Configuration) error {
+func (r *replica) diagnoseMissingLeader(configuration *membership.Configuration) error {
 	node := r.node
 	result := node.surveyPeers(r.ctx, r.id, configuration)
 	if err := result.checkNotForeign(configuration); err != nil {

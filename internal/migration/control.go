@@ -24,12 +24,12 @@ func (m *Manager) Pause(ctx context.Context) (Status, error) {
 		if err != nil {
 			return err
 		}
-		return t.settleTasks(ctx)
+		return t.waitForStoppedTasks(ctx)
 	})
 }
 
-// settleTasks returns when the tasks that the record no longer calls for have ended, and their commits are applied.
-func (t *term) settleTasks(ctx context.Context) error {
+// waitForStoppedTasks returns when the tasks that the record no longer calls for have ended, and their commits are applied.
+func (t *term) waitForStoppedTasks(ctx context.Context) error {
 	t.reconcileTasks()
 	return t.epoch.Barrier(ctx)
 }
@@ -99,7 +99,7 @@ func (t *term) abort(ctx context.Context, discards bool) error {
 	if _, err := t.waitForAttemptEnd(ctx); err != nil {
 		return err
 	}
-	return t.settleTasks(ctx)
+	return t.waitForStoppedTasks(ctx)
 }
 
 // discardMigration drops the migrated databases, all of whose data the source has, and opens the cluster.

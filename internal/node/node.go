@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := os.Stat(n.getPath(restoreDirectory)); err == nil {
 		return fmt.Errorf("data directory %s holds an interrupted restore; empty it and restore again", n.DataDirectory)
 	}
-	return n.withStorage(func() error {
+	return n.runWithStorage(func() error {
 		// Binding comes first, so that a node with a mistaken address never joins the cluster.
 		listener, err := net.Listen("tcp", config.SQLListenAddress)
 		if err != nil {
@@ -70,8 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	})
 }
 
-// withStorage calls use with the data directory locked, and with the binlog and the state machine open.
-func (n *node) withStorage(use func() error) (err error) {
+// runWithStorage calls use with the data directory locked, and with the binlog and the state machine open.
+func (n *node) runWithStorage(use func() error) (err error) {
 	if err := os.MkdirAll(n.DataDirectory, 0o700); err != nil {
 		return err
 	}

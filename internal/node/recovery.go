@@ -20,7 +20,7 @@ func Restore(ctx context.Context, config Config, backupDirectory string) (recove
 	if _, err := backup.Extract(ctx, backupDirectory, checkpointDirectory); err != nil {
 		return recovery, errors.Join(err, os.RemoveAll(checkpointDirectory))
 	}
-	err = n.withStorage(func() (err error) {
+	err = n.runWithStorage(func() (err error) {
 		if err = n.machine.Install(checkpointDirectory); err == nil {
 			recovery, err = consensus.ForceNewCluster(n.getConsensusConfig(), n.machine)
 		}
@@ -38,7 +38,7 @@ func Recover(config Config) (recovery consensus.Recovery, err error) {
 	if _, err := os.Stat(n.getPath(consensusDirectory)); err != nil {
 		return recovery, fmt.Errorf("%s is not the data directory of a node: %w", n.DataDirectory, err)
 	}
-	err = n.withStorage(func() (err error) {
+	err = n.runWithStorage(func() (err error) {
 		recovery, err = consensus.ForceNewCluster(n.getConsensusConfig(), n.machine)
 		return err
 	})

@@ -44,9 +44,9 @@ type Engine struct {
 	planner   *access.Planner
 	memory    mysqlcompat.MemoryPool
 	functions map[string]sql.Function
-	// stockSystemTables is go-mysql-server's information_schema.
-	stockSystemTables sql.Database
-	startTime         time.Time
+	// librarySystemTables is go-mysql-server's information_schema.
+	librarySystemTables sql.Database
+	startTime           time.Time
 }
 
 // New returns the engine of a node.
@@ -58,7 +58,7 @@ func New(config Config) *Engine {
 	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser()}}
 	e.analyzer = mysqlcompat.NewAnalyzer(provider{e}, overrides, e.planner)
 	catalog := e.analyzer.Catalog
-	e.stockSystemTables, catalog.InfoSchema = catalog.InfoSchema, systemDatabase(sql.InformationSchemaDatabaseName)
+	e.librarySystemTables, catalog.InfoSchema = catalog.InfoSchema, systemDatabase(sql.InformationSchemaDatabaseName)
 	catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	e.analyzer.ExecBuilder = rowexec.NewBuilder(priorityBuilder{e}, overrides)
 	return e

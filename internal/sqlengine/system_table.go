@@ -35,8 +35,8 @@ func init() {
 	}
 }
 
-// stockSystemTables are the tables of go-mysql-server's information_schema that do not describe our catalog.
-var stockSystemTables = strings.Fields(`character_sets collations collation_character_set_applicability engines keywords plugins
+// librarySystemTables are the tables of go-mysql-server's information_schema that do not describe the catalog.
+var librarySystemTables = strings.Fields(`character_sets collations collation_character_set_applicability engines keywords plugins
 	processlist st_spatial_reference_systems st_units_of_measure`)
 
 // emptySystemTables describe features that do not exist here. They have the columns of go-mysql-server's tables.
@@ -65,14 +65,14 @@ func (d systemDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sql.
 	if d != sql.InformationSchemaDatabaseName {
 		return nil, false, newNoSuchTableError(d.Name(), name)
 	}
-	table, exists, err := getSession(ctx).engine.stockSystemTables.GetTableInsensitive(ctx, name)
+	table, exists, err := getSession(ctx).engine.librarySystemTables.GetTableInsensitive(ctx, name)
 	switch {
 	case !exists:
 		return nil, false, sqlerror.New(1109, "Unknown table '%s' in information_schema", strings.ToUpper(name))
 	case slices.Contains(emptySystemTables, lowercase):
 		definition := systemTableDefinition{list: func(*sql.Context, *Session) ([]sql.Row, error) { return nil, nil }}
 		return &systemTable{name: table.Name(), definition: definition, schema: table.Schema(ctx), fullSchema: table.Schema(ctx)}, true, nil
-	case !slices.Contains(stockSystemTables, lowercase):
+	case !slices.Contains(librarySystemTables, lowercase):
 		return nil, false, sqlerror.NewUnsupported("information_schema.%s", strings.ToUpper(name))
 	}
 	return table, true, err

@@ -74,7 +74,7 @@ func (s *Server) serveClient(socket net.Conn) {
 		c.reply(s.refuseConnection())
 		return
 	}
-	if !c.reply(c.runLogin(c.greet)) {
+	if !c.reply(c.runLogin(c.runHandshake)) {
 		return
 	}
 	for c.serveCommand() {

@@ -45,8 +45,8 @@ type bufferedSocket struct {
 
 func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
 
-// greet exchanges the first packets and starts TLS if the client asks for it.
-func (c *connection) greet() (mysqlwire.Login, error) {
+// runHandshake exchanges the first packets and starts TLS if the client asks for it.
+func (c *connection) runHandshake() (mysqlwire.Login, error) {
 	greeting := mysqlwire.Greeting{
 		ServerVersion: sqlengine.ServerVersion, ConnectionID: c.id, Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
 	}

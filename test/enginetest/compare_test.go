@@ -80,7 +80,7 @@ func compareAnswers(statement string, expected, actual answer) verdict {
 	return verdictEqual
 }
 
-func askMySQL(t *testing.T, connection *sql.Conn, statement string) (result answer) {
+func executeOnMySQL(t *testing.T, connection *sql.Conn, statement string) (result answer) {
 	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
 	defer cancel()
 	var err error
@@ -140,7 +140,7 @@ func normalizeValue(text string) string {
 	return text
 }
 
-func askTransload(t *testing.T, client *sqlenginetest.Client, statement string) answer {
+func executeOnTransload(t *testing.T, client *sqlenginetest.Client, statement string) answer {
 	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
 	defer cancel()
 	result, err := client.Run(ctx, statement)
@@ -167,13 +167,13 @@ func resetMySQL(t *testing.T, server *mysqltest.Server) *sql.Conn {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	statements := []string{"SET foreign_key_checks = 0"}
-	for _, name := range askMySQL(t, connection, "SHOW DATABASES").rows {
+	for _, name := range executeOnMySQL(t, connection, "SHOW DATABASES").rows {
 		if !slices.Contains([]string{"mysql", "sys", "information_schema", "performance_schema"}, name) {
 			statements = append(statements, "DROP DATABASE "+catalog.QuoteIdentifier(name))
 		}
 	}
 	for _, statement := range append(statements, "SET foreign_key_checks = 1, time_zone = '+00:00'", "CREATE DATABASE mydb", "USE mydb") {
-		require.Zero(t, askMySQL(t, connection, statement).errorNumber, statement)
+		require.Zero(t, executeOnMySQL(t, connection, statement).errorNumber, statement)
 	}
 	return connection
 }
@@ -187,8 +187,8 @@ func runScript(t *testing.T, server *mysqltest.Server, current script, counts ma
 	connection, client := resetMySQL(t, server), sqlenginetest.Start(t).Connect(t)
 	client.MustExecute("DROP DATABASE test; CREATE DATABASE mydb; USE mydb; SET time_zone = '+00:00'")
 	for _, statement := range current.setup {
-		if askMySQL(t, connection, statement).errorNumber == 0 {
-			if actual := askTransload(t, client, statement); actual.errorNumber != 0 {
+		if executeOnMySQL(t, connection, statement).errorNumber == 0 {
+			if actual := executeOnTransload(t, client, statement); actual.errorNumber != 0 {
 				t.Errorf("setup %s: %s", statement, actual)
 			}
 		}
@@ -196,7 +196,7 @@ func runScript(t *testing.T, server *mysqltest.Server, current script, counts ma
 	for i, statement := range current.statements {
 		outcome := findReason(notComparable, statement)
 		if outcome == "" {
-			expected, actual := askMySQL(t, connection, statement), askTransload(t, client, statement)
+			expected, actual := executeOnMySQL(t, connection, statement), executeOnTransload(t, client, statement)
 			result := compareAnswers(statement, expected, actual)
 			if outcome = string(result); result == verdictDifferent {
 				if outcome = findReason(knownDifferences, statement); outcome == "" {

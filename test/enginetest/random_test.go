@@ -180,13 +180,13 @@ func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
 	g := generator{Rand: rand.New(rand.NewPCG(*randomSeed, 0))}
 	connection, client := resetMySQL(t, startMySQL(t)), sqlenginetest.Start(t).Connect(t)
 	for _, statement := range g.listSetup() {
-		require.Equal(t, verdictEqual, compareAnswers(statement, askMySQL(t, connection, statement), askTransload(t, client, statement)), statement)
+		require.Equal(t, verdictEqual, compareAnswers(statement, executeOnMySQL(t, connection, statement), executeOnTransload(t, client, statement)), statement)
 	}
-	askMySQL(t, connection, "SET autocommit = 0")
+	executeOnMySQL(t, connection, "SET autocommit = 0")
 	client.MustExecute("SET autocommit = 0")
 	askMySQLAndRollBack := func(statement string) answer {
-		defer askMySQL(t, connection, "ROLLBACK")
-		return askMySQL(t, connection, statement)
+		defer executeOnMySQL(t, connection, "ROLLBACK")
+		return executeOnMySQL(t, connection, statement)
 	}
 	counts := map[verdict]int{}
 	for range *queryCount {
@@ -195,7 +195,7 @@ func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
 		if g.IntN(6) == 0 {
 			query = strings.ReplaceAll(g.writeChange(), "common", "keyed")
 		}
-		expected, actual := askMySQLAndRollBack(query), askTransload(t, client, query)
+		expected, actual := askMySQLAndRollBack(query), executeOnTransload(t, client, query)
 		client.MustExecute("ROLLBACK")
 		result := compareAnswers(query, expected, actual)
 		// MySQL 8.4 has wrong results of its own, which depend on the optimizer's settings.
@@ -203,14 +203,14 @@ func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
 			if result == verdictEqual || result == verdictRefused {
 				break
 			}
-			askMySQL(t, connection, "SET optimizer_switch = '"+switches+"'")
+			executeOnMySQL(t, connection, "SET optimizer_switch = '"+switches+"'")
 			result = compareAnswers(query, askMySQLAndRollBack(query), actual)
-			askMySQL(t, connection, "SET optimizer_switch = DEFAULT")
+			executeOnMySQL(t, connection, "SET optimizer_switch = DEFAULT")
 		}
 		if counts[result]++; result == verdictRefused || result == verdictInvalid {
 			t.Logf("%s | %s | %s | %s", result, query, expected, actual)
 		} else if result != verdictEqual {
-			t.Errorf("%s | %s | %s | %s\n%s", result, query, expected, actual, askTransload(t, client, "EXPLAIN "+query).rows)
+			t.Errorf("%s | %s | %s | %s\n%s", result, query, expected, actual, executeOnTransload(t, client, "EXPLAIN "+query).rows)
 		}
 	}
 	t.Log(counts)

@@ -17,15 +17,15 @@ type script struct {
 	setup, statements []string
 }
 
-func flatten(data ...[]setup.SetupScript) (statements []string) {
+func flattenSetup(data ...[]setup.SetupScript) (statements []string) {
 	for _, part := range slices.Concat(data...) {
 		statements = append(statements, part...)
 	}
 	return statements
 }
 
-func fromQueries(data [][]setup.SetupScript, lists ...[]queries.QueryTest) []script {
-	converted := script{name: "queries", setup: flatten(data...)}
+func convertQueryTests(data [][]setup.SetupScript, lists ...[]queries.QueryTest) []script {
+	converted := script{name: "queries", setup: flattenSetup(data...)}
 	for _, test := range slices.Concat(lists...) {
 		if test.Bindings == nil {
 			converted.statements = append(converted.statements, test.Query)
@@ -34,21 +34,21 @@ func fromQueries(data [][]setup.SetupScript, lists ...[]queries.QueryTest) []scr
 	return []script{converted}
 }
 
-func fromWrites(data [][]setup.SetupScript, lists ...[]queries.WriteQueryTest) (scripts []script) {
+func convertWriteTests(data [][]setup.SetupScript, lists ...[]queries.WriteQueryTest) (scripts []script) {
 	for _, test := range slices.Concat(lists...) {
 		if test.Bindings == nil {
-			scripts = append(scripts, script{name: test.WriteQuery, setup: flatten(data...), statements: []string{test.WriteQuery, test.SelectQuery}})
+			scripts = append(scripts, script{name: test.WriteQuery, setup: flattenSetup(data...), statements: []string{test.WriteQuery, test.SelectQuery}})
 		}
 	}
 	return scripts
 }
 
-func fromScripts(data [][]setup.SetupScript, lists ...[]queries.ScriptTest) (scripts []script) {
+func convertScriptTests(data [][]setup.SetupScript, lists ...[]queries.ScriptTest) (scripts []script) {
 	for _, test := range slices.Concat(lists...) {
 		if test.Dialect != "" && test.Dialect != "mysql" {
 			continue
 		}
-		converted := script{name: test.Name, setup: flatten(data...), statements: slices.Clone(test.SetUpScript)}
+		converted := script{name: test.Name, setup: flattenSetup(data...), statements: slices.Clone(test.SetUpScript)}
 		if test.Query != "" {
 			converted.statements = append(converted.statements, test.Query)
 		}
@@ -67,27 +67,27 @@ func listSuites() map[string][]script {
 	writable := data{setup.MytableData, setup.Mytable_del_idxData, setup.KeylessData, setup.NiltableData, setup.TypestableData,
 		setup.EmptytableData, setup.AutoincrementData, setup.OthertableData, setup.FloattableData, setup.TabletestData}
 	return map[string][]script{
-		"queries":   fromQueries(setup.SimpleSetup, queries.QueryTests, queries.KeylessQueries),
-		"functions": fromQueries(setup.SimpleSetup, queries.FunctionQueryTests, queries.DateParseQueries),
+		"queries":   convertQueryTests(setup.SimpleSetup, queries.QueryTests, queries.KeylessQueries),
+		"functions": convertQueryTests(setup.SimpleSetup, queries.FunctionQueryTests, queries.DateParseQueries),
 		"joins": slices.Concat(
-			fromQueries(data{setup.MytableData, setup.Pk_tablesData, setup.OthertableData, setup.NiltableData, setup.XyData, setup.FooData}, queries.JoinQueryTests),
-			fromScripts(nil, queries.JoinScriptTests, queries.LateralJoinScriptTests, queries.SQLLogicJoinTests, queries.SQLLogicSubqueryTests,
+			convertQueryTests(data{setup.MytableData, setup.Pk_tablesData, setup.OthertableData, setup.NiltableData, setup.XyData, setup.FooData}, queries.JoinQueryTests),
+			convertScriptTests(nil, queries.JoinScriptTests, queries.LateralJoinScriptTests, queries.SQLLogicJoinTests, queries.SQLLogicSubqueryTests,
 				queries.DerivedTableOuterScopeVisibilityQueries)),
 		"indexes": slices.Concat(
-			fromQueries(data{setup.Comp_index_tablesData}, queries.ComplexIndexQueries), fromQueries(data{setup.Null_rangesData}, queries.NullRangeTests),
-			fromScripts(nil, queries.IndexQueries, queries.IndexPrefixQueries)),
-		"insert":  slices.Concat(fromWrites(writable, queries.InsertQueries), fromWrites(writable, queries.ReplaceQueries)),
-		"update":  fromWrites(writable, queries.UpdateWriteQueryTests, queries.UpdateIgnoreTests, queries.DeleteTests, queries.DeleteJoinTests),
-		"scripts": fromScripts(nil, queries.ScriptTests),
-		"writes": fromScripts(nil, queries.InsertScripts, queries.InsertErrorScripts, queries.InsertIgnoreScripts, queries.InsertDuplicateKeyKeyless,
+			convertQueryTests(data{setup.Comp_index_tablesData}, queries.ComplexIndexQueries), convertQueryTests(data{setup.Null_rangesData}, queries.NullRangeTests),
+			convertScriptTests(nil, queries.IndexQueries, queries.IndexPrefixQueries)),
+		"insert":  slices.Concat(convertWriteTests(writable, queries.InsertQueries), convertWriteTests(writable, queries.ReplaceQueries)),
+		"update":  convertWriteTests(writable, queries.UpdateWriteQueryTests, queries.UpdateIgnoreTests, queries.DeleteTests, queries.DeleteJoinTests),
+		"scripts": convertScriptTests(nil, queries.ScriptTests),
+		"writes": convertScriptTests(nil, queries.InsertScripts, queries.InsertErrorScripts, queries.InsertIgnoreScripts, queries.InsertDuplicateKeyKeyless,
 			queries.IgnoreWithDuplicateUniqueKeyKeylessScripts, queries.UpdateScriptTests, queries.UpdateIgnoreScripts, queries.UpdateErrorScripts,
 			queries.ChecksOnInsertScripts, queries.ChecksOnUpdateScriptTests, queries.ColumnDefaultTests, queries.GeneratedColumnTests),
-		"foreign keys": fromScripts(data{setup.Parent_childData}, queries.ForeignKeyTests),
-		"programs": fromScripts(nil, queries.TriggerTests, queries.RollbackTriggerTests, queries.ProcedureLogicTests, queries.ProcedureCallTests,
+		"foreign keys": convertScriptTests(data{setup.Parent_childData}, queries.ForeignKeyTests),
+		"programs": convertScriptTests(nil, queries.TriggerTests, queries.RollbackTriggerTests, queries.ProcedureLogicTests, queries.ProcedureCallTests,
 			queries.ViewScripts, queries.PreparedScriptTests),
-		"ordering": slices.Concat(fromScripts(data{setup.XyData}, queries.ColumnAliasQueries), fromScripts(nil, queries.OrderByGroupByScriptTests,
+		"ordering": slices.Concat(convertScriptTests(data{setup.XyData}, queries.ColumnAliasQueries), convertScriptTests(nil, queries.OrderByGroupByScriptTests,
 			queries.RowLimitTests, queries.WindowFunctionsScriptTests, queries.WindowRowFramesScriptTests, queries.WindowRangeFramesScriptTests,
 			queries.NamedWindowsScriptTests)),
-		"json": fromScripts(nil, queries.JsonScripts, queries.JSONTableScriptTests),
+		"json": convertScriptTests(nil, queries.JsonScripts, queries.JSONTableScriptTests),
 	}
 }

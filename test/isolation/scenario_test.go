@@ -91,7 +91,7 @@ func runScenario(t *testing.T, target server, current scenario, level string) st
 		}
 		owner := r.getSession(next.session)
 		owner.queue = append(owner.queue, next)
-		r.settle(owner)
+		r.waitUntilIdleOrBlocked(owner)
 	}
 	for _, open := range r.sessions {
 		require.Empty(t, open.queue, "session %s still waits after:\n%s", open.name, &r.transcript)
@@ -114,8 +114,8 @@ func (r *run) getSession(name string) *session {
 	return created
 }
 
-// settle runs queued statements, one at a time, until each session is idle or waits for a lock.
-func (r *run) settle(next *session) {
+// waitUntilIdleOrBlocked runs queued statements, one at a time, until each session is idle or waits for a lock.
+func (r *run) waitUntilIdleOrBlocked(next *session) {
 	for next != nil && !next.isRunning {
 		next.isRunning, next.hasWaited = true, false
 		started, statement := next, next.queue[0].statement

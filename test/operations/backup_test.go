@@ -16,8 +16,8 @@ import (
 	"github.com/transload/transload/internal/workload"
 )
 
-// withNodeFlags returns arguments followed by the flags with which node runs.
-func withNodeFlags(t *testing.T, node *localcluster.Process, arguments ...string) []string {
+// appendNodeFlags returns arguments followed by the flags with which node runs.
+func appendNodeFlags(t *testing.T, node *localcluster.Process, arguments ...string) []string {
 	_, err := secret.ReadOrGenerate(node.Arguments[slices.Index(node.Arguments, "--peer-secret-file")+1])
 	require.NoError(t, err)
 	return append(arguments, node.Arguments[1:]...)
@@ -41,7 +41,7 @@ func TestBackupUnderLoadRestoresOneCommittedState(t *testing.T) {
 	requireCLIFailure(t, "is not empty", "backup", "--cluster", cluster.FormatAddresses(), "--output", backupDirectory)
 
 	restored := clustertest.New(t, 3)
-	restoreArguments := withNodeFlags(t, restored.Nodes[0], "restore", "--input", backupDirectory)
+	restoreArguments := appendNodeFlags(t, restored.Nodes[0], "restore", "--input", backupDirectory)
 	clustertest.RunCLI(t, restoreArguments...)
 	requireCLIFailure(t, "is not empty", restoreArguments...)
 	restored.StartNodes()
@@ -102,8 +102,8 @@ func TestRecoveryFromTheLossOfAMajority(t *testing.T) {
 	for _, node := range lost {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	}
-	requireCLIFailure(t, "--accept-data-loss", withNodeFlags(t, survivor, "recover")...)
-	clustertest.RunCLI(t, withNodeFlags(t, survivor, "recover", "--accept-data-loss")...)
+	requireCLIFailure(t, "--accept-data-loss", appendNodeFlags(t, survivor, "recover")...)
+	clustertest.RunCLI(t, appendNodeFlags(t, survivor, "recover", "--accept-data-loss")...)
 	cluster.StartNodes()
 	waitForVoters(t, cluster, 3)
 	traffic.stopAndCheck(cluster.Endpoints()...)

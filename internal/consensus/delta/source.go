@@ -99,7 +99,7 @@ func (c *comparison) answerChunk(chunk []byte) (isLast bool, err error) {
 		hash, check := c.hasher.hashPair(key, value)
 		position, found := c.findPosition(hashes, hash)
 		if !found || position != c.keptEnd {
-			c.announceKept()
+			c.appendKeepOperation()
 		}
 		if found {
 			if c.keptStart == c.keptEnd {
@@ -118,7 +118,7 @@ func (c *comparison) answerChunk(chunk []byte) (isLast bool, err error) {
 	if err := c.iterator.Err(); err != nil {
 		return false, err
 	}
-	c.announceKept()
+	c.appendKeepOperation()
 	c.operations = transport.AppendVarints(c.operations, opEnd, checkSum)
 	return isLast, c.sendOperations()
 }
@@ -141,7 +141,7 @@ func (c *comparison) findPosition(hashes []byte, hash uint64) (position int, fou
 	return position, found && position >= c.keptEnd
 }
 
-func (c *comparison) announceKept() {
+func (c *comparison) appendKeepOperation() {
 	if c.keptEnd > c.keptStart {
 		c.operations = transport.AppendVarints(c.operations, opKeep, uint64(c.keptStart), uint64(c.keptEnd-c.keptStart))
 		c.keptStart = c.keptEnd

@@ -55,7 +55,7 @@ func (t *Transport) computeProof(side string, sent challenge, received greeting)
 	return mac.Sum(nil)
 }
 
-func (t *Transport) greetServer(connection net.Conn, hello Hello) error {
+func (t *Transport) runClientHandshake(connection net.Conn, hello Hello) error {
 	received, err := readBoundedJSON[challenge](connection, maximumHandshakeSize)
 	if err != nil {
 		return fmt.Errorf("read the handshake (is this a peer port with the same TLS setting?): %w", err)
@@ -83,7 +83,7 @@ func (t *Transport) greetServer(connection net.Conn, hello Hello) error {
 	return nil
 }
 
-func (t *Transport) greetClient(connection net.Conn) (hello Hello, handler Handler, err error) {
+func (t *Transport) runServerHandshake(connection net.Conn) (hello Hello, handler Handler, err error) {
 	sent := challenge{Version: protocolVersion, Nonce: rand.Text()}
 	if err := WriteJSON(connection, sent); err != nil {
 		return hello, nil, err

@@ -140,7 +140,7 @@ func (t *Transport) serveConnection(connection net.Conn, handshakes <-chan struc
 	var hello Hello
 	var handler Handler
 	err := runHandshake(t.ctx, connection, func() (err error) {
-		hello, handler, err = t.greetClient(stream)
+		hello, handler, err = t.runServerHandshake(stream)
 		return err
 	})
 	<-handshakes
@@ -183,7 +183,7 @@ func (t *Transport) Dial(ctx context.Context, address string, hello Hello) (net.
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		stream = tls.Client(connection, config)
 	}
-	if err := runHandshake(ctx, connection, func() error { return t.greetServer(stream, hello) }); err != nil {
+	if err := runHandshake(ctx, connection, func() error { return t.runClientHandshake(stream, hello) }); err != nil {
 		return nil, fmt.Errorf("connect to peer %s: %w", address, err)
 	}
 	return stream, nil

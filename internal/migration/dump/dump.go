@@ -28,8 +28,6 @@ var ErrNoGTIDSet = errors.New("the dump records no GTID set")
 type Dump struct {
 	// GTIDSet holds the transactions whose changes the dump contains.
 	GTIDSet gtid.Set
-	// Bytes is the size of the files.
-	Bytes int64
 
 	// schemaScripts run in order. dataScripts run afterward, concurrently.
 	schemaScripts, dataScripts []script
@@ -60,7 +58,7 @@ func Open(ctx context.Context, path string) (*Dump, error) {
 	if err := checkFooter(path, info.Size()); err != nil {
 		return nil, err
 	}
-	return &Dump{GTIDSet: *header.gtidSet, Bytes: info.Size(), schemaScripts: []script{{path: path}}, needsFooter: true}, nil
+	return &Dump{GTIDSet: *header.gtidSet, schemaScripts: []script{{path: path}}, needsFooter: true}, nil
 }
 
 var errHeaderEnd = errors.New("end of the header")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // CellKind says how a value was written.
@@ -86,7 +88,7 @@ func (p *insertParser) parseIdentifier() (string, error) {
 
 func (p *insertParser) cutWord() []byte {
 	length := 0
-	for length < len(p.text) && isWordByte(p.text[length]) {
+	for length < len(p.text) && sqllexer.IsWordByte(p.text[length]) {
 		length++
 	}
 	word := p.text[:length]

@@ -48,11 +48,6 @@ func openMydumper(directory string) (*Dump, error) {
 		if match == nil {
 			continue
 		}
-		info, err := entry.Info()
-		if err != nil {
-			return nil, err
-		}
-		dump.Bytes += info.Size()
 		file := mydumperFile{path: path, database: match[1], table: match[2], kind: match[3]}
 		if file.kind == "" {
 			dump.dataScripts = append(dump.dataScripts, file.newScript())

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 const (
@@ -182,9 +184,5 @@ func findQuoteEnd(text []byte, hasBackslashEscapes bool) int {
 // hasKeyword reports whether text starts with the word keyword, in any case.
 func hasKeyword(text []byte, keyword string) bool {
 	return len(text) >= len(keyword) && bytes.EqualFold(text[:len(keyword)], []byte(keyword)) &&
-		(len(text) == len(keyword) || !isWordByte(text[len(keyword)]))
-}
-
-func isWordByte(character byte) bool {
-	return (character|0x20)-'a' < 26 || character-'0' < 10 || character == '_' || character == '$' || character >= 0x80
+		(len(text) == len(keyword) || !sqllexer.IsWordByte(text[len(keyword)]))
 }

@@ -26,7 +26,7 @@ type decodedTransaction struct {
 // decodedRow is one logged insert, update or delete.
 type decodedRow struct {
 	table *catalog.Table
-	// If the table is the parent of referential actions, either we execute them or the source has logged them.
+	// If the table is the parent of referential actions, either the follower executes them or the source has logged them.
 	needsCascade, hasLoggedCascade bool
 	// before is absent for an insert, and after for a delete.
 	before, after image
