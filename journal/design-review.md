@@ -15,14 +15,14 @@ them. It looked for logic that exists twice, dead code, imports against the laye
 | Reading | The untyped timeouts, the files with several jobs, an unread counter, and the wrong statements in the manual |
 
 Read in full: `admin`, `backup`, `cli`, `commit`, `demo`, `localcluster`, `monitor`, `node`, `sqlserver`, `statemachine`, the top
-package of `migration`, and about 60% of the top package of `consensus`. The other packages were only searched and matched.
+package of `migration`, and about half of the top packages of `consensus` and `sqlengine`. The other packages were only searched and matched.
 
 ## Changes
 
 | Finding | Copies | Now |
 |---|---|---|
 | Syncing a directory, creating one durably | 4 and 2 | `diskfile` |
-| Quoting an identifier, and a list of them | 3 and 2 | `catalog`; one copy remains |
+| Quoting an identifier, a list of them, a qualified name | 3, 2 and 9 | `catalog`; `sqlclient` keeps its copy, and `preflight` and `verify` one concatenation each |
 | MySQL's system databases; the default collation; the default `sql_mode` | 2 each | `catalog`, `sqlvalue` |
 | The text of error 1064; the bytes of an unquoted identifier | 2 each | `sqllexer` |
 | A TIME from its fields | 4 | `scalar.NewDuration` |

@@ -186,7 +186,7 @@ func formatObject(object Object) string {
 	case DatabaseLevel:
 		return catalog.QuoteIdentifier(object.Database) + ".*"
 	case TableLevel:
-		return catalog.QuoteIdentifier(object.Database) + "." + catalog.QuoteIdentifier(object.Name)
+		return catalog.QuoteQualifiedName(object.Database, object.Name)
 	}
-	return strings.ToUpper(string(object.Level)) + " " + catalog.QuoteIdentifier(object.Database) + "." + catalog.QuoteIdentifier(object.Name)
+	return strings.ToUpper(string(object.Level)) + " " + catalog.QuoteQualifiedName(object.Database, object.Name)
 }

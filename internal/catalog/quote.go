@@ -11,6 +11,11 @@ func QuoteString(text string) string { return "'" + stringEscaper.Replace(text) 
 // QuoteIdentifier returns name in backticks.
 func QuoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
 
+// QuoteQualifiedName returns `database`.`name`.
+func QuoteQualifiedName(database, name string) string {
+	return QuoteIdentifier(database) + "." + QuoteIdentifier(name)
+}
+
 // JoinIdentifiers returns names in backticks, with separator between them.
 func JoinIdentifiers(names []string, separator string) string {
 	quoted := make([]string, len(names))

@@ -209,7 +209,7 @@ type Partition struct {
 
 // QualifiedName returns `database`.`table`.
 func (t *Table) QualifiedName() string {
-	return QuoteIdentifier(t.Database) + "." + QuoteIdentifier(t.Name)
+	return QuoteQualifiedName(t.Database, t.Name)
 }
 
 // HasRowID reports whether rows are keyed by a hidden row ID instead of by their columns.

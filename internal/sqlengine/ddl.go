@@ -181,7 +181,7 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.S
 	if err != nil || len(created.Change.PutTables) == 0 {
 		return Result{}, err
 	}
-	target := catalog.QuoteIdentifier(classification.Targets[0].Database) + "." + catalog.QuoteIdentifier(classification.Targets[0].Name)
+	target := catalog.QuoteQualifiedName(classification.Targets[0].Database, classification.Targets[0].Name)
 	result, err := s.executeText(ctx, f, fmt.Sprintf("INSERT INTO %s (%s) %s", target, catalog.JoinIdentifiers(names, ", "), classification.Select))
 	if err == nil {
 		err = s.ImplicitCommit(ctx)

@@ -153,7 +153,7 @@ func describeColumns(l *listing, table *catalog.Table) {
 
 // describeViewColumns omits a view that does not bind, as MySQL does.
 func describeViewColumns(l *listing, view *catalog.Object) {
-	query, err := syntax.ParseQuery("SELECT * FROM "+catalog.QuoteIdentifier(view.Database)+"."+catalog.QuoteIdentifier(view.Name), syntax.Mode{})
+	query, err := syntax.ParseQuery("SELECT * FROM "+catalog.QuoteQualifiedName(view.Database, view.Name), syntax.Mode{})
 	if err != nil {
 		return
 	}

@@ -173,7 +173,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefi
 	session.binding.queries = append(session.binding.queries, query)
 	text := "CREATE VIEW " + catalog.QuoteIdentifier(name)
 	if view.DefaultDatabase != "" {
-		text = "CREATE VIEW " + catalog.QuoteIdentifier(view.DefaultDatabase) + "." + catalog.QuoteIdentifier(name)
+		text = "CREATE VIEW " + catalog.QuoteQualifiedName(view.DefaultDatabase, name)
 	}
 	if len(view.ColumnNames) > 0 {
 		text += " (" + catalog.JoinIdentifiers(view.ColumnNames, ", ") + ")"

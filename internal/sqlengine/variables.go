@@ -10,11 +10,11 @@ import (
 	_ "time/tzdata" // Named time zones must not depend on the host.
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/google/uuid"
 
 	"github.com/transload/transload/internal/binlogserver"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/dml"
@@ -103,8 +103,7 @@ func (s *Session) refreshSettings() {
 
 // GetSessionVariable implements sql.Session. It serves go-mysql-server's functions, whereas @@name is ReadVariable.
 func (s *Session) GetSessionVariable(_ *sql.Context, name string) (any, error) {
-	switch name = strings.ToLower(name); {
-	case variableDefinitions()[name] == nil:
+	if name = strings.ToLower(name); variableDefinitions()[name] == nil {
 		return nil, sql.ErrUnknownSystemVariable.New(name)
 	}
 	return s.getVariable(name), nil
@@ -149,7 +148,7 @@ func (s *Session) ReadVariable(ctx *sql.Context, name string, isGlobal bool) (an
 			return config.PurgedGTIDSet().String(), nil
 		}
 	case "server_uuid":
-		return uuid.UUID(config.Pipeline.Machine().State().ServerUUID).String(), nil
+		return gtid.FormatUUID(config.Pipeline.Machine().State().ServerUUID), nil
 	case "server_id":
 		return uint64(binlogserver.GetServerID(config.Pipeline.Machine().State().ServerUUID)), nil
 	case "binlog_expire_logs_seconds":

@@ -32,7 +32,7 @@ func (d Definition) Describe() string {
 	if d.Kind == KindDatabase {
 		return d.Kind + " " + catalog.QuoteIdentifier(d.Name)
 	}
-	return d.Kind + " " + qualifyName(d.Database, d.Name)
+	return d.Kind + " " + catalog.QuoteQualifiedName(d.Database, d.Name)
 }
 
 // ExistsIn reports whether schema has an object of this kind and name.
@@ -162,7 +162,7 @@ func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition)
 	for _, match := range slices.Backward(floatDefaultPattern.FindAllStringSubmatchIndex(text, -1)) {
 		// The outer derived table keeps the column's default, and has a row even if the table is empty.
 		row, err := c.QueryRow(ctx, fmt.Sprintf("SELECT CAST(DEFAULT(x.%s) AS DOUBLE) FROM (SELECT t.%[1]s FROM (SELECT 1) AS o "+
-			"LEFT JOIN (SELECT %[1]s FROM %s LIMIT 1) AS t ON TRUE LIMIT 1) AS x", text[match[2]:match[3]], qualifyName(definition.Database, definition.Name)), 1)
+			"LEFT JOIN (SELECT %[1]s FROM %s LIMIT 1) AS t ON TRUE LIMIT 1) AS x", text[match[2]:match[3]], catalog.QuoteQualifiedName(definition.Database, definition.Name)), 1)
 		if err != nil {
 			return err
 		}

@@ -131,8 +131,4 @@ func (c *Conn) correctStaleSize(ctx context.Context, table *TableSummary) error 
 }
 
 // QualifiedName returns `database`.`table`.
-func (t TableSummary) QualifiedName() string { return qualifyName(t.Database, t.Name) }
-
-func qualifyName(database, name string) string {
-	return catalog.QuoteIdentifier(database) + "." + catalog.QuoteIdentifier(name)
-}
+func (t TableSummary) QualifiedName() string { return catalog.QuoteQualifiedName(t.Database, t.Name) }
