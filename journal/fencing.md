@@ -96,3 +96,9 @@ reverse stream still lost data:
 | The control session takes no lock | `TestPausedLeaderCannotUnfenceAfterCutover`: the source accepted a write after the cutover |
 | No XA drain | `TestXATransactionsCannotCommitAfterCutover` |
 | No cascades | `TestDifferentialMigration` |
+
+## A fence that does not survive a restart
+
+An independent check restarted the old source after a cutover, and it accepted writes. A `mysqld` started with `--no-defaults` ignores
+`SET PERSIST` and still reports `persisted_globals_load=1`. Until `finish`, each new control session now fences the source again, and
+transactions that only the source has are recorded and shown. This shortens the window to the time of a reconnect; it does not close it.

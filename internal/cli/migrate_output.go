@@ -44,6 +44,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	if reverse := status.ReverseStream; reverse != nil {
 		printField("Reverse stream", strings.TrimSpace(fmt.Sprintf("running: %t, %d transactions behind. %s", reverse.Running, reverse.LagTransactions, reverse.Error)))
 	}
+	printField("Written only on the source", status.SourceOnlyGTIDSet)
 	printField("Retrying after", status.RetryError)
 	printField("Last attempt", status.CutoverFailure)
 	printField("Stopped", status.Failure)

@@ -101,6 +101,8 @@ type Status struct {
 	MaxBytesPerSecond int64          `json:"max_bytes_per_second,omitempty"`
 	StartedAt         time.Time      `json:"started_at,omitzero"`
 	Cutover           *CutoverResult `json:"cutover,omitempty"`
+	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
+	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 
 	// The remaining fields are measurements, which only the leader has.
 

@@ -126,15 +126,16 @@ func (t *term) checkCutover(ctx context.Context, conn *source.Conn, current reco
 	if loadsPersisted, err := conn.ReadVariable(ctx, "persisted_globals_load"); err != nil {
 		return nil, err
 	} else if loadsPersisted != "1" && !request.ExternalFence {
-		notes = append(notes, "The source runs with persisted_globals_load=OFF, so a restart would unfence it: add super_read_only=ON to its options.")
+		return nil, errors.New("the source runs with persisted_globals_load=OFF, so a restart would unfence it; " +
+			"turn that on, or add super_read_only=ON to its options, set it, and use --external-fence")
 	}
 	if request.NoReverseStream {
-		return append(notes, "The reverse stream is turned off, so rollback is not possible."), nil
+		return []string{"The reverse stream is turned off, so rollback is not possible."}, nil
 	}
 	if err := t.checkReverseStream(ctx, conn); err != nil {
 		return nil, fmt.Errorf("the source cannot follow the cluster after the cutover: %w. Fix that, or give up rollback with --no-reverse-stream", err)
 	}
-	return notes, nil
+	return nil, nil
 }
 
 func (t *term) waitForLowLag(ctx context.Context) error {
@@ -285,28 +286,6 @@ func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
 	failpoint.Trigger("after-unfence")
 	return t.advancePhase(current, func(updated *record, _ *command.Transaction) error {
 		updated.Phase, updated.Attempt = PhaseFollowing, nil
-		return nil
-	})
-}
-
-// runCompletedPhase ends the cutover's attempt with its result, and then keeps the reverse stream running.
-func (t *term) runCompletedPhase(ctx context.Context, current record) error {
-	if current.Reverse == nil {
-		return t.recordCutoverResult(current, nil)
-	}
-	return t.maintainReverseStream(ctx, current)
-}
-
-func (t *term) recordCutoverResult(expected record, reverseError error) error {
-	return t.advancePhase(expected, func(current *record, _ *command.Transaction) error {
-		if current.Attempt == nil {
-			return errNoChange
-		}
-		current.Attempt = nil
-		current.Cutover.FreezeSeconds = time.Duration(t.freezeDuration.Load()).Seconds()
-		if current.Cutover.ReverseStream = current.Reverse != nil; reverseError != nil {
-			current.Cutover.Notes = append(current.Cutover.Notes, "The reverse stream has not started yet, and the leader keeps trying: "+describeError(reverseError))
-		}
 		return nil
 	})
 }

@@ -15,14 +15,16 @@ func (m *Manager) Finish(ctx context.Context) (Status, error) {
 			if (current.Phase != PhaseCompleted && current.Phase != PhaseRolledBack) || current.Attempt != nil {
 				return newPhaseError("finish", current.Phase)
 			}
-			previous = *current
+			previous, current.IsFinished = *current, true
 			current.Source.Password, current.Reverse, current.Cutover.ReverseStream = "", nil, false
 			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
 		})
-		if err != nil || previous.Reverse == nil {
+		if err != nil {
 			return err
 		}
-		t.reconcileTasks()
+		if t.reconcileTasks(); previous.Reverse == nil {
+			return nil
+		}
 		if err := t.removeReverseChannel(ctx, previous); err != nil {
 			return fmt.Errorf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
 				"FOR CHANNEL '%s' there: %w", reverseChannel, err)

@@ -44,6 +44,10 @@ type record struct {
 	Fence          fence          `json:"fence,omitzero"`
 	Cutover        *CutoverResult `json:"cutover,omitempty"`
 	Reverse        *reverseStream `json:"reverse,omitempty"`
+	// SourceOnlyGTIDSet is Status.SourceOnlyGTIDSet.
+	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
+	// IsFinished means that the cluster no longer connects to the source.
+	IsFinished bool `json:"is_finished,omitempty"`
 }
 
 // attempt is one try to move writes from one side to the other.

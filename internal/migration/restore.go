@@ -24,7 +24,7 @@ func (t *term) detachRestoredRecord() error {
 			current.AttemptFailure = cause + "; the source may accept writes, so the cluster stays read-only until SET GLOBAL super_read_only = OFF"
 		}
 		if current.Cutover != nil {
-			current.Cutover.ReverseStream = false
+			current.Cutover.ReverseStream, current.IsFinished = false, true
 		}
 		current.Attempt, current.Reverse = nil, nil
 		return nil

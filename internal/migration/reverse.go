@@ -208,33 +208,6 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 	}
 }
 
-// maintainReverseStream returns only with an error.
-func (t *term) maintainReverseStream(ctx context.Context, current record) error {
-	startContext, cancel := context.WithTimeout(ctx, reverseStepTimeout)
-	defer cancel()
-	session, err := t.openControlSession(startContext, current)
-	if err == nil {
-		defer session.Close()
-		err = t.startReverseStream(startContext, session, current)
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	if recordError := t.recordCutoverResult(current, err); recordError != nil {
-		return recordError
-	}
-	for err == nil {
-		t.switchTask.setRetryError(nil)
-		if _, err = t.measureReverseStream(ctx, session); err == nil {
-			err = poll.Sleep(ctx, reverseStatusInterval)
-		}
-	}
-	if ctx.Err() == nil {
-		t.reverseStatus.Store(&ReverseStreamStatus{Error: describeError(err)})
-	}
-	return err
-}
-
 func (t *term) measureReverseStream(ctx context.Context, session controlSession) (*ReverseStreamStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()

@@ -80,7 +80,7 @@ func (t *term) reconcileTasks() {
 			copyKey.number = current.RunNumber
 		}
 	}
-	if t.ctx.Err() == nil && (current.Attempt != nil || current.Reverse != nil) {
+	if t.ctx.Err() == nil && (current.Attempt != nil || (current.Phase == PhaseCompleted && !current.IsFinished)) {
 		switchKey = taskKey{current.Phase, current.AttemptNumber}
 	}
 	t.setThrottle(current.MaxBytesPerSecond)

@@ -164,7 +164,10 @@ func TestCutoverIsFinal(t *testing.T) {
 	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
 
 	k.execute("SET GLOBAL super_read_only = OFF", "SET GLOBAL read_only = OFF", "INSERT INTO entries (note) VALUES ('late')")
+	late := getLastGTID(t, k.source).String()
 	clustertest.Restart(t, k.Nodes[0])
+	k.waitForStatus(func(status migration.Status) bool { return status.SourceOnlyGTIDSet == late })
+	k.waitForSourceFence()
 	k.RunCLI("migrate", "finish")
 	require.Equal(t, applied.String(), k.readAppliedSet().String())
 	require.Equal(t, "0", queryValue(t, k.connect(k.Nodes[0]), "SELECT COUNT(*) FROM entries"))

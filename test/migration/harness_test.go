@@ -301,3 +301,12 @@ func TestComparisonFindsDifferences(t *testing.T) {
 	require.Error(t, compareDumps(rows[:1], rows))
 	require.Error(t, compareDumps(rows, []string{`t "1"`, `t NULL`}))
 }
+
+func (k *takeover) waitForSourceFence() {
+	clustertest.WaitUntil(k.t, func() error {
+		if queryValue(k.t, k.source, "SELECT @@global.super_read_only") != "1" {
+			return errors.New("the source is not fenced")
+		}
+		return nil
+	})
+}

@@ -66,19 +66,10 @@ func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
 	k.requireSameData()
 }
 
-func (k *takeover) waitForSourceFence() {
-	clustertest.WaitUntil(k.t, func() error {
-		if queryValue(k.t, k.source, "SELECT @@global.super_read_only") != "1" {
-			return errors.New("the source is not fenced")
-		}
-		return nil
-	})
-}
-
-// The source is down when the attempt is aborted, and it comes back fenced.
+// The source is down when the attempt is aborted.
 func TestAbortIsRetriedUntilTheSourceIsUnfenced(t *testing.T) {
 	t.Parallel()
-	server := mysqltest.Start(t, "--persisted-globals-load=ON")
+	server := mysqltest.Start(t)
 	k := newTakeover(t, server.Endpoint, 1)
 	k.createLedger()
 	k.follow()
@@ -314,5 +305,22 @@ func TestRowLockWaitDoesNotBlockTheFence(t *testing.T) {
 	})
 	k.RunCLI("migrate", "cutover")
 	require.EqualValues(t, errorInterrupted, sqlclient.GetErrorNumber(<-result))
+	k.requireSameData()
+}
+
+// The test server runs with --no-defaults, so it comes back without its fence.
+func TestRestartedSourceIsFencedAgain(t *testing.T) {
+	t.Parallel()
+	server := mysqltest.Start(t)
+	k := newTakeover(t, server.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	require.NoError(t, server.Restart(t.Context()))
+	k.source = server.Connect(t, database)
+	k.waitForSourceFence()
+	k.requireOnlyClusterWritable()
+	k.RunCLI("migrate", "rollback")
+	require.Empty(t, k.Status().Migration.SourceOnlyGTIDSet)
 	k.requireSameData()
 }

@@ -1,0 +1,94 @@
+package migration
+
+import (
+	"context"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/poll"
+)
+
+// runCompletedPhase ends the cutover's attempt with its result, and then watches the old source and
+// its reverse stream until Finish. It returns only with an error.
+func (t *term) runCompletedPhase(ctx context.Context, current record) error {
+	if current.Reverse == nil {
+		if err := t.recordCutoverResult(current, nil); err != nil {
+			return err
+		}
+	}
+	startContext, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	session, err := t.openControlSession(startContext, current)
+	if err == nil {
+		defer session.Close()
+		err = t.restoreFence(startContext, session, current)
+	}
+	if err == nil && current.Reverse != nil {
+		err = t.startReverseStream(startContext, session, current)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if recordError := t.recordCutoverResult(current, err); recordError != nil {
+		return recordError
+	}
+	for err == nil {
+		t.switchTask.setRetryError(nil)
+		if err = t.detectSourceWrites(ctx, session, current); err == nil && current.Reverse != nil {
+			_, err = t.measureReverseStream(ctx, session)
+		}
+		if err == nil {
+			err = poll.Sleep(ctx, reverseStatusInterval)
+		}
+	}
+	if ctx.Err() == nil {
+		t.reverseStatus.Store(&ReverseStreamStatus{Error: describeError(err)})
+	}
+	return err
+}
+
+// restoreFence runs on each new session, because a restart can lift the fence: a server started with
+// --no-defaults ignores its persisted variables, and nothing that it reports shows that.
+func (t *term) restoreFence(ctx context.Context, session controlSession, current record) error {
+	if current.Fence.IsExternal {
+		return nil
+	}
+	if found, err := readFence(ctx, session.Conn); err != nil || found.WasSuperReadOnly {
+		return err
+	}
+	t.logger.Error("the old source has lost its fence; fencing it again")
+	return session.setSuperReadOnly(ctx, current.Source)
+}
+
+// detectSourceWrites records the transactions that the old source has committed by itself since the cutover.
+func (t *term) detectSourceWrites(ctx context.Context, session controlSession, expected record) error {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	sourceOnly := executed.Subtract(t.machine.State().ExecutedGTIDSet()).String()
+	return t.advancePhase(expected, func(current *record, _ *command.Transaction) error {
+		if sourceOnly == "" || sourceOnly == current.SourceOnlyGTIDSet {
+			return errNoChange
+		}
+		t.logger.Error("the old source has committed transactions after the cutover, which the cluster lacks", "gtid_set", sourceOnly)
+		current.SourceOnlyGTIDSet = sourceOnly
+		return nil
+	})
+}
+
+func (t *term) recordCutoverResult(expected record, reverseError error) error {
+	return t.advancePhase(expected, func(current *record, _ *command.Transaction) error {
+		if current.Attempt == nil {
+			return errNoChange
+		}
+		current.Attempt = nil
+		current.Cutover.FreezeSeconds = time.Duration(t.freezeDuration.Load()).Seconds()
+		if current.Cutover.ReverseStream = current.Reverse != nil; reverseError != nil {
+			current.Cutover.Notes = append(current.Cutover.Notes, "The reverse stream has not started yet, and the leader keeps trying: "+describeError(reverseError))
+		}
+		return nil
+	})
+}
