@@ -44,6 +44,10 @@ package of `migration`, and about half of the top packages of `consensus` and `s
   leave the source writable: without a quorum it stays fenced. The replica examples used port 3306 for a node. `test/repository`
   also checks links and the test names that the manual cites.
 
+One behavior did change. `TestStoredDataOpens` passed once on a machine and then failed: its first run left a witness under `/dev/shm` that
+was ahead of the fixture, so the node rightly took the fixture for an old disk. The error recommended `--trust-disk`, which `upstream` did
+not have. `upstream` now takes that flag and `--witness-dir`, and the tests and the demo give it a directory of its own.
+
 ## Left as it is
 
 | Finding | Reason |

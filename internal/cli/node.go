@@ -41,8 +41,6 @@ func addNodeFlags(command *cobra.Command, version string, run func(*serverFlags,
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "time without a leader's messages after which a node campaigns (default 500ms)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a node that is behind (default: a quarter of the data, at least 2GiB)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "bytes per second at which to receive a snapshot (default 400MiB)")
-	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
-	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "vote at once, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := f.resolve(command.ErrOrStderr()); err != nil {
 			return err

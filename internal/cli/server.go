@@ -50,6 +50,8 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	flags.DurationVar(&config.BinlogRetention, "retention", binlogserver.DefaultRetention, "age at which the binlog is purged")
 	flags.IntVar(&config.MaxConnections, "max-connections", sqlserver.DefaultMaxConnections, "limit on client connections")
 	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", sqlserver.DefaultSlowQueryThreshold, "log statements that take longer")
+	flags.StringVar(&config.Consensus.WitnessDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
+	flags.BoolVar(&config.Consensus.TrustDisk, "trust-disk", false, "vote at once, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.StringVar(&f.pidPath, "pid-file", "", "`file` in which to record the process id")

@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	d := &demo{
 		Options:  options,
 		display:  progress.NewDisplay(output),
-		upstream: launcher.NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First+ports.BlockSize-1), memoryFlag),
+		upstream: launcher.NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First+ports.BlockSize-1), memoryFlag, witnessFlag),
 		cluster:  launcher.NewCluster(directory, localcluster.Layout{NodeCount: nodeCount, BasePort: reservation.First}, memoryFlag, witnessFlag),
 		dataset:  workload.NewDataset(uint64(time.Now().UnixNano()), options.DatabaseBytes),
 	}

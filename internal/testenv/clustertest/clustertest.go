@@ -80,8 +80,9 @@ func StartUpstream(t testing.TB, arguments ...string) *localcluster.Process {
 	reservation, err := ports.ReserveOne()
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
-	upstream := newLauncher(t).NewUpstream(filepath.Join(t.TempDir(), "upstream"), ports.FormatAddress(reservation.First),
-		append([]string{memoryFlag}, arguments...)...)
+	directory := t.TempDir()
+	upstream := newLauncher(t).NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First),
+		append([]string{memoryFlag, "--witness-dir", GetWitnessDirectory(directory)}, arguments...)...)
 	t.Cleanup(func() { endProcess(t, upstream) })
 	Restart(t, upstream)
 	return upstream
