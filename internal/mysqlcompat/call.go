@@ -133,7 +133,7 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 		case *Parameter, *expression.BindVar:
 			argument.IsParameter = GetState(ctx).ParameterContexts != nil
 		case *call:
-			argument.Known, argument.IsComputed = operand.known, argument.IsConstant
+			argument.Known, argument.IsComputed, argument.ReadsClock = operand.known, argument.IsConstant, operand.function.ReadsClock
 		}
 		arguments[i] = argument
 	}

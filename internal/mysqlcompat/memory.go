@@ -81,7 +81,7 @@ func EstimateRowSize(row sql.Row) int {
 		switch value := value.(type) {
 		case string:
 			size += len(value)
-		case sqlvalue.Decimal:
+		case sqlvalue.Decimal, sqlvalue.ScaledDecimal:
 			size += valueOverhead
 		case Sizer:
 			size += value.Size()

@@ -66,6 +66,8 @@ func ToUnsigned(datum any) (number uint64, isValid bool) {
 		text = strconv.FormatFloat(datum, 'f', -1, 64)
 	case sqlvalue.Decimal:
 		text = datum.String()
+	case sqlvalue.ScaledDecimal:
+		text = datum.Exact.String()
 	case string:
 		text = datum
 	}

@@ -125,10 +125,14 @@ func ToParameter(ctx *sql.Context, datum any, t sql.Type) (parameter sqltypes.Va
 		if v.Type.ShowsOwnScale {
 			scale = 0
 		}
+		v.Datum = v.GetExactDatum()
 		// A variable keeps the digits that a division computes beyond those that it shows.
 		wireType, v.Type = sqltypes.Decimal, decimalParameterTypes[min(max(int(-v.Datum.(sqlvalue.Decimal).Exponent()), scale), sqlvalue.MaxScale)]
 	case v.Type.IsBinaryString():
 		wireType = sqltypes.VarBinary
+	}
+	if wireType == sqltypes.Float64 {
+		return sqltypes.MakeTrusted(wireType, state.AppendText(nil, v)), nil
 	}
 	parameter = sqltypes.MakeTrusted(wireType, sqlvalue.ViewBytes(state.ToUTF8(v)))
 	return parameter, state.Err()

@@ -67,8 +67,8 @@ var sessionSettings = []string{
 func TestGeneratedStatements(t *testing.T) {
 	both, total := startServers(t), &tally{}
 	t.Cleanup(func() {
-		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d known differences",
-			total.totalCount, total.refusedCount, len(total.diagnostics), total.knownCount)
+		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d differences",
+			total.totalCount, total.refusedCount, len(total.diagnostics), len(total.differences))
 		require.LessOrEqual(t, len(total.diagnostics), total.totalCount/500)
 		require.LessOrEqual(t, total.refusedCount, total.totalCount/40)
 	})
@@ -97,7 +97,7 @@ func TestGeneratedStatements(t *testing.T) {
 			counts.report(t)
 			total.mutex.Lock()
 			defer total.mutex.Unlock()
-			total.knownCount += counts.knownCount
+			total.differences = append(total.differences, counts.differences...)
 			total.diagnostics = append(total.diagnostics, counts.diagnostics...)
 			total.totalCount, total.refusedCount = total.totalCount+counts.totalCount, total.refusedCount+counts.refusedCount
 		})

@@ -3,7 +3,6 @@
 package differential
 
 import (
-	_ "embed"
 	"flag"
 	"fmt"
 	"os"
@@ -27,18 +26,6 @@ var (
 	mysqlAddress   = flag.String("mysql", "", "address of a running MySQL with root's test password, instead of starting one")
 )
 
-//go:embed testdata/known_differences.txt
-var knownDifferenceText string
-
-// knownDifferences are the generated statements that docs/compatibility.md admits to differ.
-var knownDifferences = func() map[string]bool {
-	statements := map[string]bool{}
-	for line := range strings.Lines(knownDifferenceText) {
-		statements[strings.TrimSpace(line)] = true
-	}
-	return statements
-}()
-
 // servers are the two systems under comparison.
 type servers struct{ mysql, transload sqlclient.Endpoint }
 
@@ -53,9 +40,9 @@ func startServers(t *testing.T) servers {
 
 // tally counts the outcomes of a run. It is safe for concurrent use.
 type tally struct {
-	mutex                                            sync.Mutex
-	totalCount, refusedCount, errorCount, knownCount int
-	differences                                      []string
+	mutex                                sync.Mutex
+	totalCount, refusedCount, errorCount int
+	differences                          []string
 	// toleratesDiagnostics is for generated statements. Whether one warns, or which of its two errors comes first, may
 	// depend on MySQL's plan. Such statements are listed in diagnostics, and their share is limited.
 	toleratesDiagnostics bool
@@ -76,8 +63,6 @@ func (l *tally) add(label, statement string, expected, actual outcome) (isRefuse
 			fmt.Printf("refused: %s\t%s\n", actual.message, statement)
 		}
 		return true
-	case knownDifferences[statement]:
-		l.knownCount++
 	case l.toleratesDiagnostics && (kind == "warnings" || expected.errorNumber != 0 && actual.errorNumber != 0):
 		l.diagnostics = append(l.diagnostics, fmt.Sprintf("diagnostics: %s\t%s\t%s", statement, details, label))
 	default:
@@ -87,9 +72,9 @@ func (l *tally) add(label, statement string, expected, actual outcome) (isRefuse
 }
 
 func (l *tally) report(t *testing.T) {
-	t.Logf("%d statements: %d equal results, %d equal errors, %d refused, %d with other diagnostics, %d known and %d new differences\n%s", l.totalCount,
-		l.totalCount-l.errorCount-l.refusedCount-l.knownCount-len(l.diagnostics)-len(l.differences), l.errorCount, l.refusedCount,
-		len(l.diagnostics), l.knownCount, len(l.differences), strings.Join(l.diagnostics, "\n"))
+	t.Logf("%d statements: %d equal results, %d equal errors, %d refused, %d with other diagnostics, %d differences\n%s", l.totalCount,
+		l.totalCount-l.errorCount-l.refusedCount-len(l.diagnostics)-len(l.differences), l.errorCount, l.refusedCount,
+		len(l.diagnostics), len(l.differences), strings.Join(l.diagnostics, "\n"))
 	if len(l.differences) > 0 {
 		t.Errorf("differences from MySQL:\n%s", strings.Join(l.differences, "\n"))
 	}

@@ -212,7 +212,8 @@ func bindArithmetic(b *binder, operation *operator) *Function {
 		return newStrict(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
 			return applyOperator(c, (*Call).getDecimal, isZeroDecimal, operation.divides, func(a, b sqlvalue.Decimal) datum {
 				result := operation.onDecimals(c, a, b)
-				if result.IsZero() && !a.IsZero() && !b.IsZero() { // It has no fractional digits where those are shown, as in JSON.
+				// Only a sum of zeros keeps its fractional digits, which show in JSON and in string columns.
+				if result.IsZero() && (operation != addition || !a.IsZero()) {
 					return decimal.Zero
 				}
 				return c.checkDecimal(result)
@@ -269,7 +270,7 @@ func bindNegation(b *binder) *Function {
 	if resultType.Class() == sqlvalue.ClassInteger {
 		resultType = sqlvalue.NewInteger(resultType.Precision, false)
 		// MySQL negates a constant as a DECIMAL if its highest bit is set.
-		if known := b.arguments[0].Known; known != nil && b.ToInteger(*known).Bits >= 1<<63 && known.Datum != uint64(1<<63) {
+		if known := b.arguments[0].Known; known != nil && !b.arguments[0].ReadsClock && b.ToInteger(*known).Bits >= 1<<63 && known.Datum != uint64(1<<63) {
 			resultType = sqlvalue.NewDecimal(resultType.Precision, 0)
 		}
 	}

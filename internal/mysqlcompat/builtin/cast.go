@@ -50,7 +50,7 @@ func defineTypeProperty(getProperty func(*sqlvalue.Type) string) definition {
 func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 	return newCast(resultType, func(c *Call) datum {
 		v := c.get(0)
-		if source, isDecimal := v.Datum.(sqlvalue.Decimal); isDecimal && resultType.Unsigned && source.Sign() >= 0 {
+		if source, isDecimal := v.GetExactDatum().(sqlvalue.Decimal); isDecimal && resultType.Unsigned && source.Sign() >= 0 {
 			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.Unsigned = true })
 		}
 		number := c.ToInteger(v)

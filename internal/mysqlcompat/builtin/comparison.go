@@ -27,6 +27,12 @@ var comparisonDefinitions = map[string]definition{
 		if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() || t.Class() == sqlvalue.ClassDouble }) {
 			return b.refuse("STRCMP of a date, time or floating-point number")
 		}
+		// MySQL converts the constant to the column's type first, as for a comparison operator.
+		for i, t := range b.types {
+			if t.IsColumn && (t.Kind == catalog.KindBigInt || t.Kind == catalog.KindYear) && b.arguments[1-i].IsConstant {
+				return b.refuse("STRCMP of a constant and a BIGINT or YEAR column")
+			}
+		}
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
 			return int64(min(max(sqlvalue.CompareStrings(c.ToString(c.get(0), collation), c.ToString(c.get(1), collation), collation), -1), 1))
 		})
@@ -70,10 +76,13 @@ func bindBetween(b *binder) *Function {
 	b.refuseJSON()
 	joint, err := b.NewComparison(b.name, b.types...)
 	b.FailWith(err)
-	comparators := b.newListComparators([]int{1, 2})
-	if comparators[0].column == nil && comparators[1].column == nil {
-		comparators[0] = &Comparator{general: joint, constantIndex: 1}
-		comparators[1] = comparators[0]
+	jointComparator := &Comparator{general: joint, constantIndex: 1}
+	comparators := []*Comparator{jointComparator, jointComparator}
+	// Strings beside a number are compared as numbers, so their collations need not agree.
+	if b.types[0].Class() != sqlvalue.ClassString || joint.Type.Class() == sqlvalue.ClassString {
+		if separate := b.newListComparators([]int{1, 2}); separate[0].column != nil || separate[1].column != nil {
+			comparators = separate
+		}
 	}
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		lowerOrder, isLowerKnown := comparators[0].compareArguments(c, 0, 1)

@@ -93,7 +93,7 @@ func bindNullIf(b *binder) *Function {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
 			return nil
 		}
-		return c.Coerce(c.get(0), resultType)
+		return c.getBranchResult(0)
 	})
 }
 
@@ -133,13 +133,14 @@ func bindCase(b *binder, firstIndex int) *Function {
 	})
 }
 
-// getBranchResult gives a DECIMAL the fractional digits that its branch shows.
+// getBranchResult converts an argument to the result type. The text of a DECIMAL keeps the argument's fractional digits.
 func (c *Call) getBranchResult(index int) datum {
-	v, resultType := c.get(index), c.function.Type
-	result := c.Coerce(v, resultType)
-	if number, isDecimal := result.(sqlvalue.Decimal); isDecimal && !v.Type.ShowsOwnScale &&
-		(v.Type.Scale < resultType.Scale || int(-number.Exponent()) < v.Type.Scale) {
-		return number.Round(int32(v.Type.Scale))
+	branch, resultType := c.get(index), c.function.Type
+	result := c.Coerce(branch, resultType)
+	if number, isDecimal := result.(sqlvalue.Decimal); isDecimal {
+		if scale := branch.GetShownScale(); scale != (value{Type: resultType, Datum: result}).GetShownScale() {
+			return sqlvalue.ScaledDecimal{Exact: number, Scale: scale}
+		}
 	}
 	return result
 }

@@ -52,7 +52,7 @@ func getUniversalTime(c *Call) time.Time { return c.Now.UTC() }
 func defineClock(kind catalog.Kind, getTime func(*Call) time.Time) definition {
 	return definition{0, 1, func(b *binder) *Function {
 		resultType := sqlvalue.NewTemporal(kind, b.getScale(0))
-		return newLazy(resultType, func(c *Call) datum {
+		return markReadsClock(newLazy(resultType, func(c *Call) datum {
 			switch now := scalar.NewDateTime(getTime(c).Truncate(rowcodec.GetScaleUnit(resultType.Scale))); kind {
 			case catalog.KindDate:
 				return sqlvalue.NewDateTime(sqlvalue.GetDate(now))
@@ -61,7 +61,7 @@ func defineClock(kind catalog.Kind, getTime func(*Call) time.Time) definition {
 			default:
 				return sqlvalue.NewDateTime(now)
 			}
-		})
+		}))
 	}}
 }
 
@@ -76,7 +76,7 @@ func getInstant(f fields, zone *time.Location) (instant time.Time, isInRange boo
 
 func bindUnixTimestamp(b *binder) *Function {
 	if len(b.arguments) == 0 {
-		return newLazy(sqlvalue.TypeSigned, func(c *Call) datum { return c.Now.Unix() })
+		return markReadsClock(newLazy(sqlvalue.TypeSigned, func(c *Call) datum { return c.Now.Unix() }))
 	}
 	resultType, scale := sqlvalue.TypeSigned, b.getTemporalScale(0, false)
 	if scale > 0 {
@@ -157,7 +157,8 @@ func bindFromDays(*binder) *Function {
 		const firstZeroDay = 3652500
 		dayNumber := c.getInt(0)
 		if dayNumber < sqlvalue.MinDayNumber || dayNumber >= firstZeroDay {
-			return sqlvalue.DateTime(0)
+			// MySQL's result is the zero date in some contexts and NULL in others.
+			return c.Refuse("FROM_DAYS(%d), which is not a date", dayNumber)
 		}
 		if date, isInRange := sqlvalue.ConvertMicroseconds(int64(dayNumber) * sqlvalue.MicrosecondsPerDay); isInRange {
 			return sqlvalue.NewDateTime(date)

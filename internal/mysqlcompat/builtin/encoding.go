@@ -141,7 +141,11 @@ func bindFormat(b *binder) *Function {
 	if locale, _ := b.getKnownText(2); len(b.arguments) == 3 && !strings.EqualFold(locale, "en_US") {
 		return b.refuse("FORMAT with a locale other than en_US")
 	}
-	return newStrict(b.newASCIIType(b.types[0].Length*4/3+32), func(c *Call) datum {
+	return newLazy(b.newASCIIType(b.types[0].Length*4/3+32), func(c *Call) datum {
+		// MySQL evaluates the scale first, so a NULL scale hides an error of the number.
+		if c.get(1).IsNull() || c.get(0).IsNull() {
+			return nil
+		}
 		scale := min(max(int(int32(c.getInteger(1).Bits)), 0), sqlvalue.MaxScale)
 		var text string
 		if class := c.get(0).Type.Class(); class == sqlvalue.ClassInteger || class == sqlvalue.ClassDecimal {

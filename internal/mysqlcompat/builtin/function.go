@@ -30,6 +30,8 @@ type Argument struct {
 	Known *sqlvalue.Value
 	// IsComputed marks a constant that is worth evaluating only once.
 	IsComputed bool
+	// ReadsClock marks a value that depends on the statement's time, which MySQL does not evaluate before execution.
+	ReadsClock bool
 	// IsParameter marks a placeholder of a prepared statement.
 	IsParameter bool
 }
@@ -39,6 +41,8 @@ type Function struct {
 	Type *sqlvalue.Type
 	// IsVolatile says that equal arguments may give different results, as with RAND.
 	IsVolatile bool
+	// ReadsClock says that the function or one of its arguments depends on the statement's time, as NOW does.
+	ReadsClock bool
 
 	arguments  []Argument
 	isConstant bool
@@ -108,6 +112,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 	}
 	function.arguments = arguments
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
+	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
 	return function, nil
 }
 
@@ -170,12 +175,13 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 		if !slices.Contains(types, t) || t.IsASCII || t.Collation == 0 || t.Collation == catalog.CollationBinary || t.Collation.Charset().Name() == collation.Charset().Name() {
 			continue
 		}
-		isConvertible := argument.IsConstant || charset.IsUnicode(collation.Charset())
-		if argument.Known != nil {
+		isKnown := argument.Known != nil && !argument.ReadsClock
+		isConvertible := argument.IsConstant && !argument.ReadsClock || charset.IsUnicode(collation.Charset())
+		if isKnown {
 			text, _ := b.GetText(*argument.Known)
 			_, isConvertible = sqlvalue.Transcode(text, collation, t.Collation)
 		}
-		if !isConvertible && argument.Known == nil {
+		if !isConvertible && !isKnown {
 			b.Refuse("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
 		} else if !isConvertible {
 			b.FailWith(sqlvalue.NewCollationError(b.name, types))
@@ -347,5 +353,10 @@ func deriveKeyed[T any](c *Call, index, variant int, derive func() T) T {
 
 func markVolatile(function *Function) *Function {
 	function.IsVolatile = true
+	return function
+}
+
+func markReadsClock(function *Function) *Function {
+	function.ReadsClock = true
 	return function
 }

@@ -153,7 +153,7 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 		}
 		return c.ToString(v, m.Type.Collation)
 	case class == v.Type.Class():
-		return v.Datum
+		return v.GetExactDatum()
 	case class == ClassInteger:
 		return c.ToInteger(v).Datum()
 	case class == ClassDecimal:

@@ -18,11 +18,13 @@ import (
 
 // MySQL's field types of the opaque JSON values that are binary strings.
 const (
-	fieldTypeVarChar  = 15
-	fieldTypeBit      = 16
-	fieldTypeTinyBlob = 249
-	fieldTypeBlob     = 252
-	fieldTypeString   = 254
+	fieldTypeVarChar    = 15
+	fieldTypeBit        = 16
+	fieldTypeTinyBlob   = 249
+	fieldTypeMediumBlob = 250
+	fieldTypeLongBlob   = 251
+	fieldTypeBlob       = 252
+	fieldTypeString     = 254
 )
 
 // TypeJSONText is the type of the strings inside documents.
@@ -47,7 +49,7 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 	newOpaque := func(fieldType byte, content []byte) binaryjson.Node {
 		return binaryjson.Node{Kind: binaryjson.KindOpaque, FieldType: fieldType, Bytes: content}
 	}
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case nil:
 		return binaryjson.Node{}
 	case *JSON:
@@ -83,6 +85,9 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 	case t.Kind == catalog.KindGeometry:
 		c.Refuse("geometry values in JSON")
 		return binaryjson.Node{}
+	case t.Kind == catalog.KindBlob && !t.IsColumn:
+		c.Refuse("a computed BLOB in JSON")
+		return binaryjson.Node{}
 	case t.Collation == catalog.CollationBinary:
 		return newOpaque(getBinaryFieldType(t), c.AppendText(nil, v))
 	case t.Class() != ClassInteger:
@@ -101,7 +106,8 @@ func getBinaryFieldType(t *Type) byte {
 	case catalog.KindBinary:
 		return fieldTypeString
 	case catalog.KindBlob:
-		return fieldTypeBlob
+		blobTypes := map[int]byte{1<<8 - 1: fieldTypeTinyBlob, 1<<24 - 1: fieldTypeMediumBlob, 1<<32 - 1: fieldTypeLongBlob}
+		return cmp.Or(blobTypes[t.Length], fieldTypeBlob)
 	default:
 		return fieldTypeVarChar
 	}

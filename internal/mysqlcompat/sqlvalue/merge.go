@@ -72,7 +72,7 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 	case hasDouble || hasFloat && needsDouble:
 		return NewDouble(scale)
 	case hasFloat:
-		return NewDouble(scale).With(func(t *Type) { t.Kind = catalog.KindFloat })
+		return NewDouble(scale).With(func(t *Type) { t.Kind, t.HasMixedSources = catalog.KindFloat, true })
 	case hasDecimal || hasSigned && hasUnsignedBigInt:
 		return NewDecimal(integerDigits+scale, scale)
 	}
@@ -96,7 +96,7 @@ func (c *Context) Coerce(v Value, target *Type) Datum {
 	case class == ClassInteger:
 		return Integer{c.ToInteger(v).Bits, target.Unsigned}.Datum()
 	case class == v.Type.Class():
-		return v.Datum
+		return v.GetExactDatum()
 	case class == ClassDecimal:
 		return c.ToDecimal(v)
 	case class == ClassDouble:

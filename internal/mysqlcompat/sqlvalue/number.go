@@ -122,7 +122,7 @@ func (c *Context) formatDigits(v Value) (whole, microseconds int64) {
 
 // ToDouble converts v as MySQL does where it expects a floating-point number. NULL gives 0.
 func (c *Context) ToDouble(v Value) float64 {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case float64:
 		return datum
 	case int64:
@@ -154,7 +154,7 @@ func (c *Context) ToDouble(v Value) float64 {
 
 // ToDecimal converts v as MySQL does where it expects a DECIMAL. NULL gives 0.
 func (c *Context) ToDecimal(v Value) Decimal {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case Decimal:
 		return datum
 	case int64:
@@ -196,7 +196,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 // ToInteger converts v as MySQL does where it expects an integer: numbers are rounded, and a string
 // ends at its decimal point. NULL gives 0.
 func (c *Context) ToInteger(v Value) Integer {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case int64:
 		return NewSigned(datum)
 	case uint64:
@@ -281,7 +281,7 @@ func (c *Context) parseInteger(v Value) Integer {
 
 // ToBoolean reports whether v is neither zero nor NULL.
 func (c *Context) ToBoolean(v Value) bool {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case int64:
 		return datum != 0
 	case Decimal:

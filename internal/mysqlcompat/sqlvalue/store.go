@@ -97,7 +97,7 @@ func isText(v Value) bool {
 // roundInteger returns v rounded to an integer. Text is returned as scanned, for the caller's warnings.
 func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRange bool, scanned numberText) {
 	scanned.mantissa = "0"
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case float64:
 		rounded := math.RoundToEven(datum)
 		if isUnsigned && rounded >= 1<<63 {
@@ -217,7 +217,7 @@ func (s storer) convertBit(v Value) uint64 {
 	maximum := uint64(math.MaxUint64) >> (64 - s.column.Type.Length)
 	var number uint64
 	fits := true
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case float64:
 		number = uint64(roundDouble(math.Trunc(datum)))
 	case Decimal:

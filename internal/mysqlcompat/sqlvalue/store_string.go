@@ -11,9 +11,6 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// maxStoredDoubleLength is the length beyond which MySQL may store a number in another notation than it shows.
-const maxStoredDoubleLength = 22
-
 // typeStoredDecimal shows the digits that were computed: 1/3 is stored in a string column as 0.333333333.
 var typeStoredDecimal = NewDecimal(MaxPrecision, MaxScale).With(func(t *Type) { t.ShowsOwnScale = true })
 
@@ -26,11 +23,13 @@ func (s storer) convertString(v Value) string {
 	if v.Type.Kind == catalog.KindBit {
 		v.Type = TypeUnsigned
 	} else if v.Type.Kind == catalog.KindDecimal && !v.Type.IsColumn {
-		v.Type = typeStoredDecimal
+		v = Value{Type: typeStoredDecimal, Datum: v.GetExactDatum()}
+	} else if v.Type.Kind == catalog.KindDouble && !v.Type.IsColumn {
+		v.Type = TypeDouble
 	}
 	original, from := s.GetText(v)
-	if v.Type.Class() == ClassDouble && len(original) > maxStoredDoubleLength {
-		s.Refuse("storing a floating-point number of more than %d characters in the string column '%s'", maxStoredDoubleLength, s.column.Name)
+	if v.Type.Class() == ClassDouble && len(s.AppendText(nil, v)) > maxDoubleTextLength {
+		s.Refuse("storing a floating-point number of more than %d characters in the string column '%s'", maxDoubleTextLength, s.column.Name)
 	}
 	text, isExact := Transcode(original, t.Collation, from)
 	invalidOffset := -1

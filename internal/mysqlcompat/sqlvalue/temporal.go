@@ -153,7 +153,7 @@ func (c *Context) GetDateRules() DateRules {
 }
 
 func (c *Context) splitNumber(v Value) splitNumber {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case float64:
 		whole, fraction := math.Modf(math.Abs(datum))
 		nanoseconds := min(int(math.RoundToEven(fraction*1e9)), 1e9-1)
@@ -171,7 +171,7 @@ func (c *Context) splitNumber(v Value) splitNumber {
 
 // readTemporal converts v without reporting problems. Ambiguous input is a time if prefersTime.
 func (c *Context) readTemporal(v Value, prefersTime bool, rules DateRules) (result parsedTemporal) {
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case DateTime:
 		result.Temporal = Temporal{Fields: datum.Fields(), HasDate: true, HasTime: v.Type.Kind != catalog.KindDate, Scale: v.Type.Scale}
 		result.problem = rules.check(result.Fields)

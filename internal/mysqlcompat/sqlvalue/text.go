@@ -12,7 +12,7 @@ import (
 // in ASCII if the type has none. NULL appends nothing.
 func (c *Context) AppendText(dst []byte, v Value) []byte {
 	t, start := v.Type, len(dst)
-	switch datum := v.Datum.(type) {
+	switch datum := v.GetExactDatum().(type) {
 	case string:
 		return append(dst, datum...)
 	case int64:
@@ -32,11 +32,7 @@ func (c *Context) AppendText(dst []byte, v Value) []byte {
 			dst = scalar.AppendDouble(dst, datum)
 		}
 	case Decimal:
-		scale := int32(min(t.Scale, MaxScale))
-		if t.ShowsOwnScale {
-			scale = min(scale, max(-datum.Exponent(), 0))
-		}
-		dst = append(dst, datum.StringFixed(scale)...)
+		dst = append(dst, datum.StringFixed(int32(v.GetShownScale()))...)
 	case DateTime:
 		if t.Kind == catalog.KindDate {
 			return datum.Fields().AppendDateText(dst)
@@ -81,12 +77,42 @@ func appendIndexedText(dst []byte, t *Type, number uint64) []byte {
 	return dst
 }
 
+// MySQL converts a floating-point number to a string of limited length, whereas it sends a longer text to the client.
+const (
+	maxFloatTextLength  = 11
+	maxDoubleTextLength = 22
+)
+
+// fitFloatingPointText takes the text that is sent for v, and returns the text of v as an operand.
+func (c *Context) fitFloatingPointText(v Value, text string) string {
+	number := c.ToDouble(v)
+	if v.Type.Kind == catalog.KindFloat {
+		// Depending on the function, MySQL converts a merged FLOAT with the digits of a DOUBLE.
+		if !v.Type.IsColumn && len(text) > maxFloatTextLength || v.Type.HasMixedSources && text != string(scalar.AppendDouble(nil, number)) {
+			c.Refuse("the computed FLOAT %s as a string", text)
+		}
+		return text
+	}
+	if len(text) <= maxDoubleTextLength {
+		return text
+	}
+	digits, exponent, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
+	power, _ := strconv.Atoi(exponent)
+	if text = digits + "e" + strconv.Itoa(power); len(text) > maxDoubleTextLength && !v.Type.IsColumn {
+		c.Refuse("the computed DOUBLE %s as a string", text)
+	}
+	return text
+}
+
 // GetText returns the text of v and its collation. The text of a number has the connection's collation.
 func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 	text, isString := v.Datum.(string)
 	if !isString {
 		var buffer [32]byte
 		text = string(c.AppendText(buffer[:0], v))
+		if v.Type.Class() == ClassDouble && v.Type.Scale == VariableScale && !v.IsNull() {
+			text = c.fitFloatingPointText(v, text)
+		}
 	}
 	if v.Type.Collation != 0 {
 		return text, v.Type.Collation

@@ -22,6 +22,7 @@ import (
 //	uint64    unsigned integers, BIT, YEAR, the index of an ENUM, the bits of a SET
 //	float64   FLOAT and DOUBLE
 //	Decimal   DECIMAL, possibly with more fractional digits than its type shows
+//	ScaledDecimal  DECIMAL from CASE or IF; see Value.GetExactDatum
 //	string    text in the type's character set, binary strings, geometry
 //	DateTime  DATE, DATETIME, and TIMESTAMP in the session's time zone
 //	Time      TIME
@@ -39,6 +40,33 @@ func (v Value) IsNull() bool { return v.Datum == nil }
 
 // Decimal is an exact decimal number.
 type Decimal = decimal.Decimal
+
+// ScaledDecimal is a DECIMAL whose text has Scale fractional digits, whatever its type shows. CASE and IF
+// return one: their text is that of the chosen branch, but arithmetic and stores take all computed digits.
+type ScaledDecimal struct {
+	Exact Decimal
+	Scale int
+}
+
+// GetExactDatum returns v.Datum, with a ScaledDecimal replaced by its Decimal.
+func (v Value) GetExactDatum() Datum {
+	if scaled, isScaled := v.Datum.(ScaledDecimal); isScaled {
+		return scaled.Exact
+	}
+	return v.Datum
+}
+
+// GetShownScale returns the count of fractional digits in the text of v, which must be an integer or DECIMAL.
+func (v Value) GetShownScale() int {
+	scale := min(v.Type.Scale, MaxScale)
+	if !v.Type.ShowsOwnScale {
+		return scale
+	}
+	if scaled, isScaled := v.Datum.(ScaledDecimal); isScaled {
+		return scaled.Scale
+	}
+	return min(scale, max(-int(v.Datum.(Decimal).Exponent()), 0))
+}
 
 // Time is the content of a TIME.
 type Time = time.Duration
