@@ -42,7 +42,7 @@ package of `migration`, and about half of the top packages of `consensus` and `s
   but it would have been a second copy of the table.
 - The manual was wrong in three places. A session that loses its locks gets error 1152, not 1213. A failed cutover does not always
   leave the source writable: without a quorum it stays fenced. The replica examples used port 3306 for a node. `test/repository`
-  also checks links and the test names that the manual cites.
+  also checks the links.
 
 One behavior did change. `TestStoredDataOpens` passed once on a machine and then failed: its first run left a witness under `/dev/shm` that
 was ahead of the fixture, so the node rightly took the fixture for an old disk. The error recommended `--trust-disk`, which `upstream` did

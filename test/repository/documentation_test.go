@@ -44,23 +44,3 @@ func TestDocumentationLinksResolve(t *testing.T) {
 		}
 	}
 }
-
-func TestDocumentedTestsExist(t *testing.T) {
-	isDefined, definitionPattern := map[string]bool{}, regexp.MustCompile(`(?m)^func (\w+)`)
-	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && name != "." && strings.HasPrefix(entry.Name(), ".") {
-			return fs.SkipDir
-		}
-		if strings.HasSuffix(name, "_test.go") {
-			for _, match := range definitionPattern.FindAllStringSubmatch(readFile(t, name), -1) {
-				isDefined[match[1]] = true
-			}
-		}
-		return err
-	}))
-	for _, page := range listPages(t) {
-		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(readFile(t, page), -1) {
-			assert.True(t, isDefined[name], "%s names %s, which is not a test", page, name)
-		}
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // Options configure a Workload.
@@ -103,14 +104,9 @@ func (w *Workload) connect(ctx context.Context) (*sql.Conn, error) {
 	return connection, nil
 }
 
-// MySQL error numbers that random statements cause in normal operation.
+// Further MySQL error numbers that random statements cause in normal operation.
 const (
-	errorDuplicateKey          = 1062
 	errorNoSuchIndex           = 1091
-	errorLockTimeout           = 1205
-	errorDeadlock              = 1213
-	errorRowIsReferenced       = 1451
-	errorNoReferencedRow       = 1452
 	errorCascadeDuplicatesKey  = 1761
 	errorCascadeDuplicatesRow  = 1762
 	errorCascadeDepthExceeded  = 3008
@@ -124,9 +120,9 @@ func (w *Workload) runTransaction(ctx context.Context, connection *sql.Conn, ran
 	for _, statement := range statements {
 		_, err := connection.ExecContext(ctx, statement)
 		switch sqlclient.GetErrorNumber(err) {
-		case errorDuplicateKey, errorRowIsReferenced, errorNoReferencedRow, errorCascadeDuplicatesKey, errorCascadeDuplicatesRow,
+		case sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, errorCascadeDuplicatesKey, errorCascadeDuplicatesRow,
 			errorCascadeDepthExceeded, errorCascadeDepthExceeded9:
-		case errorDeadlock, errorLockTimeout:
+		case sqlerror.Deadlock, sqlerror.LockWaitTimeout:
 			return rollBack(ctx, connection, statements[1])
 		default:
 			if err != nil {
@@ -158,7 +154,7 @@ func (w *Workload) runSchemaChange(ctx context.Context, connection *sql.Conn, ra
 		_, err := connection.ExecContext(ctx, statement)
 		switch sqlclient.GetErrorNumber(err) {
 		case errorNoSuchIndex: // DROP COLUMN also drops the column's indexes, which the model does not track.
-		case errorNoReferencedRow: // A table copy found a row written with foreign_key_checks=0.
+		case sqlerror.NoReferencedRow: // A table copy found a row written with foreign_key_checks=0.
 			return nil
 		default:
 			if err != nil {
