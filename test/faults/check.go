@@ -19,6 +19,7 @@ const (
 	errorUnknownTable    = 1146
 	errorUnknownKey      = 1176
 	errorNotWritable     = 1290
+	errorInterrupted     = 1317
 )
 
 // check compares the records with the final state. All clients and faults have ended.
@@ -35,8 +36,7 @@ func (r *run) check(ctx context.Context) error {
 	}
 	var clientErrors []error
 	for _, record := range ledger {
-		// The freight database does not exist on the cluster until the load has created it.
-		if record.Start.After(r.loadEnd) || !isMissingObjectError(record.Err) {
+		if !r.isCausedByMigration(record) {
 			clientErrors = append(clientErrors, checkErrorIsAllowed(record.Address, record.Err))
 		}
 	}
@@ -52,6 +52,16 @@ func (r *run) check(ctx context.Context) error {
 		consistencyError,
 		r.checkSource(ctx, ledger),
 	)
+}
+
+// isCausedByMigration reports whether record has an error that is documented only for one step of the migration.
+func (r *run) isCausedByMigration(record workload.Record) bool {
+	if record.Address != r.Source.Address {
+		// The freight database does not exist on the cluster until the load has created it.
+		return isMissingObjectError(record.Err) && record.Start.Before(r.loadEnd)
+	}
+	// The fence interrupts statements on MySQL that wait for a row lock.
+	return sqlclient.GetErrorNumber(record.Err) == errorInterrupted && record.End.After(r.cutoverStart) && record.Start.Before(r.cutoverEnd)
 }
 
 func isMissingObjectError(err error) bool {

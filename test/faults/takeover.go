@@ -67,6 +67,8 @@ type run struct {
 	schemaChanger schemaChanger
 	// loadEnd is when the load was seen to have published the tables.
 	loadEnd time.Time
+
+	cutoverStart, cutoverEnd time.Time
 }
 
 // Run runs the takeover until ctx ends at the latest. Any error is a violated promise or a lack of progress.
@@ -187,6 +189,8 @@ func (r *run) follow(ctx context.Context) error {
 
 // cutOver repeats the cutover as an operator would, since a fault may abort an attempt.
 func (r *run) cutOver(ctx context.Context) error {
+	r.cutoverStart = time.Now()
+	defer func() { r.cutoverEnd = time.Now() }()
 	r.schemaChanger.isEnabled.Store(true)
 	defer time.AfterFunc(2*schemaChangePause, func() { r.schemaChanger.isEnabled.Store(false) }).Stop()
 	return r.Injector.DisturbCutover(ctx, func() error {
