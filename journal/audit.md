@@ -24,6 +24,11 @@ Each was reproduced on real processes, except those marked "read".
 | Wrong answer | A `*` in a streamed view took in later columns. A client's view was wrapped in a derived table, which breaks when a later column duplicates a name | Each `*` is replaced at creation |
 | Wrong answer | `group_concat_max_len`, `auto_increment_increment`, `div_precision_increment` and others fell back to their defaults at the cutover, without a finding | 13 more settings are carried, and the preflight names 11 that cannot be |
 | Wrong answer (read) | Source sessions inherited a character set from `init_connect` | `SET NAMES` |
+| Wrong answer (read) | Table aliases and CTE names that differ only in case were one name. Column aliases are case-insensitive in MySQL too | Refused |
+| Wrong answer (read) | A CTE that calls a stored function, directly or through another CTE, ran at each reference | A second reference is refused |
+| Wrong answer (read) | A user variable took the connection's collation and the coercibility of a literal | It keeps its collation, with the coercibility of a column, also between nodes |
+| Wrong answer (read) | `INSERT ... SELECT p.id, q.id ... ON DUPLICATE KEY UPDATE n = q.id` read `p.id` | Matched by table and name |
+| Wrong error | `VALUES(column)` after `INSERT ... SELECT` gave 1105, also without grouping or `UNION`; `INSERT ... SET a = 1, b = a` gave 1054 | The first works; the second is refused |
 | Leak | Under `partial_revokes`, a grant on `a_b` became a pattern that also opened `axb` | Wildcards are escaped |
 | Leak (read) | Without `--tls-ca` the commands sent the source's password and backups unencrypted. The reverse stream was unencrypted without `--sql-tls-cert`. `verify-ca` without a CA accepted any public certificate | TLS by default; the last is refused |
 | Outage | A table whose default or generated column uses a refused function passed the check, the verification and the cutover, and then refused every INSERT | The preflight names such tables, views and programs |
@@ -44,10 +49,10 @@ realistic schema showed that at once; the test had no INSERT.
 |---|---|
 | The statements under "Differences from MySQL" in `docs/schema-changes.md`; by reading, also a row that is too long for `ROW_FORMAT=COMPACT` | They stop the reverse stream. The status says so, and the rollback is refused |
 | `HAVING SUM(b.x)` or `HAVING b.x`, when an earlier table also has `x`, in some queries | Error 1054 for a valid query |
-| `INSERT ... SET a = 1, b = a`; `ON DUPLICATE KEY UPDATE` after a grouped or united SELECT | Error 1054 or 1105 for a valid statement |
-| Aliases that differ only in case are one name | Error 1052 within a query block; by reading, a subquery's alias hides the outer one |
-| A user variable forgets an explicit `COLLATE` | A comparison with it can differ |
-| A CTE that calls a stored function is evaluated at each reference | The function runs more often |
+| `ON DUPLICATE KEY UPDATE` reads a source column that is not selected; a value in `INSERT` reads an omitted column | Error 1054 for a valid statement |
+| `ORDER BY n` when two computed items have the alias `n`, in any letter case | Error 1052; MySQL takes the first |
+| A derived table with two columns of one name | Accepted; error 1060 in MySQL |
+| A CTE with two references reads a view that calls `RAND`, `UUID` or a stored function (read) | The function runs more often |
 | Under `partial_revokes`, a GRANT from the stream is a pattern until the cutover copies the accounts again | Wider read access while following |
 
 ## Two changed tests

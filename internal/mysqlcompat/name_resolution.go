@@ -163,3 +163,58 @@ func visitTableExpressions(tables sqlparser.TableExprs, visit func(*sqlparser.Al
 		}
 	}
 }
+
+// getExposedName returns the name that qualifies the columns of table.
+func getExposedName(table *sqlparser.AliasedTableExpr) string {
+	if name, ok := table.Expr.(sqlparser.TableName); ok && table.As.IsEmpty() {
+		return name.Name.String()
+	}
+	return table.As.String()
+}
+
+// refuseAliasCaseVariants refuses a query block with a table whose exposed name differs only in case from one of innerNames, which
+// are those of the block and its subqueries. These names are case-sensitive in MySQL, and not in the binder.
+func (p *TreePreparer) refuseAliasCaseVariants(block any, innerNames []string) {
+	var names []string
+	addName := func(table *sqlparser.AliasedTableExpr) { names = append(names, getExposedName(table)) }
+	switch block := block.(type) {
+	case *sqlparser.Select:
+		visitTableExpressions(block.From, addName)
+	case *sqlparser.Update:
+		visitTableExpressions(block.TableExprs, addName)
+	case *sqlparser.Delete:
+		visitTableExpressions(block.TableExprs, addName)
+	case *sqlparser.Insert:
+		if len(block.OnDup) > 0 {
+			names = append(names, block.Table.Name.String())
+		}
+		if values, ok := block.Rows.(*sqlparser.AliasedValues); ok {
+			innerNames = []string{values.As.String()}
+		}
+	}
+	p.refuseCaseVariants(names, innerNames)
+}
+
+// refuseCommonTableCaseVariants is refuseAliasCaseVariants for the names of common table expressions.
+func (p *TreePreparer) refuseCommonTableCaseVariants() {
+	names := slices.Clone(p.commonTableNames)
+	for _, table := range p.unqualifiedTables {
+		names = append(names, table.Expr.(sqlparser.TableName).Name.String())
+	}
+	p.refuseCaseVariants(p.commonTableNames, names)
+}
+
+// refuseCaseVariants refuses if one of others differs only in case from one of names.
+func (p *TreePreparer) refuseCaseVariants(names, others []string) {
+	if len(names) == 0 {
+		return
+	}
+	spellings := make(map[string]string, len(names))
+	for _, name := range names {
+		spellings[strings.ToLower(name)] = name
+	}
+	for _, other := range others {
+		spelling, isUsed := spellings[strings.ToLower(other)]
+		p.refuseIf(isUsed && spelling != other, "table names or aliases that differ only in case")
+	}
+}

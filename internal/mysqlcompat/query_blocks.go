@@ -19,6 +19,13 @@ import (
 // randomFunctions return another value at each call.
 var randomFunctions = []string{"rand", "uuid", "random_bytes"}
 
+// isVolatileCall reports whether call is of one of randomFunctions or of a stored function, which may have side effects.
+func (p *TreePreparer) isVolatileCall(call *sqlparser.FuncExpr) bool {
+	name := call.Name.Lowered()
+	isMarker := strings.HasPrefix(name, "!")
+	return slices.Contains(randomFunctions, name) || !call.Qualifier.IsEmpty() || p.IsBuiltInFunction != nil && !isMarker && !p.IsBuiltInFunction(name)
+}
+
 // isolateLimit turns a left operand that is a set operation with a LIMIT into a derived table. The binder would move that LIMIT to
 // operation.
 func isolateLimit(operation *sqlparser.SetOp) {
@@ -75,23 +82,23 @@ func sortByAliases(query *sqlparser.Select) {
 	}
 }
 
-// randomCommonTable is a common table expression that calls one of randomFunctions.
-type randomCommonTable struct {
+// volatileCommonTable is a common table expression with a volatile call, or with a reference to another such expression.
+type volatileCommonTable struct {
 	name string
 	// ownReferences are the table names within its definition.
 	ownReferences []*sqlparser.AliasedTableExpr
 }
 
-// refuseRepeatedRandomTables refuses a second reference, which the binder would evaluate again. MySQL evaluates the definition once.
-func (p *TreePreparer) refuseRepeatedRandomTables() {
-	for _, common := range p.randomTables {
+// refuseRepeatedVolatileTables refuses a second reference, which the binder would evaluate again. MySQL evaluates the definition once.
+func (p *TreePreparer) refuseRepeatedVolatileTables() {
+	for _, common := range p.volatileTables {
 		count := 0
 		for _, table := range p.unqualifiedTables {
 			if strings.EqualFold(table.Expr.(sqlparser.TableName).Name.String(), common.name) && !slices.Contains(common.ownReferences, table) {
 				count++
 			}
 		}
-		p.refuseIf(count > 1, "several references to a common table expression with random values")
+		p.refuseIf(count > 1, "several references to a common table expression with random values or a stored function")
 	}
 }
 

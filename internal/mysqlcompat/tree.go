@@ -46,20 +46,29 @@ func DecodeTableOptions(asOf any) (options TableOptions, err error) {
 type TreePreparer struct {
 	// ResolveVariable returns the parameter index of a stored program's variable. It may be nil.
 	ResolveVariable func(qualifier, name string) (index int, ok bool)
+	// IsBuiltInFunction reports whether an unqualified lowercase name is not that of a stored function. It may be nil.
+	IsBuiltInFunction func(name string) bool
 	// visit, if not nil, receives each node that is a pointer, after its children.
 	visit                              func(node any)
 	err                                error
 	unqualifiedTables, qualifiedTables []*sqlparser.AliasedTableExpr
 	commonTableNames                   []string
-	block                              blockCalls
-	randomCallCount                    int
-	randomTables                       []randomCommonTable
+	// insertDestination is set within the ON DUPLICATE KEY UPDATE clause of INSERT ... SELECT.
+	insertDestination sqlparser.TableName
+	// selectsFromDestination is set if that SELECT has a table whose exposed name is insertDestination.
+	selectsFromDestination bool
+	// exposedNames holds the alias, or else the name, of each table reference so far.
+	exposedNames      []string
+	block             blockCalls
+	volatileCallCount int
+	volatileTables    []volatileCommonTable
 }
 
 // Prepare modifies tree in place.
 func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
 	p.walk(reflect.ValueOf(tree))
-	p.refuseRepeatedRandomTables()
+	p.refuseRepeatedVolatileTables()
+	p.refuseCommonTableCaseVariants()
 	for _, table := range p.qualifiedTables {
 		name := table.Expr.(sqlparser.TableName)
 		if slices.ContainsFunc(p.commonTableNames, func(other string) bool { return strings.EqualFold(other, name.Name.String()) }) {
@@ -105,11 +114,16 @@ func (p *TreePreparer) walk(value reflect.Value) {
 				defer func() { p.block = before }()
 				p.block = blockCalls{}
 			}
-			callCount, tableCount := p.randomCallCount, len(p.unqualifiedTables)
-			p.walk(value.Elem())
-			if common, ok := value.Interface().(*sqlparser.CommonTableExpr); ok && p.randomCallCount > callCount {
-				p.randomTables = append(p.randomTables, randomCommonTable{common.As.String(), p.unqualifiedTables[tableCount:]})
+			callCount, tableCount, nameCount := p.volatileCallCount, len(p.unqualifiedTables), len(p.exposedNames)
+			if insert, ok := value.Interface().(*sqlparser.Insert); ok {
+				p.walkInsert(insert)
+			} else {
+				p.walk(value.Elem())
 			}
+			if common, ok := value.Interface().(*sqlparser.CommonTableExpr); ok && p.volatileCallCount > callCount {
+				p.volatileTables = append(p.volatileTables, volatileCommonTable{common.As.String(), p.unqualifiedTables[tableCount:]})
+			}
+			p.refuseAliasCaseVariants(value.Interface(), p.exposedNames[nameCount:])
 			p.countCalls(value.Interface(), before)
 			p.prepareNode(value.Interface())
 		}
@@ -134,6 +148,9 @@ func (p *TreePreparer) walk(value reflect.Value) {
 func (p *TreePreparer) replaceExpression(e sqlparser.Expr) sqlparser.Expr {
 	if column, ok := e.(*sqlparser.ColName); ok {
 		return p.replaceColumn(column)
+	}
+	if call, ok := e.(*sqlparser.ValuesFuncExpr); ok && !p.insertDestination.IsEmpty() {
+		return p.replaceInsertedValue(call)
 	}
 	return p.replaceOperator(e)
 }
@@ -174,7 +191,7 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.refuseSameNames(node.From)
 		resolveHavingAliases(node)
 		qualifyGroupedColumns(node)
-		if p.randomCallCount > 0 {
+		if p.volatileCallCount > 0 {
 			sortByAliases(node)
 		}
 		for i := range node.GroupBy {
@@ -198,8 +215,8 @@ func (p *TreePreparer) prepareNode(node any) {
 		_, isCount := node.Expr.(*sqlparser.SQLVal)
 		p.refuseIf(node.Expr != nil && !isCount, "a window frame whose offset is not an integer")
 	case *sqlparser.FuncExpr:
-		if slices.Contains(randomFunctions, node.Name.Lowered()) {
-			p.randomCallCount++
+		if p.isVolatileCall(node) {
+			p.volatileCallCount++
 		}
 	case *sqlparser.SetOp:
 		isolateLimit(node)
@@ -208,6 +225,7 @@ func (p *TreePreparer) prepareNode(node any) {
 		}
 	case *sqlparser.Insert:
 		p.refuseSameNameAsDestination(node)
+		p.refuseInsertedColumnReferences(node)
 		p.refuseIf(node.Returning != nil, "RETURNING")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")
 	case *sqlparser.Update:
@@ -228,8 +246,12 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.refuseIf(node.AsOf != nil, "AS OF")
 		p.refuseIf(node.Partitions != nil, "PARTITION selection")
 		p.applyIndexHints(node)
+		p.exposedNames = append(p.exposedNames, getExposedName(node))
 		if name, ok := node.Expr.(sqlparser.TableName); ok && name.DbQualifier.IsEmpty() {
 			p.unqualifiedTables = append(p.unqualifiedTables, node)
+			if slices.ContainsFunc(p.volatileTables, func(common volatileCommonTable) bool { return common.name == name.Name.String() }) {
+				p.volatileCallCount++ // The enclosing common table expression is volatile too.
+			}
 		} else if ok {
 			p.qualifiedTables = append(p.qualifiedTables, node)
 		}
@@ -253,19 +275,14 @@ func (p *TreePreparer) prepareNode(node any) {
 // visitTables calls visit with the alias or name of each named table of a FROM clause.
 func (p *TreePreparer) visitTables(tables sqlparser.TableExprs, visit func(name string, options *TableOptions)) {
 	visitTableExpressions(tables, func(table *sqlparser.AliasedTableExpr) {
-		name, ok := table.Expr.(sqlparser.TableName)
-		if !ok {
+		if _, ok := table.Expr.(sqlparser.TableName); !ok {
 			return
 		}
 		if table.AsOf == nil {
 			table.AsOf = &sqlparser.AsOf{Time: sqlparser.InjectedExpr{Expression: &TableOptions{}}}
 		}
 		if injected, ok := table.AsOf.Time.(sqlparser.InjectedExpr); ok {
-			alias := table.As
-			if alias.IsEmpty() {
-				alias = name.Name
-			}
-			visit(alias.String(), injected.Expression.(*TableOptions))
+			visit(getExposedName(table), injected.Expression.(*TableOptions))
 		}
 	})
 }

@@ -138,12 +138,38 @@ func ToParameter(ctx *sql.Context, datum any, t sql.Type) (parameter sqltypes.Va
 	return parameter, state.Err()
 }
 
-// GetUserVariableType returns the type of a user variable that holds a parameter of type t.
-func GetUserVariableType(t sql.Type) sql.Type {
-	if GetType(t).Class() != sqlvalue.ClassDecimal {
-		return t
+// GetUserVariableCollation returns the collation that a user variable keeps from a value of type t, or 0 if it keeps none.
+func GetUserVariableCollation(t sql.Type) catalog.Collation {
+	if exact := GetType(t); exact.Coercibility != sqlvalue.CoercibilityIgnorable {
+		return exact.Collation
 	}
-	return exactType{decimalParameterTypes[sqlvalue.MaxScale].With(func(t *sqlvalue.Type) { t.ShowsOwnScale = true })}
+	return 0
+}
+
+// NewUserVariable returns the user variable that holds parameter. If collation is not 0, a string has that collation and, as in
+// MySQL, the coercibility of a column.
+func NewUserVariable(ctx *sql.Context, parameter sqltypes.Value, collation catalog.Collation) (sql.TypedValue, error) {
+	if collation != 0 && (parameter.Type() == sqltypes.VarChar || parameter.Type() == sqltypes.VarBinary) {
+		text, _ := sqlvalue.Transcode(string(parameter.Raw()), collation, catalog.CollationDefault)
+		return sql.TypedValue{Value: text, Typ: exactType{GetTextType(collation, sqlvalue.CoercibilityImplicit)}}, nil
+	}
+	datum, t, err := ConvertParameter(ctx, parameter)
+	if GetType(t).Class() == sqlvalue.ClassDecimal {
+		t = exactType{decimalParameterTypes[sqlvalue.MaxScale].With(func(t *sqlvalue.Type) { t.ShowsOwnScale = true })}
+	}
+	return sql.TypedValue{Value: datum, Typ: t}, err
+}
+
+// ConvertUserVariable returns the argument of EXECUTE for variable. A string takes the collation of any other parameter.
+func ConvertUserVariable(ctx *sql.Context, variable sql.TypedValue) (sql.TypedValue, error) {
+	if GetUserVariableCollation(variable.Typ) == 0 {
+		return variable, nil
+	}
+	parameter, err := ToParameter(ctx, variable.Value, variable.Typ)
+	if err != nil {
+		return sql.TypedValue{}, err
+	}
+	return NewUserVariable(ctx, parameter, 0)
 }
 
 // systemVariable reads a variable through the session. go-mysql-server reads global values from process-wide state.

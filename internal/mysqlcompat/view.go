@@ -9,18 +9,23 @@ import (
 )
 
 // viewParser is the parser of go-mysql-server's binder, which parses nothing but the definitions of views.
-type viewParser struct{ sql.Parser }
+type viewParser struct {
+	sql.Parser
+	isBuiltInFunction func(name string) bool
+}
 
 // NewViewParser returns a parser that prepares the query of CREATE VIEW as TreePreparer does for any other query. The
-// qualifier of the view's name gives the default database of the query.
-func NewViewParser() sql.Parser { return viewParser{sql.NewMysqlParser()} }
+// qualifier of the view's name gives the default database of the query. isBuiltInFunction is TreePreparer.IsBuiltInFunction.
+func NewViewParser(isBuiltInFunction func(name string) bool) sql.Parser {
+	return viewParser{sql.NewMysqlParser(), isBuiltInFunction}
+}
 
 func (p viewParser) ParseWithOptions(ctx context.Context, text string, delimiter rune, isMulti bool,
 	options sqlparser.ParserOptions) (sqlparser.Statement, string, string, error) {
 	tree, parsed, remainder, err := p.Parser.ParseWithOptions(ctx, text, delimiter, isMulti, options)
 	if definition, ok := tree.(*sqlparser.DDL); ok && err == nil && definition.ViewSpec != nil {
 		view := definition.ViewSpec
-		preparer := TreePreparer{}
+		preparer := TreePreparer{IsBuiltInFunction: p.isBuiltInFunction}
 		err = preparer.Prepare(view.ViewExpr)
 		for _, table := range preparer.unqualifiedTables {
 			if name := table.Expr.(sqlparser.TableName); !slices.Contains(preparer.commonTableNames, name.Name.String()) {

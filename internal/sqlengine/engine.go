@@ -55,7 +55,7 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Engine{config: config, planner: access.NewPlanner(config.Pipeline.Machine()), functions: newFunctions(), startTime: time.Now()}
 	e.memory.Limit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
-	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser()}}
+	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser(e.isBuiltInFunction)}}
 	e.analyzer = mysqlcompat.NewAnalyzer(provider{e}, overrides, e.planner)
 	catalog := e.analyzer.Catalog
 	e.librarySystemTables, catalog.InfoSchema = catalog.InfoSchema, systemDatabase(sql.InformationSchemaDatabaseName)

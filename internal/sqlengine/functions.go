@@ -30,6 +30,11 @@ func isNativeFunction(name string) bool {
 	return isListed || strings.HasPrefix(name, "st_") || strings.HasPrefix(name, "mbr") || slices.Contains(otherNativeFunctions, name)
 }
 
+// isBuiltInFunction reports whether an unqualified call of name does not resolve to a stored function.
+func (e *Engine) isBuiltInFunction(name string) bool {
+	return e.functions[name] != nil || isNativeFunction(name)
+}
+
 // libraryFunctions serves only as a list of names. None of go-mysql-server's functions runs.
 var libraryFunctions = sync.OnceValue(function.NewRegistry)
 

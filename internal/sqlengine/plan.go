@@ -161,7 +161,7 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sql.Ty
 // bindQuery resolves the names of a query, and adds the variables of a stored program that it uses to target.
 func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *queryPlan, tree sqlparser.Statement) (sql.Node, *sql.QueryFlags, error) {
 	parameterTypes := slices.Clone(target.parameterTypes)
-	var preparer mysqlcompat.TreePreparer
+	preparer := mysqlcompat.TreePreparer{IsBuiltInFunction: s.engine.isBuiltInFunction}
 	if program != nil {
 		preparer.ResolveVariable = func(qualifier, name string) (int, bool) {
 			reference := syntax.Variable{Qualifier: qualifier, Name: name}

@@ -259,6 +259,10 @@ func (s *Session) executePrepared(ctx *sql.Context, f *frame, command *syntax.Ex
 		if !exists {
 			value = nullValue
 		}
+		value, err := mysqlcompat.ConvertUserVariable(ctx, value)
+		if err != nil {
+			return Result{}, err
+		}
 		inner.parameters = append(inner.parameters, value)
 	}
 	return s.executeCommand(ctx, &inner, statement.command)

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -36,6 +37,8 @@ type exportedState struct {
 type exportedValue struct {
 	Type querypb.Type
 	Text []byte
+	// Collation is 0 for a value that is not a string.
+	Collation catalog.Collation `json:",omitempty"`
 }
 
 // StateVersion changes whenever the result of ExportState may have changed.
@@ -80,7 +83,7 @@ func (s *Session) ExportState() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		state.UserVariables[name] = exportedValue{Type: value.Type(), Text: value.Raw()}
+		state.UserVariables[name] = exportedValue{Type: value.Type(), Text: value.Raw(), Collation: mysqlcompat.GetUserVariableCollation(variable.Typ)}
 	}
 	for name, statement := range s.prepared {
 		state.Prepared[name] = []byte(statement.Text)
@@ -109,11 +112,9 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 	s.refreshSettings()
 	clear(s.userVariables)
 	for name, exported := range state.UserVariables {
-		value, t, err := mysqlcompat.ConvertParameter(ctx, sqltypes.MakeTrusted(exported.Type, exported.Text))
-		if err != nil {
+		if s.userVariables[name], err = mysqlcompat.NewUserVariable(ctx, sqltypes.MakeTrusted(exported.Type, exported.Text), exported.Collation); err != nil {
 			return err
 		}
-		s.userVariables[name] = sql.TypedValue{Value: value, Typ: mysqlcompat.GetUserVariableType(t)}
 	}
 	previous := s.prepared
 	s.prepared = make(map[string]*Statement, len(state.Prepared))
@@ -138,9 +139,10 @@ func (s *Session) GetUserVariable(_ *sql.Context, name string) (sql.Type, any, e
 // SetUserVariable implements sql.Session. As in MySQL, the variable holds an integer, DECIMAL, DOUBLE or string.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
 	parameter, err := mysqlcompat.ToParameter(ctx, value, t)
-	if err == nil {
-		value, t, err = mysqlcompat.ConvertParameter(ctx, parameter)
+	if err != nil {
+		return err
 	}
+	variable, err := mysqlcompat.NewUserVariable(ctx, parameter, mysqlcompat.GetUserVariableCollation(t))
 	if err != nil {
 		return err
 	}
@@ -154,7 +156,7 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sq
 	if size > maxUserVariableBytes {
 		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
 	}
-	s.userVariables[name] = sql.TypedValue{Value: value, Typ: mysqlcompat.GetUserVariableType(t)}
+	s.userVariables[name] = variable
 	s.stateVersion++
 	return nil
 }

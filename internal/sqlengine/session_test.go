@@ -20,12 +20,14 @@ func TestImportedStateEqualsExportedState(t *testing.T) {
 		SET @i = 18446744073709551615, @d = 1.50, @s = 'a' COLLATE latin1_bin, @b = X'00FF', @f = 1e100, @n = NULL;
 		PREPARE p FROM 'SELECT ? + @d'`)
 	target.MustExecute("SET @obsolete = 1, foreign_key_checks = 0")
+	source.MustExecute("SET @c = CONVERT(_utf8mb4'é' USING latin1) COLLATE latin1_bin")
 	state, err := source.ExportState()
 	require.NoError(t, err)
 	require.NoError(t, target.ImportState(state))
 	for _, query := range []string{
 		"SELECT DATABASE(), @@time_zone, @@sql_mode, @@collation_connection, @@foreign_key_checks",
 		"SELECT @i, @d, @s, COLLATION(@s), HEX(@b), @f, @n, @obsolete",
+		"SELECT HEX(@c), COLLATION(@c), COERCIBILITY(@c)",
 		"EXECUTE p USING @d",
 	} {
 		target.RequireRows(query, source.MustExecute(query).String())

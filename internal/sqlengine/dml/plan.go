@@ -208,7 +208,11 @@ func (p *Planner) planOnDuplicate(ctx *sql.Context, bound *plan.InsertInto, dest
 					name = column
 				}
 			}
-		} else if i := sourceSchema.IndexOfColName(name); i >= 0 {
+		} else if field.Table() != mysqlcompat.InsertedRowTable {
+			i := sourceSchema.IndexOf(name, field.Table())
+			if i < 0 {
+				return -1
+			}
 			name = bound.ColumnNames[i]
 		}
 		if position := table.FindColumn(name); position >= 0 {
