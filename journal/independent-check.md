@@ -1,0 +1,73 @@
+# Independent check
+
+A model that wrote none of the product listed the promises of the design and the manual, read the test behind each, extended the
+fault suite, and ran it on separate machines. [docs/guarantees.md](../docs/guarantees.md) has the list and the last run's figures.
+
+## Runs before this check
+
+| Run | Result |
+|---|---|
+| The first 28 seeds | No data violation. Clients got errors 1105 and 1317 during SIGTERM, and a load retried forever when an unselected database existed. Both were fixed. |
+| 210 seeds, 2,982 faults | All passed. |
+| 23 real power losses (9 of all five nodes, 9 of one, 5 of the upstream) | No violation in 45,489 acknowledged transactions. |
+
+## What the suite did not check
+
+| Gap | Added | Evidence that it can fail |
+|---|---|---|
+| No client used `AUTO_INCREMENT` or contended on a unique key. | Inserts and deletes on hot values of a unique key. Each value is a register, so the linearizability checker applies unchanged. | Planted: a new leader halves the counter; one duplicate in 256 is missed. |
+| A snapshot had to be a prefix, but could be any prefix. | Snapshots lie on one growing sequence. A node never goes back, and a linearizable one has all earlier results. | Planted: local reads skip the catch-up. |
+| Errors of snapshot reads were ignored, and "unknown table" was accepted in every phase. | Only documented errors, each only in its phase. | It flagged error 1317, below. |
+| The source was never MySQL, so the reverse stream and the rollback met no random faults. | `TestMySQLTakeoverAndRollbackUnderFaults`, and `checktakeover --rollback`. | It found the lost fence, below. |
+| No DDL and no `migrate verify` ran under faults. | An index is created and dropped every 2 s; a verification precedes the cutover. | No planted bug for either. |
+| `checktakeover` throttled the load to 12 s whatever the phase's duration, so most faults of that phase hit the stream. | The throttle follows `--phase-duration`. | |
+
+The planted local read passed twice before it was caught, and each miss was a hole in the harness:
+
+1. A node with an old disk catches up in about 100 ms, and a sample is taken every 200 ms. A new fault starts such a node inside a partition.
+   Local and linearizable samples also got separate clients, since the linearizable one blocks there for seconds.
+2. A login that names a database makes a linearizable read, which hid the bug. The sampler now logs in without one and selects it with local reads.
+
+## Findings
+
+**A restart of MySQL lifted the fence (P8).** Two of the first eight seeds with MySQL that finished had failed: in one the source had a
+transaction of its own after the final set, and in the other it accepted the checker's write. A `mysqld` started with `--no-defaults` ignores
+`mysqld-auto.cnf`, yet reports `persisted_globals_load=1` and lists the value in `persisted_variables`. Every test server was started that way,
+so no test had seen the fence survive a restart. The status showed nothing, and a rollback succeeded.
+
+| Option | Decision |
+|---|---|
+| Refuse such a source | `--no-defaults` cannot be seen through SQL. `persisted_globals_load=OFF` can; it was only a note and is now refused. |
+| Lock the application's accounts, which survives any restart | Rejected: it misses `root`, and changes what a rollback must restore. |
+| Fence again on each new session, and report GTIDs that only the source has | Done. A window remains between the restart and the leader's reconnect. |
+
+Test servers now start with `--defaults-file=/dev/null`, which reads persisted settings as a deployed server does. So the passing seeds say
+nothing about `--no-defaults`, which stays a stated limit. With normal options, the fence survived a real power loss of the source ten seconds after the cutover.
+
+**Clock skew stopped the cluster.** Generated certificates were valid from one day before their creation. With two clocks set back by 28 and 56
+hours and a power loss on all nodes, those two refused every peer. The other three could not poll three voters each, so there was no leader. No data
+was lost. A machine that loses power may well lose its clock too, so certificates are now valid from 1970.
+
+**Endless DDL starves the load and the verification.** On slow machines most seeds stopped making progress: an index change every 2 s invalidated
+each snapshot of the table before it had been read. The first guess, a hung stream, was wrong; the lag was near zero. MySQL itself refuses to read
+a table whose definition is newer than the snapshot, and holding a metadata lock instead would stall the source's DDL and the writes behind it.
+The product is unchanged and the limit is documented. The suite's DDL now ends with the other faults of a phase, before progress is required.
+
+**Error 1317 on the source.** Two of 48 seeds with MySQL saw it. The fence interrupts statements that wait for a row lock, on purpose and as the
+manual says. The checker now accepts it from the source during the cutover only.
+
+**Restart time after a power loss.** With 1 GB and about 1,500 transactions/s, nodes took from 1 to 7.5 s to open their directories after a power loss
+on all five, and commits paused for 7.6 s. The cause was not profiled.
+
+## Runs during this check
+
+Every machine had 8 virtual cores.
+
+| Run | Result |
+|---|---|
+| Separate machines, built-in upstream | Stopped by the certificates. |
+| 138 seeds, 48 of them with MySQL; 2,018 faults | 136 passed; two had error 1317. |
+| Separate machines, MySQL 8.4, rollback; 21 faults | No violation in 52,502 acknowledged transactions. |
+| 132 seeds, 72 of them with MySQL; 1,905 faults | All passed. |
+| Separate machines, built-in upstream; 28 random faults, packet loss and slow disks among them | No violation in 42,658 acknowledged transactions. |
+| `drivetraffic` on 1 GB; 5 power losses, one of all nodes during a snapshot transfer to a wiped disk | No violation. The transfer resumed with 336 of 604 MB left. |
