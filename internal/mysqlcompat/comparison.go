@@ -170,6 +170,17 @@ func (c *comparison) WithChildren(ctx *sql.Context, children ...sql.Expression) 
 }
 
 func (c *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	leftTuple, _ := c.operands[0].(expression.Tuple)
+	rightTuple, _ := c.operands[1].(expression.Tuple)
+	if len(leftTuple) == len(c.rows) && len(rightTuple) == len(c.rows) {
+		// Elements after the deciding pair are not evaluated, so their errors do not occur.
+		return c.rows.compareElements(ctx, c.operator, func(index int) (left, right any, err error) {
+			if left, err = leftTuple[index].Eval(ctx, row); err == nil {
+				right, err = rightTuple[index].Eval(ctx, row)
+			}
+			return left, right, err
+		})
+	}
 	left, err := c.operands[0].Eval(ctx, row)
 	if err != nil {
 		return nil, err
@@ -252,9 +263,16 @@ func (r rowComparator) evaluate(ctx *sql.Context, operator Operator, left, right
 		return sqlvalue.NewBoolean(operator.Accepts(order)), err
 	}
 	leftValues, rightValues := r.flatten(nil, left), r.flatten(nil, right)
+	return r.compareElements(ctx, operator, func(index int) (any, any, error) { return leftValues[index], rightValues[index], nil })
+}
+
+// compareElements calls getPair for each index until a pair decides the result.
+func (r rowComparator) compareElements(ctx *sql.Context, operator Operator, getPair func(index int) (left, right any, err error)) (any, error) {
 	result := sqlvalue.NewBoolean(operator.Accepts(0))
 	for i := range r {
-		switch left, right := leftValues[i], rightValues[i]; {
+		switch left, right, err := getPair(i); {
+		case err != nil:
+			return nil, err
 		case left != nil && right != nil:
 			if order, err := r[i].Compare(ctx, left, right); order != 0 || err != nil {
 				return sqlvalue.NewBoolean(operator.Accepts(order)), err

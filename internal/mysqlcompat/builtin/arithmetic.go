@@ -209,7 +209,9 @@ func bindArithmetic(b *binder, operation *operator) *Function {
 			})
 		})
 	case class == sqlvalue.ClassDecimal || operation.onIntegers == nil:
-		return newStrict(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
+		resultType := sqlvalue.NewDecimal(precision, scale)
+		resultType.Unsigned = left.Unsigned && right.Unsigned && operation != subtraction
+		return newStrict(resultType, func(c *Call) datum {
 			return applyOperator(c, (*Call).getDecimal, isZeroDecimal, operation.divides, func(a, b sqlvalue.Decimal) datum {
 				result := operation.onDecimals(c, a, b)
 				// Only a sum of zeros keeps its fractional digits, which show in JSON and in string columns.

@@ -90,7 +90,13 @@ func bindDecimalCast(b *binder) *Function {
 	case scale > sqlvalue.MaxScale:
 		b.Fail(1425, "Too big scale %d specified for column 'CAST'. Maximum is %d.", scale, sqlvalue.MaxScale)
 	}
+	source := b.arguments[0]
+	isComputedString := source.Type.Class() == sqlvalue.ClassString && !source.Type.IsColumn && (!source.IsConstant || source.IsComputed)
 	return newCast(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
+		// Some string functions of MySQL ignore text after the number, and others fail in strict mode.
+		if isComputedString && c.IsStrict && !c.Try(func(trial *sqlvalue.Context) { trial.ToDecimal(c.get(0)) }) {
+			return c.Refuse("CAST of a computed string that is not a number to DECIMAL in a strict write")
+		}
 		number := c.getDecimal(0).Round(int32(scale))
 		if sqlvalue.FitsDecimal(number, precision-scale) {
 			return number
@@ -217,7 +223,7 @@ func bindTimeCast(scale int) *Function {
 		switch rounded := c.RoundTime(duration, scale); {
 		case !isValid:
 			return nil
-		case duration < 0 && rounded == 0 && c.Mode.TimeTruncateFractional:
+		case duration < 0 && rounded == 0:
 			return c.Refuse("the time -00:00:00")
 		default:
 			return rounded

@@ -43,7 +43,7 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	switch {
 	case kind == catalog.KindDecimal && isText:
 		m.general, err = settings.NewComparison(operation, left.Type, left.Type)
-	case !left.Type.IsColumn, kind == catalog.KindYear && right.IsParameter: // A parameter is no two-digit year.
+	case !left.Type.IsColumn, kind == catalog.KindYear && (right.IsParameter || right.ReadsClock): // Neither is a two-digit year.
 	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
 		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal(),
 		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && right.Type.Scale > left.Type.Scale:
@@ -133,6 +133,18 @@ func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order
 	return order * sign, isKnown
 }
 
+// compareMember orders the first argument and a member of the list of IN or CASE. It refuses unequal
+// integers with the same 64 bits, which MySQL takes as equal in some lists.
+func (m *Comparator) compareMember(c *Call, index int) (order int, isKnown bool) {
+	order, isKnown = m.compareArguments(c, 0, index)
+	left, right := c.function.arguments[0].Type, c.function.arguments[index].Type
+	if order != 0 && left.Unsigned != right.Unsigned && left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger &&
+		c.getInteger(0).Bits == c.getInteger(index).Bits {
+		c.Refuse("IN or CASE of a negative integer and the unsigned integer with the same bits")
+	}
+	return order, isKnown
+}
+
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := c.get(index)
@@ -174,6 +186,10 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		b.checkConversions(joint.Type.Collation, types)
 	}
 	isVariableList := b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
+	isString := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }
+	if b.name == "in" && joint.Type.Class() == sqlvalue.ClassDateTime && isString(types[0]) && slices.ContainsFunc(types[1:], isString) {
+		b.Refuse("IN of a string and a list of both dates and strings")
+	}
 	comparators := make([]*Comparator, len(indexes))
 	for i, index := range indexes {
 		if joint.Type.Class() == sqlvalue.ClassString {

@@ -129,7 +129,7 @@ func bindIn(b *binder) *Function {
 			})
 		}
 		for i := 0; list == nil && i < len(comparators) && !isFound; i++ {
-			order, isKnown := comparators[i].compareArguments(c, 0, i+1)
+			order, isKnown := comparators[i].compareMember(c, i+1)
 			isFound, hasNull = isKnown && order == 0, hasNull || !isKnown
 		}
 		if !isFound && hasNull {

@@ -88,13 +88,17 @@ func bindNullIf(b *binder) *Function {
 		return b.refuse("NULLIF of a YEAR")
 	} else if other := b.types[1]; b.arguments[0].IsConstant && other.IsColumn && other.Kind == catalog.KindBigInt {
 		return b.refuse("NULLIF of a constant and a BIGINT column")
+	} else if t.IsBinaryString() && other.Kind.IsText() && other.Collation.CharsetName() != "utf8mb4" {
+		return b.refuse("NULLIF of a binary string and %s text", other.Collation.CharsetName())
 	}
-	return newLazy(resultType, func(c *Call) datum {
+	function := newLazy(resultType, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
 			return nil
 		}
 		return c.getBranchResult(0)
 	})
+	function.rejectsInvalidDates = true
+	return function
 }
 
 // bindCase binds the pairs of condition and result that start at firstIndex.
@@ -110,7 +114,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 		b.treatJSONAsText(append([]int{0}, conditionIndexes...)...)
 		comparators := b.newListComparators(conditionIndexes)
 		matches = func(c *Call, branch int) bool {
-			order, isKnown := comparators[branch].compareArguments(c, 0, conditionIndexes[branch])
+			order, isKnown := comparators[branch].compareMember(c, conditionIndexes[branch])
 			return isKnown && order == 0
 		}
 	}
@@ -118,6 +122,15 @@ func bindCase(b *binder, firstIndex int) *Function {
 	resultType := b.mergeTypes(resultTypes...)
 	if resultType.Kind == catalog.KindDecimal {
 		resultType.ShowsOwnScale = true
+	} else if resultType.Kind == catalog.KindDouble {
+		// As a string, the result is the text of its branch, which a DOUBLE reproduces only for short integers.
+		const maxPlainDigitCount = 15
+		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool {
+			if t.Class() == sqlvalue.ClassDouble {
+				return t.Kind == catalog.KindFloat || t.Scale != resultType.Scale || t.HasMixedSources
+			}
+			return t.Kind != sqlvalue.KindNull && (t.Scale > 0 || t.Precision > maxPlainDigitCount || resultType.Scale != sqlvalue.VariableScale)
+		})
 	} else if resultType.Kind.IsString() {
 		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool {
 			return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.IsBitLiteral || t.HasMixedSources

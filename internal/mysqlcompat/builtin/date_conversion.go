@@ -136,7 +136,10 @@ func bindTimeZoneConversion(b *binder) *Function {
 			return nil
 		})
 	}
-	return newLazy(sqlvalue.NewTemporal(catalog.KindDateTime, b.getTemporalScale(0, false)), func(c *Call) datum {
+	resultType := sqlvalue.NewTemporal(catalog.KindDateTime, b.getTemporalScale(0, false))
+	// MySQL returns a date that it cannot convert without a time.
+	resultType.HasMixedSources = b.types[0].Kind == catalog.KindDate
+	return newLazy(resultType, func(c *Call) datum {
 		from, to := getZone(c, 1), getZone(c, 2)
 		if from == nil || to == nil {
 			return nil
@@ -153,12 +156,11 @@ func bindTimeZoneConversion(b *binder) *Function {
 }
 
 func bindFromDays(*binder) *Function {
-	return newStrict(sqlvalue.TypeDate, func(c *Call) datum {
+	return newStrict(sqlvalue.TypeDate.With(func(t *sqlvalue.Type) { t.ZeroMayBeNull = true }), func(c *Call) datum {
 		const firstZeroDay = 3652500
 		dayNumber := c.getInt(0)
 		if dayNumber < sqlvalue.MinDayNumber || dayNumber >= firstZeroDay {
-			// MySQL's result is the zero date in some contexts and NULL in others.
-			return c.Refuse("FROM_DAYS(%d), which is not a date", dayNumber)
+			return sqlvalue.DateTime(0)
 		}
 		if date, isInRange := sqlvalue.ConvertMicroseconds(int64(dayNumber) * sqlvalue.MicrosecondsPerDay); isInRange {
 			return sqlvalue.NewDateTime(date)
@@ -205,6 +207,11 @@ func bindMakeTime(b *binder) *Function {
 
 func bindSecondsToTime(b *binder) *Function {
 	return newStrict(sqlvalue.NewTemporal(catalog.KindTime, b.types[0].Scale), func(c *Call) datum {
+		if t := c.get(0).Type; t.Class() == sqlvalue.ClassDouble || t.Class() == sqlvalue.ClassDecimal {
+			if seconds := c.getDouble(0); seconds < 0 && seconds > -1e-6 {
+				return c.Refuse("the time -00:00:00")
+			}
+		}
 		const limit = int64(maxHourCount * time.Hour / time.Microsecond)
 		return c.ClampTime(sqlvalue.Time(min(max(c.getMicroseconds(0), -limit), limit)) * time.Microsecond)
 	})

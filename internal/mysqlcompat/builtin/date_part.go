@@ -59,7 +59,7 @@ var datePartDefinitions = map[string]definition{
 
 // newTemporalText returns the type of a string that MySQL converts to a number from the date behind it.
 func (b *binder) newTemporalText(length int) *sqlvalue.Type {
-	return b.newASCIIType(length).With(func(t *sqlvalue.Type) { t.HasMixedSources = true })
+	return b.newASCIIType(length).With(func(t *sqlvalue.Type) { t.HasMixedSources, t.IsASCII = true, false })
 }
 
 // newDateFunction returns a function that is NULL unless its first argument is a date under rules.

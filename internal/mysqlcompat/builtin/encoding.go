@@ -74,8 +74,8 @@ func (c *Call) warnIncorrectString(name, text string) datum {
 
 // bindBaseConversion converts from base 10 to fixedBase, or between the bases in the arguments if that is 0.
 func bindBaseConversion(b *binder, fixedBase int) *Function {
-	if b.types[0].Kind.IsTemporal() {
-		return b.refuse("%s of a date or time", b.name)
+	if t := b.types[0]; t.Kind.IsTemporal() || t.HasMixedSources && t.Kind.IsString() {
+		return b.refuse("%s of a value that may be a date or time", b.name)
 	}
 	return newStrict(b.newASCIIType(65).With(markNonASCII), func(c *Call) datum {
 		from, to := 10, fixedBase

@@ -252,16 +252,15 @@ func bindJSONQuote(b *binder) *Function {
 
 func bindJSONValid(*binder) *Function {
 	return newLazy(sqlvalue.TypeSigned.With(func(t *sqlvalue.Type) { t.IsBoolean = true }), func(c *Call) datum {
-		v := c.get(0)
-		switch kind := v.Type.Kind; {
+		switch kind := c.function.arguments[0].Type.Kind; {
 		case !kind.IsString() && kind != catalog.KindJSON && kind != sqlvalue.KindNull:
 			return sqlvalue.NewBoolean(false)
-		case v.IsNull():
+		case c.get(0).IsNull():
 			return nil
 		case !kind.IsText():
 			return sqlvalue.NewBoolean(kind == catalog.KindJSON)
 		}
-		_, syntaxError := c.ParseJSON(v)
+		_, syntaxError := c.ParseJSON(c.get(0))
 		return sqlvalue.NewBoolean(syntaxError == nil)
 	})
 }

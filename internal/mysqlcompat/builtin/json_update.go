@@ -140,6 +140,7 @@ func (e jsonEdit) assign(inserts, replaces bool) {
 	if parent == nil || !inserts {
 		return
 	}
+	e.call.get(e.valueIndex) // JSON_INSERT reports it even if the parent cannot take the value.
 	if last.Kind == jsonpath.StepElement {
 		replaceNode(parent, newArray(getElements(parent)...))
 	}

@@ -142,8 +142,13 @@ func bindRound(b *binder, truncates bool) *Function {
 			return c.checkDecimal(number.Round(digitCount).Add(decimal.New(0, 0)))
 		})
 	default:
-		return newStrict(sqlvalue.TypeDouble, func(c *Call) datum {
-			return c.checkDouble(roundDouble(c.getDouble(0), getDigitCount(c), truncates))
+		return newLazy(sqlvalue.TypeDouble, func(c *Call) datum {
+			// The conversion gives its warning even if the digit count is NULL.
+			number := c.getDouble(0)
+			if c.get(0).IsNull() || c.count() > 1 && c.get(1).IsNull() {
+				return nil
+			}
+			return c.checkDouble(roundDouble(number, getDigitCount(c), truncates))
 		})
 	}
 }

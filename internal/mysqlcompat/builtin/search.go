@@ -68,7 +68,11 @@ func bindReplace(b *binder) *Function {
 
 func bindSubstringIndex(b *binder) *Function {
 	resultType := b.requireSearchable(b.newTextType(b.types[0].Length))
-	return newStrict(resultType, func(c *Call) datum {
+	return newLazy(resultType, func(c *Call) datum {
+		// MySQL evaluates the count before the delimiter.
+		if c.get(0).IsNull() || c.get(2).IsNull() || c.get(1).IsNull() {
+			return nil
+		}
 		text, delimiter, count := c.getText(0), c.getText(1), c.getInt(2)
 		if delimiter == "" || count == 0 {
 			return ""
@@ -124,6 +128,9 @@ func bindFindInSet(b *binder) *Function {
 	collation := b.requireSearchable(b.mergeCollations(true, b.types...).NewString(0)).Collation
 	return newStrict(sqlvalue.NewInteger(2, false), func(c *Call) datum {
 		searched, list := c.ToString(c.get(0), collation), c.ToString(c.get(1), collation)
+		if searched != c.getBytes(0) || list != c.getBytes(1) {
+			return c.Refuse("FIND_IN_SET of text that is not ASCII in two character sets")
+		}
 		members := strings.Split(list, ",")
 		// The position in a SET column is that of the label.
 		if t := c.get(1).Type; t.Kind == catalog.KindSet {

@@ -146,6 +146,9 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 	if v.IsNull() {
 		return nil
 	}
+	if v.Type.ZeroMayBeNull && v.Datum == DateTime(0) {
+		c.Refuse("comparing a zero date from FROM_DAYS")
+	}
 	switch class := m.Type.Class(); {
 	case class == ClassString:
 		if _, isString := v.Datum.(string); isString && v.Type.Collation == m.Type.Collation {

@@ -85,7 +85,7 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 	case t.Kind == catalog.KindGeometry:
 		c.Refuse("geometry values in JSON")
 		return binaryjson.Node{}
-	case t.Kind == catalog.KindBlob && !t.IsColumn:
+	case t.IsBinaryString() && !t.IsColumn && (t.Kind == catalog.KindBlob || t.Length > MaxVarCharSize/4):
 		c.Refuse("a computed BLOB in JSON")
 		return binaryjson.Node{}
 	case t.Collation == catalog.CollationBinary:

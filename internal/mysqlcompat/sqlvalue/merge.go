@@ -59,7 +59,7 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 		integerDigits, isBoolean = max(integerDigits, t.GetIntegerDigits()), isBoolean && t.IsBoolean
 		hasDouble, hasFloat = hasDouble || t.Kind == catalog.KindDouble, hasFloat || t.Kind == catalog.KindFloat
 		hasDecimal, hasSigned, hasUnsigned = hasDecimal || t.Kind == catalog.KindDecimal, hasSigned || !t.Unsigned, hasUnsigned || t.Unsigned
-		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.IsBoolean || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit ||
+		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit ||
 			t.Kind == catalog.KindBigInt && !hasFloat // After a FLOAT, a BIGINT leaves the type as it is.
 		switch {
 		case t.Kind == catalog.KindBit:

@@ -205,6 +205,10 @@ func (c *Context) ToInteger(v Value) Integer {
 		if math.Abs(datum) >= 1<<63 {
 			c.Refuse("a floating-point number of 2^63 or more as an integer")
 		}
+		// CASE and IF round their branch in its own type.
+		if _, fraction := math.Modf(math.Abs(datum)); v.Type.HasMixedSources && (fraction == 0.5 || math.Abs(datum) >= 1<<53) {
+			c.Refuse("an integer from a floating-point number that may stand for a number of another type")
+		}
 		if v.Type.TruncatesToInteger {
 			datum = math.Trunc(datum)
 		}

@@ -222,7 +222,7 @@ func (s storer) convertBit(v Value) uint64 {
 		number = uint64(roundDouble(math.Trunc(datum)))
 	case Decimal:
 		var integer Integer
-		if integer, fits = RoundToInteger(datum, true); !fits {
+		if integer, fits = RoundToInteger(datum, true); !fits || datum.Sign() < 0 {
 			s.warnOutOfRange()
 		}
 		number, fits = integer.Bits, true
@@ -245,7 +245,7 @@ func (s storer) convertBit(v Value) uint64 {
 }
 
 func (s storer) convertYear(v Value) uint64 {
-	if number, isDouble := v.Datum.(float64); isDouble && number > 0 {
+	if number, isDouble := v.Datum.(float64); isDouble {
 		v.Datum = math.Floor(number)
 	} else if v.Type.Kind == catalog.KindTime {
 		s.Refuse("storing a TIME in the YEAR column '%s'", s.column.Name)

@@ -110,7 +110,9 @@ func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 	if !isString {
 		var buffer [32]byte
 		text = string(c.AppendText(buffer[:0], v))
-		if v.Type.Class() == ClassDouble && v.Type.Scale == VariableScale && !v.IsNull() {
+		if v.Type.Kind == catalog.KindDouble && v.Type.HasMixedSources {
+			c.Refuse("a string from a DOUBLE that may stand for a number of another type")
+		} else if v.Type.Class() == ClassDouble && v.Type.Scale == VariableScale && !v.IsNull() {
 			text = c.fitFloatingPointText(v, text)
 		}
 	}
@@ -137,6 +139,9 @@ func (c *Context) ToString(v Value, collation catalog.Collation) string {
 	converted, isExact := Transcode(text, collation, from)
 	if !isExact || from == catalog.CollationBinary && GetValidLength(text, collation) < len(text) {
 		c.Fail(3854, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
+	} else if v.Type.IsASCII && converted != text && !IsASCII(text) {
+		// MySQL takes RPAD('a', 2, 'é') for ASCII by its first argument, and copies its bytes unconverted.
+		c.Refuse("converting an ASCII string that a function extended with other characters to %s", collation.CharsetName())
 	}
 	return converted
 }

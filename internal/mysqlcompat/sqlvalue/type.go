@@ -83,6 +83,8 @@ type Type struct {
 	IsQuietAsDouble bool
 	// TruncatesToInteger marks a result of UNIX_TIMESTAMP or CAST AS DOUBLE, which is not rounded where an integer is expected.
 	TruncatesToInteger bool
+	// ZeroMayBeNull marks a result of FROM_DAYS, whose zero date MySQL takes as NULL in some comparisons.
+	ZeroMayBeNull bool
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
 }

@@ -54,3 +54,41 @@ SELECT -DATEDIFF('2024-02-29', CURDATE()) AS a, -DATEDIFF('2024-02-29', '2024-06
 SELECT JSON_ARRAY(tb, b, mb, lb) AS a FROM w
 refused: SELECT JSON_ARRAY(COALESCE(tb, lb)) AS a FROM w
 refused: SELECT NOW(6) < FROM_DAYS(id) AS a FROM w
+SELECT IF(id, f, id = 1) AS a, IF(id, id = 1, f) AS b, IF(id, f, STRCMP(s, 'a')) AS c, IF(id, f, TRUE) AS d, COALESCE(f, id = 1) AS e FROM w
+refused: SELECT JSON_ARRAY(CAST(b AS BINARY)) AS a FROM w
+refused: SELECT NULLIF(UNHEX('C3A9'), RPAD(sl, 3, '')) AS a FROM v
+
+-- A DOUBLE from CASE or IF has its branch's text.
+SELECT CONCAT(IF(id = 1, x, 0)) AS a, IF(id, m, x) AS b FROM w WHERE id = 1
+refused: SELECT CONCAT(IF(id, m, x)) AS a FROM w
+refused: SELECT BIN(IF(id, -9223372036854775808, x)) AS a FROM w
+
+-- Operands that MySQL evaluates late, never, or in spite of a NULL.
+SELECT (id, CAST('{' AS JSON)) = (0, 1) AS a, (id, bu - 8) < (2, 1) AS b FROM v
+SELECT SUBSTRING_INDEX('a', bu - 8, NULL) AS a, JSON_VALID(bu - 8) AS b FROM v
+UPDATE v SET tx = ROUND(sl, NULL)
+
+-- Signs and ranges.
+UPDATE v SET y = POW(-2, -1)
+refused: SELECT -1 IN (18446744073709551615, 0.001) AS a
+refused: SELECT CASE -id WHEN 18446744073709551615 THEN 1 END AS a FROM v
+refused: UPDATE w SET x = CAST(CONCAT(id, ' 1') AS DECIMAL(12,3))
+CREATE TABLE flags (b BIT(10))
+INSERT INTO flags VALUES (-0.4)
+SELECT (bu / bu) DIV 1 AS a, (bu / i) DIV 1 AS b FROM v
+refused: SELECT CAST(TIME '00:00:00' - INTERVAL 0.2 SECOND AS TIME) AS a
+
+-- Values that MySQL holds in another form than their type says.
+SELECT JSON_INSERT('{"a": 1}', '$.a', bu - 8) AS a FROM v
+SELECT JSON_INSERT('{"a": 1}', '$.b.c', bu - 8) AS a FROM v
+refused: SELECT TIMEDIFF(CONVERT_TZ(DATE '1000-01-01', '+00:00', '+09:30'), NOW(3)) AS a
+refused: SELECT CONV(IF(id = 0, 'ss', DATE '2024-02-29'), 16, 10) AS a FROM v
+refused: SELECT CONCAT(sl, RPAD(' ', i, 'é')) AS a FROM v
+refused: SELECT SPACE(0) IN (NOW(3), c) AS a FROM v
+refused: SELECT CONCAT(sl, 'abc' + INTERVAL i MONTH) AS a FROM v
+SELECT JSON_INSERT('[]', '$.a', bu - 8) AS a FROM v
+SELECT FROM_DAYS(id) AS a, HOUR(CURTIME()) < y AS b, 30 < y AS c FROM v
+SELECT NULLIF(NOW(), 'abc') AS a
+refused: SELECT FIND_IN_SET('é' COLLATE utf8mb4_general_ci, CONVERT('é' USING latin1)) AS a
+refused: SELECT HEX(IF(id, 2.5, x)) AS a FROM w
+refused: SELECT SEC_TO_TIME(-1e-7) AS a
