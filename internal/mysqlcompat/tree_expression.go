@@ -301,6 +301,12 @@ func (p *TreePreparer) replaceFunction(e *sqlparser.FuncExpr) sqlparser.Expr {
 		})
 	}
 	p.refuseIf(e.Distinct && e.Over != nil, "DISTINCT in a window function")
+	if e.Over != nil && e.Name.Lowered() == "count" && len(e.Exprs) == 1 {
+		// The binder builds COUNT(*) itself, under a name by which a repeated call is not found.
+		if _, isStar := e.Exprs[0].(*sqlparser.StarExpr); isStar {
+			e.Exprs[0] = &sqlparser.AliasedExpr{Expr: sqlparser.NewIntVal([]byte("1"))}
+		}
+	}
 	p.refuseIf(name == "name_const" || name == "first" || name == "last" || name == "icu_version", "the function "+name)
 	if name == "any_value" { // The binder would take it for an aggregate.
 		return injectCall(name, p.listArguments(e.Exprs)...)

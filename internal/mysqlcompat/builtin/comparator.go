@@ -18,6 +18,8 @@ type Comparator struct {
 	column        *catalog.Column
 	inColumnType  sqlvalue.Comparison
 	constantIndex int
+	// isInIntegerList marks a member of an IN list of only constant integers, which MySQL compares with their signs.
+	isInIntegerList bool
 }
 
 // Operand is a value in the form in which it is compared.
@@ -134,12 +136,13 @@ func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order
 }
 
 // compareMember orders the first argument and a member of the list of IN or CASE. It refuses unequal
-// integers with the same 64 bits, which MySQL takes as equal in some lists.
+// integers with the same 64 bits, which MySQL takes as equal in some lists. A column is
+// compared by value, so that a scan agrees with an index lookup.
 func (m *Comparator) compareMember(c *Call, index int) (order int, isKnown bool) {
 	order, isKnown = m.compareArguments(c, 0, index)
 	left, right := c.function.arguments[0].Type, c.function.arguments[index].Type
-	if order != 0 && left.Unsigned != right.Unsigned && left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger &&
-		c.getInteger(0).Bits == c.getInteger(index).Bits {
+	if order != 0 && !left.IsColumn && left.Unsigned != right.Unsigned && left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger &&
+		c.getInteger(0).Bits == c.getInteger(index).Bits && !m.isInIntegerList {
 		c.Refuse("IN or CASE of a negative integer and the unsigned integer with the same bits")
 	}
 	return order, isKnown
@@ -162,6 +165,9 @@ func (b *binder) treatJSONAsText(indexes ...int) {
 	b.arguments = slices.Clone(b.arguments)
 	for _, index := range indexes {
 		if b.types[index].Class() == sqlvalue.ClassJSON {
+			if slices.ContainsFunc(indexes, func(other int) bool { return b.types[other].Kind.IsTemporal() }) {
+				b.Refuse("CASE that compares JSON with a date or time")
+			}
 			b.types[index], b.arguments[index].Type = sqlvalue.TypeJSONText, sqlvalue.TypeJSONText
 		}
 	}
@@ -190,6 +196,8 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 	if b.name == "in" && joint.Type.Class() == sqlvalue.ClassDateTime && isString(types[0]) && slices.ContainsFunc(types[1:], isString) {
 		b.Refuse("IN of a string and a list of both dates and strings")
 	}
+	isIntegerList := b.name == "in" && joint.Type.Class() == sqlvalue.ClassInteger &&
+		!slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	comparators := make([]*Comparator, len(indexes))
 	for i, index := range indexes {
 		if joint.Type.Class() == sqlvalue.ClassString {
@@ -197,6 +205,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		} else {
 			comparators[i] = b.newComparator(0, index)
 		}
+		comparators[i].isInIntegerList = isIntegerList
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil

@@ -42,6 +42,9 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	if err != nil {
 		return nil, err
 	}
+	if hasKind(catalog.KindYear) && rule.Collation == catalog.CollationBinary {
+		return nil, sqlerror.NewUnsupported("%s of a YEAR and a binary string", operation)
+	}
 	result := rule.NewString(length)
 	if hasKind(catalog.KindText) || hasKind(catalog.KindBlob) || hasKind(catalog.KindJSON) {
 		if result.Kind = catalog.KindText; rule.Collation == catalog.CollationBinary {

@@ -92,3 +92,11 @@ SELECT NULLIF(NOW(), 'abc') AS a
 refused: SELECT FIND_IN_SET('é' COLLATE utf8mb4_general_ci, CONVERT('é' USING latin1)) AS a
 refused: SELECT HEX(IF(id, 2.5, x)) AS a FROM w
 refused: SELECT SEC_TO_TIME(-1e-7) AS a
+SELECT -id IN (18446744073709551615, NULL, 2) AS a FROM v
+
+-- A repeated window function.
+SELECT COUNT(*) OVER (), id / COUNT(*) OVER (), COUNT(*) OVER (PARTITION BY m > 0) AS a, COUNT(*) OVER (PARTITION BY m > 0) AS b FROM w
+
+-- Rare pairs of types.
+refused: SELECT JSON_ARRAY(COALESCE(y, CAST('a' AS BINARY))) AS a FROM v
+refused: SELECT CASE CAST(NOW() AS JSON) WHEN NOW() THEN 1 END AS a
