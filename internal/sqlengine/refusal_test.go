@@ -32,7 +32,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"INSERT INTO a SELECT * FROM a ON DUPLICATE KEY UPDATE body = VALUES(body)",
 		"INSERT INTO a SET id = 1, body = CONCAT(id, 'x')",
 		"INSERT INTO a (id, body) VALUES (1, id)",
-		"SELECT FROM_DAYS(1)",
+		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",
 	} {
