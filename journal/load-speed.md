@@ -37,3 +37,19 @@ zstd saves 44% of the bytes, but without cgo Pebble creates a decoder for every 
 ## Dumps and verification
 
 A 1.5 GB mysqldump file loaded into one node in 2.5 to 3.0 s. One goroutine finds the statement boundaries, at about 1.2 GB per CPU-second, and eight parse and write. Verification took 1.3 to 1.8 s.
+
+## On a quiet machine
+
+1,000 MB to five nodes, alternating with one MySQL and with the `baseline` commit:
+
+| | Transload, MB/s | One MySQL, MB/s |
+|---|---|---|
+| `baseline` | 630, 541, 616 | 153, 111, 170 |
+| With inline chunks and smaller sort buffers | 659, 565, 578 | 114, 160, 157 |
+| Commit 12523e6, later, on a disturbed host | 342, 658, 493 | 148, 160, 171 |
+
+Neither change affects large rows, and the rate is at the disk's limit of about 570 MB/s for five copies.
+
+## A fair peer
+
+The benchmark first wrote its backlog with `sync_binlog=0` to save time. For tables with foreign keys a MySQL replica is parallel only within a commit group, so that could slow the peer; the backlog is now written durably. For the same reason Group Replication followed only about 370 tx/s of paced freight traffic on a loaded machine, against 1,143 tx/s of a backlog from 64 unpaced clients. A takeover at 500 tx/s never ended, and the default is 250.
