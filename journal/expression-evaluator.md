@@ -26,6 +26,11 @@ rounded, so its last digit differed from MySQL's; the transcendental functions u
 | Expressions corrected | 60,000 | 78 |
 | Warnings compared | 30,000 | 71 |
 | Subqueries, parameters and stores corrected | 100,000 | 4 |
+| About 35 more kinds from twelve other seeds corrected or refused; an unused seed | 100,000 | 5 |
+
+The last stage brought seeds 1 and 3 to 0, but did not measurably lower the rate of an unused seed: the unused
+seeds during it had 1 to 11 differences. Two of its faults were ones that applications would meet. A DECIMAL from CASE was
+rounded to its branch's scale before arithmetic, and a repeated `COUNT(*) OVER ()` failed with an internal error.
 
 Warnings of queries were not compared at first, because the client library reports none for a result set. The test
 that plants each kind of difference showed it.
