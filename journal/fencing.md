@@ -79,6 +79,11 @@ InnoDB locks, so MySQL does not see it, and `lock_wait_timeout` cannot be below 
 failed. With short tries none failed, and the longest gap was 115 ms. All these runs were on a shared 32-core machine at a load
 average of 50 to 110, where the clients reached only 1,000 to 2,750 of the 6,000 tx/s that they asked for.
 
+Short tries were not enough. With 244 clients the hot rows always had waiters, no try succeeded in over four minutes, and the load never began.
+`LOCK TABLES ... READ` as a last resort let that run pass once, by luck: a test with one permanently contended row showed that writers starve it.
+`FLUSH TABLES names WITH READ LOCK` blocks new writers and waits on metadata locks only, whose deadlocks MySQL detects, so it is the last resort. It
+may roll back application transactions with error 1213, which they must handle anyway. An account without `RELOAD` can still be starved.
+
 ## What the sets do not prove
 
 Equal GTID sets show that the source has *recorded* every transaction. An independent review found two ways in which a rollback or the

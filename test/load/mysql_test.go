@@ -25,6 +25,7 @@ func TestInProcess(t *testing.T) {
 		{"ThrottleIsAdjustable", testThrottleIsAdjustable},
 		{"Pitfall18SnapshotsMatchTheirSet", testSnapshotsMatchTheirSet},
 		{"Pitfall19CommitInFlight", testCommitInFlight},
+		{"SnapshotOpensDespiteRowLockQueue", testSnapshotOpensDespiteRowLockQueue},
 		{"Pitfall20ReadErrorIsNotTheEndOfATable", testReadErrorIsNotTheEndOfATable},
 		{"Pitfall21OtherOrderingIsRefused", testOtherOrderingIsRefused},
 		{"LongStatementDefersTheLock", testLongStatementDefersTheLock},

@@ -4,6 +4,7 @@ package load_test
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -19,6 +20,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/workload"
 )
 
 func (f *fixture) openSnapshot(connectionCount int) (snapshot *source.Snapshot) {
@@ -202,4 +204,30 @@ func testOtherOrderingIsRefused(f *fixture) {
 	})
 	require.ErrorContains(f.t, err, "(id='B')")
 	require.False(f.t, source.IsTransient(err))
+}
+
+// The row always has waiters, and its holder needs another statement, so the global read lock is never granted.
+func testSnapshotOpensDespiteRowLockQueue(f *fixture) {
+	f.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)", "CREATE TABLE counters (id INT PRIMARY KEY, n INT)", "INSERT INTO counters VALUES (1, 0)")
+	base := f.openSnapshot(1)
+	ctx, stopWriters := context.WithCancel(f.ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopWriters()
+	for range 16 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				// A deadlock may roll a transaction back, which the comparison below allows for.
+				_, _ = workload.ExecuteTransaction(f.ctx, f.pool, "BEGIN", func(connection *sql.Conn) error {
+					if _, err := connection.ExecContext(f.ctx, "UPDATE "+f.database+".counters SET n = n + 1"); err != nil {
+						return err
+					}
+					_, err := connection.ExecContext(f.ctx, "INSERT INTO "+f.database+".t VALUES ()")
+					return err
+				})
+			}
+		})
+	}
+	f.waitForStatement("UPDATE %counters%")
+	f.requireRowsMatchSet(f.openSnapshot(2), base)
 }

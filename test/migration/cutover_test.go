@@ -31,7 +31,7 @@ func (k *takeover) startTrafficAt(rate int) *traffic {
 	require.NoError(k.t, dataset.Populate(k.t.Context(), k.sourceEndpoint, func(int) {}))
 	started := &traffic{dataset: dataset, ledger: workload.NewLedger(dataset)}
 	endpoints := append([]sqlclient.Endpoint{k.sourceEndpoint}, k.Endpoints()...)
-	started.run = dataset.Start(k.t.Context(), started.ledger, workload.Options{Endpoints: endpoints, ClientCount: 4 + rate/100, Rate: rate})
+	started.run = dataset.Start(k.t.Context(), started.ledger, workload.Options{Endpoints: endpoints, ClientCount: 4 + rate/25, Rate: rate})
 	k.t.Cleanup(started.run.Stop)
 	return started
 }

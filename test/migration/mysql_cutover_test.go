@@ -36,12 +36,14 @@ func TestCutoverUnderTraffic(t *testing.T) {
 	clients := k.startTrafficAt(*cutoverRate)
 	k.follow()
 	clients.waitForCommitCount(t, 2**cutoverRate)
-	start, startCount := time.Now(), clients.ledger.AcknowledgedCount()
+	measurementStart := time.Now()
+	clients.waitForCommitCount(t, 3**cutoverRate)
+	start := time.Now()
 	k.RunCLI("migrate", "cutover")
 	clients.waitForCommitCount(t, *cutoverRate)
-	end, endCount := time.Now(), clients.ledger.AcknowledgedCount()
+	end := time.Now()
 	clients.requireExactlyOnce(t, k.Leader().Endpoint)
-	t.Logf("%.0f tx/s, freeze on the leader %.0f ms, longest commit gap %s", float64(endCount-startCount)/end.Sub(start).Seconds(),
+	t.Logf("%.0f tx/s on the source, freeze on the leader %.0f ms, longest commit gap %s", float64(3**cutoverRate)/start.Sub(measurementStart).Seconds(),
 		k.Status().Migration.Cutover.FreezeSeconds*1000, clients.ledger.History().FindLongestGap(start, end))
 }
 

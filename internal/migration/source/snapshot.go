@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 // lockSessionSetup bounds how long the source's writers can stall: one second while the lock is
@@ -126,15 +127,21 @@ func blockCommits(ctx context.Context, locker, canceller *Conn, databases []stri
 		}
 	}
 	flushError := takeGlobalReadLock(ctx, locker, canceller)
-	if !IsAccessDenied(flushError) {
+	isStarved := GetErrorNumber(flushError) == sqlerror.LockWaitTimeout && !locker.IsTransload()
+	if !IsAccessDenied(flushError) && !isStarved {
 		return flushError
 	}
-	// Managed services withhold the global lock. Read locks on the tables give the same barrier for
-	// them; a concurrent commit elsewhere changes no row that the snapshot is read for.
-	if err := lockTables(ctx, locker, databases); err != nil {
-		return errors.Join(err, flushError)
+	// Read locks on the tables give the same barrier; a concurrent commit elsewhere changes no row that the
+	// snapshot is read for. Managed services withhold the global lock, and a source that always has row lock
+	// waiters never grants it. Table locks get through there, because MySQL detects their deadlocks.
+	err := lockTables(ctx, locker, databases, isStarved)
+	switch {
+	case err == nil:
+		return nil
+	case isStarved && IsAccessDenied(err):
+		return fmt.Errorf("%w; if this persists, grant LOCK TABLES to the account", flushError)
 	}
-	return nil
+	return errors.Join(err, flushError)
 }
 
 // refuseLongStatements finds statements that FLUSH TABLES would wait for. Even after it has timed out,
@@ -151,7 +158,9 @@ func refuseLongStatements(ctx context.Context, locker *Conn) error {
 	return err
 }
 
-func lockTables(ctx context.Context, locker *Conn, selected []string) error {
+// lockTables uses FLUSH TABLES with a table list if hasPriority is set, which needs RELOAD: its
+// request blocks new writers, whereas a constant flow of them starves LOCK TABLES ... READ.
+func lockTables(ctx context.Context, locker *Conn, selected []string, hasPriority bool) error {
 	databases, err := locker.ListDatabases(ctx, selected)
 	if err != nil {
 		return err
@@ -160,16 +169,19 @@ func lockTables(ctx context.Context, locker *Conn, selected []string) error {
 	if err != nil {
 		return err
 	}
-	var locks []string
+	var names []string
 	for _, table := range tables {
 		if !table.IsView {
-			locks = append(locks, table.QualifiedName()+" READ")
+			names = append(names, table.QualifiedName())
 		}
 	}
-	if len(locks) == 0 {
+	if len(names) == 0 {
 		return nil
 	}
-	return locker.Execute(ctx, "LOCK TABLES "+strings.Join(locks, ", "))
+	if hasPriority {
+		return locker.Execute(ctx, "FLUSH TABLES "+strings.Join(names, ", ")+" WITH READ LOCK")
+	}
+	return locker.Execute(ctx, "LOCK TABLES "+strings.Join(names, " READ, ")+" READ")
 }
 
 func refusePreparedXA(ctx context.Context, locker *Conn) error {
