@@ -59,6 +59,9 @@ manual says. The checker now accepts it from the source during the cutover only.
 **Restart time after a power loss.** With 1 GB and about 1,500 transactions/s, nodes took from 1 to 7.5 s to open their directories after a power loss
 on all five, and commits paused for 7.6 s. The cause was not profiled.
 
+**A planted bug was caught only by chance.** The test that had to notice a log without `fdatasync` passed in the last run. With that bug it failed
+in 6 of 12 repetitions, while two other tests of P1 each failed in 12 of 12. The planted test now requires both of those to fail.
+
 ## Runs during this check
 
 Every machine had 8 virtual cores.
@@ -71,3 +74,4 @@ Every machine had 8 virtual cores.
 | 132 seeds, 72 of them with MySQL; 1,905 faults | All passed. |
 | Separate machines, built-in upstream; 28 random faults, packet loss and slow disks among them | No violation in 42,658 acknowledged transactions. |
 | `drivetraffic` on 1 GB; 5 power losses, one of all nodes during a snapshot transfer to a wiped disk | No violation. The transfer resumed with 336 of 604 MB left. |
+| 210 seeds with the built-in upstream, one product commit before the last; 3,060 faults | All passed: 740,474 acknowledged transactions and 2.19 million other operations. |

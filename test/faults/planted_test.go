@@ -60,8 +60,9 @@ func requireViolation(t *testing.T, expectedPattern, faultName string) {
 }
 
 func TestPlantedAcknowledgementBeforeSync(t *testing.T) {
-	requireTestFails(t, "internal/consensus", "TestFilesReachEveryNodeAndSurvivePowerLoss",
-		mutation{"internal/consensus/logstore/log.go", "l.active.file.SyncData()", "error(nil)"})
+	for _, testName := range []string{"TestWriteIsNotAcknowledgedBeforeAMajorityHasSyncedIt", "TestLoneMemberSurvivesPowerLoss"} {
+		requireTestFails(t, "internal/consensus", testName, mutation{"internal/consensus/logstore/log.go", "l.active.file.SyncData()", "error(nil)"})
+	}
 }
 
 func TestPlantedGTIDSetStoredApartFromRows(t *testing.T) {
