@@ -75,3 +75,5 @@ Every machine had 8 virtual cores.
 | Separate machines, built-in upstream; 28 random faults, packet loss and slow disks among them | No violation in 42,658 acknowledged transactions. |
 | `drivetraffic` on 1 GB; 5 power losses, one of all nodes during a snapshot transfer to a wiped disk | No violation. The transfer resumed with 336 of 604 MB left. |
 | 210 seeds with the built-in upstream, one product commit before the last; 3,060 faults | All passed: 740,474 acknowledged transactions and 2.19 million other operations. |
+| Separate machines, MySQL 8.4, rollback, on the same commit; 22 faults | No violation in 52,451 acknowledged transactions. |
+| 204 seeds on the last product commit, 84 of them with MySQL; 2,981 faults | All passed. |
