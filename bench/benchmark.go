@@ -49,35 +49,47 @@ type benchmark struct {
 	// These are nil until a measure needs them.
 	idleOrigin    *origin
 	clientTargets *clientTargets
+	// runningOrigin is nil unless --running names a source.
+	runningOrigin *origin
 }
 
 func newBenchmark(s settings) (*benchmark, error) {
 	b := &benchmark{settings: s}
-	for _, binary := range s.binaries {
-		label, path, hasLabel := strings.Cut(binary, "=")
-		if _, err := os.Stat(path); err != nil || !hasLabel {
-			return nil, fmt.Errorf("--binaries has %q; expected LABEL=PATH of an existing file", binary)
-		}
-		path, err := filepath.Abs(path)
-		if err != nil {
-			return nil, err
-		}
-		b.systems = append(b.systems, system{label, func(ctx context.Context) (target, error) { return b.startTransload(ctx, path) }})
+	addSystems := b.addLocalSystems
+	if b.usesRunningServers() {
+		addSystems = b.addRunningSystems
 	}
-	for _, peer := range s.peers {
-		nodeCount, isKnown := map[string]int{singlePeerName: 1, groupPeerName: s.nodeCount}[peer]
-		if !isKnown {
-			return nil, fmt.Errorf("--peers has %q; expected %s or %s", peer, singlePeerName, groupPeerName)
-		}
-		b.systems = append(b.systems, system{peer, func(ctx context.Context) (target, error) { return b.startPeer(ctx, nodeCount, peer == groupPeerName) }})
+	if err := addSystems(); err != nil {
+		return nil, err
 	}
 	if len(b.systems) == 0 {
-		return nil, fmt.Errorf("--binaries and --peers are both empty")
+		return nil, fmt.Errorf("--binaries, --peers and --running name no system")
 	}
 	b.results.subject = b.systems[0].name
 	var err error
 	b.root, err = os.MkdirTemp(s.directory, "transload-bench-")
 	return b, err
+}
+
+func (b *benchmark) addLocalSystems() error {
+	for _, binary := range b.binaries {
+		label, path, hasLabel := strings.Cut(binary, "=")
+		if _, err := os.Stat(path); err != nil || !hasLabel {
+			return fmt.Errorf("--binaries has %q; expected LABEL=PATH of an existing file", binary)
+		}
+		path, err := filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+		b.systems = append(b.systems, system{label, func(ctx context.Context) (target, error) { return b.startTransload(ctx, path) }})
+	}
+	for _, peer := range b.peers {
+		if !slices.Contains(peerNames, peer) {
+			return fmt.Errorf("--peers has %q; expected some of %s", peer, strings.Join(peerNames, ", "))
+		}
+		b.systems = append(b.systems, system{peer, func(ctx context.Context) (target, error) { return b.startPeer(ctx, peer) }})
+	}
+	return nil
 }
 
 func (b *benchmark) close() {
@@ -175,8 +187,13 @@ func (s targetSet) close() {
 	}
 }
 
-func (b *benchmark) listSystemsExcept(name string) []system {
-	return slices.DeleteFunc(slices.Clone(b.systems), func(s system) bool { return s.name == name })
+func (b *benchmark) listSystemsExcept(names ...string) []system {
+	return slices.DeleteFunc(slices.Clone(b.systems), func(s system) bool { return slices.Contains(names, s.name) })
+}
+
+// formatSourceURL turns TLS off, as serverOptions do.
+func formatSourceURL(origin sqlclient.Endpoint) string {
+	return origin.FormatURL() + "?ssl-mode=disabled"
 }
 
 func execute(ctx context.Context, endpoint sqlclient.Endpoint, statements ...string) error {
@@ -229,7 +246,7 @@ func waitForOrigin(ctx context.Context, t target, origin sqlclient.Endpoint) err
 }
 
 // requireEqualData compares database on every node of t with that on origin, through SQL, and returns its digests.
-func requireEqualData(ctx context.Context, t target, origin sqlclient.Endpoint, database string) (map[string]tabledigest.Digest, error) {
+func (b *benchmark) requireEqualData(ctx context.Context, t target, origin sqlclient.Endpoint, database string) (map[string]tabledigest.Digest, error) {
 	if err := waitForOrigin(ctx, t, origin); err != nil {
 		return nil, err
 	}
@@ -240,13 +257,17 @@ func requireEqualData(ctx context.Context, t target, origin sqlclient.Endpoint, 
 	if endpoints[0].Address != origin.Address {
 		endpoints = append([]sqlclient.Endpoint{origin}, endpoints...)
 	}
+	computeDigests := tabledigest.ComputeDatabase
+	if b.usesRunningServers() {
+		computeDigests = computeDigestsInServer
+	}
 	digests := make([]map[string]tabledigest.Digest, len(endpoints))
 	var group errgroup.Group
 	for i, endpoint := range endpoints {
 		group.Go(func() (err error) {
 			pool := endpoint.Open(database)
 			defer pool.Close()
-			digests[i], err = tabledigest.ComputeDatabase(ctx, pool, database)
+			digests[i], err = computeDigests(ctx, pool, database)
 			return err
 		})
 	}

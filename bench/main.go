@@ -23,6 +23,9 @@ type settings struct {
 	// binaries are LABEL=PATH; the first is the one that the ratios are about.
 	binaries      []string
 	nodeArguments []string
+	// running are NAME=ADDRESSES of servers to use in place of binaries and peers.
+	running       []string
+	printsOptions bool
 	directory     string
 	seed          uint64
 
@@ -67,6 +70,8 @@ var measures = []measure{
 	{"queries", setupOwn, measureQueries},
 }
 
+var loadMeasureNames = []string{"takeover", "load", "dump-load"}
+
 func parseSettings() (settings, error) {
 	var s settings
 	var names []string
@@ -75,7 +80,9 @@ func parseSettings() (settings, error) {
 	}
 	pflag.StringSliceVar(&s.measures, "measures", names, "measures to run")
 	pflag.StringSliceVar(&s.binaries, "binaries", []string{"transload=bin/transload"}, "Transload builds as `LABEL=PATH`; ratios are about the first")
-	pflag.StringSliceVar(&s.peers, "peers", []string{singlePeerName, groupPeerName}, "one MySQL server, Group Replication, or neither (--peers=)")
+	pflag.StringSliceVar(&s.peers, "peers", []string{singlePeerName, groupPeerName}, "some of mysql (one server), replicas (as many as --nodes) and group (Group Replication), or none (--peers=)")
+	pflag.StringArrayVar(&s.running, "running", nil, "empty servers to use instead of local ones, as `NAME=HOST:PORT,...`; NAME is source, a peer, or a label for Transload; may be repeated")
+	pflag.BoolVar(&s.printsOptions, "print-mysqld-options", false, "print the options for the MySQL servers of --running, and exit")
 	pflag.StringSliceVar(&s.distributions, "distributions", []string{"uniform", "pareto"}, "key distributions of sysbench")
 	pflag.StringArrayVar(&s.nodeArguments, "node-argument", nil, "an argument for each `transload node`; may be repeated")
 	pflag.StringVar(&s.directory, "directory", os.TempDir(), "parent of the temporary data directory")
@@ -98,6 +105,9 @@ func parseSettings() (settings, error) {
 			return s, fmt.Errorf("--measures has %q; expected some of %s", name, strings.Join(names, ", "))
 		}
 	}
+	if s.usesRunningServers() && s.roundCount > 1 && slices.ContainsFunc(s.measures, func(name string) bool { return slices.Contains(loadMeasureNames, name) }) {
+		return s, fmt.Errorf("with --running, %s need --rounds 1, because a server is empty only once", strings.Join(loadMeasureNames, ", "))
+	}
 	if pflag.NArg() > 0 || min(s.roundCount, s.nodeCount, s.tableCount, s.tableRows, s.backlog, s.threadCount, int(s.freightMegabytes)) < 1 {
 		return s, errors.New("expected only flags, with positive counts and sizes; see --help")
 	}
@@ -107,6 +117,10 @@ func parseSettings() (settings, error) {
 func runMeasures(ctx context.Context) error {
 	s, err := parseSettings()
 	if err != nil {
+		return err
+	}
+	if s.printsOptions {
+		_, err := fmt.Println(strings.Join(s.listServerOptions(groupOptions...), "\n"))
 		return err
 	}
 	b, err := newBenchmark(s)

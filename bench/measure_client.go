@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +24,7 @@ func (b *benchmark) getClientTargets(ctx context.Context) (clientTargets, error)
 	if b.clientTargets != nil {
 		return *b.clientTargets, nil
 	}
-	targets, err := b.startTargets(ctx, b.systems, func(ctx context.Context, t target) error {
+	targets, err := b.startTargets(ctx, b.listSystemsExcept(replicasPeerName), func(ctx context.Context, t target) error {
 		endpoints, err := t.listEndpoints(ctx)
 		if err != nil {
 			return err
@@ -47,15 +48,15 @@ func (c clientTargets) listEndpoints(ctx context.Context, name string) (writer, 
 	if readers, err = c.targets[name].listEndpoints(ctx); err != nil {
 		return nil, nil, err
 	}
-	if _, isTransload := c.targets[name].(*transloadTarget); !isTransload {
+	if slices.Contains(peerNames, name) {
 		readers = readers[:1]
 	}
 	return readers[:1], readers, nil
 }
 
-// verify requires that all nodes are equal and have exactly insertedCount more rows than before.
-func (c clientTargets) verify(ctx context.Context, name string, writer sqlclient.Endpoint, insertedCount int64) error {
-	digests, err := requireEqualData(ctx, c.targets[name], writer, sysbenchDatabase)
+// verifyClientTarget requires that all nodes are equal and have exactly insertedCount more rows than before.
+func (b *benchmark) verifyClientTarget(ctx context.Context, c clientTargets, name string, writer sqlclient.Endpoint, insertedCount int64) error {
+	digests, err := b.requireEqualData(ctx, c.targets[name], writer, sysbenchDatabase)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func newClientMeasure(script string) func(context.Context, *benchmark) error {
 			return err
 		}
 		for _, distribution := range b.distributions {
-			err := b.alternate(ctx, b.systems, nil, func(ctx context.Context, s system) error {
+			err := b.alternate(ctx, b.listSystemsExcept(replicasPeerName), nil, func(ctx context.Context, s system) error {
 				writer, readers, err := c.listEndpoints(ctx, s.name)
 				if err != nil {
 					return err
@@ -98,7 +99,7 @@ func newClientMeasure(script string) func(context.Context, *benchmark) error {
 				if script == "oltp_insert" {
 					insertedCount = report.transactionCount
 				}
-				if err := c.verify(ctx, s.name, writer[0], insertedCount); err != nil {
+				if err := b.verifyClientTarget(ctx, c, s.name, writer[0], insertedCount); err != nil {
 					return err
 				}
 				b.results.add(metric{script + ", " + distribution, "tx/s", true}, s.name, report.transactionsPerSecond)
@@ -121,7 +122,7 @@ func measureLatency(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	return b.alternate(ctx, b.systems, nil, func(ctx context.Context, s system) error {
+	return b.alternate(ctx, b.listSystemsExcept(replicasPeerName), nil, func(ctx context.Context, s system) error {
 		writer, readers, err := c.listEndpoints(ctx, s.name)
 		if err != nil {
 			return err
@@ -139,7 +140,7 @@ func measureLatency(ctx context.Context, b *benchmark) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if err := c.verify(ctx, s.name, writer[0], 0); err != nil {
+		if err := b.verifyClientTarget(ctx, c, s.name, writer[0], 0); err != nil {
 			return err
 		}
 		b.results.add(metric{"latency, commit p99", "ms", false}, s.name, writes.p99Milliseconds)
@@ -164,7 +165,7 @@ func measureQueries(ctx context.Context, b *benchmark) error {
 		{"aggregate", "SELECT status, COUNT(*), SUM(amount), MAX(note) FROM orders GROUP BY status"},
 		{"index build", "CREATE INDEX by_note ON orders (note)"},
 	}
-	systems := b.listSystemsExcept(groupPeerName)
+	systems := b.listSystemsExcept(replicasPeerName, groupPeerName)
 	targets, err := b.startTargets(ctx, systems, func(ctx context.Context, t target) error {
 		endpoints, err := t.listEndpoints(ctx)
 		if err != nil {

@@ -4,71 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/transload/transload/internal/sqlclient"
-	"github.com/transload/transload/internal/testenv/mysqltest"
 	"github.com/transload/transload/internal/workload"
 )
-
-// origin is the MySQL server that is taken over.
-type origin struct {
-	*mysqltest.Server
-	dataset *workload.Dataset
-}
-
-func (b *benchmark) startOrigin(ctx context.Context, populate func(*origin) error) (*origin, error) {
-	directory, err := b.newDirectory()
-	if err != nil {
-		return nil, err
-	}
-	server, err := b.launchServer(ctx, directory)
-	if err != nil {
-		return nil, err
-	}
-	o := &origin{Server: server}
-	// The history of the initial rows is of no use, and takes as much disk as they do.
-	if err = populate(o); err == nil {
-		err = purgeBinlog(ctx, o.Endpoint)
-	}
-	if err != nil {
-		o.close()
-		return nil, err
-	}
-	return o, nil
-}
-
-func purgeBinlog(ctx context.Context, endpoint sqlclient.Endpoint) error {
-	return execute(ctx, endpoint, "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
-}
-
-func (b *benchmark) startFreightOrigin(ctx context.Context) (*origin, error) {
-	return b.startOrigin(ctx, func(o *origin) error {
-		o.dataset = workload.NewDataset(b.seed, b.freightMegabytes*1e6)
-		return o.dataset.Populate(ctx, o.Endpoint, nil)
-	})
-}
-
-// getIdleOrigin returns the shared freight source, which no measure writes to.
-func (b *benchmark) getIdleOrigin(ctx context.Context) (_ *origin, err error) {
-	if b.idleOrigin == nil {
-		b.idleOrigin, err = b.startFreightOrigin(ctx)
-	}
-	return b.idleOrigin, err
-}
-
-func (o *origin) close() {
-	o.Close()
-	removeDirectory(o.Directory)
-}
-
-func (o *origin) computeMegabytesPerSecond(startTime time.Time) float64 {
-	return float64(o.dataset.RowCount()*workload.AverageRowBytes) / 1e6 / time.Since(startTime).Seconds()
-}
 
 func takeOver(ctx context.Context, t target, o *origin, database string) error {
 	if err := t.startTakeover(ctx, o.Endpoint, database); err != nil {
@@ -96,7 +38,7 @@ func measureLoad(ctx context.Context, b *benchmark) error {
 			}
 			b.results.add(metric{"load, peak memory of a node", "MB", false}, name, peak)
 		}
-		if _, err := requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
+		if _, err := b.requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
 			return err
 		}
 		b.results.add(metric{"load", "MB/s", true}, name, throughput)
@@ -110,12 +52,13 @@ func measureDumpLoad(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(o.Directory, "dump.sql")
-	command := newClientCommand(ctx, "mysqldump", o.Server, "--single-transaction", "--result-file="+path, "--databases", workload.Database)
+	path := filepath.Join(b.root, "dump.sql")
+	defer removeDirectory(path)
+	command := newClientCommand(ctx, "mysqldump", o.Endpoint, "--single-transaction", "--result-file="+path, "--databases", workload.Database)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("mysqldump: %w: %s", err, output)
 	}
-	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(groupPeerName), func(ctx context.Context, name string, t target) error {
+	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(replicasPeerName, groupPeerName), func(ctx context.Context, name string, t target) error {
 		startTime := time.Now()
 		if err := t.startDumpLoad(ctx, o.Endpoint, workload.Database, path); err != nil {
 			return err
@@ -124,7 +67,7 @@ func measureDumpLoad(ctx context.Context, b *benchmark) error {
 			return err
 		}
 		throughput := o.computeMegabytesPerSecond(startTime)
-		if _, err := requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
+		if _, err := b.requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
 			return err
 		}
 		b.results.add(metric{"dump load", "MB/s", true}, name, throughput)
@@ -137,7 +80,7 @@ func measureVerify(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	systems := b.listSystemsExcept(groupPeerName)
+	systems := b.listSystemsExcept(replicasPeerName, groupPeerName)
 	targets, err := b.startTargets(ctx, systems, func(ctx context.Context, t target) error { return takeOver(ctx, t, o, workload.Database) })
 	defer targets.close()
 	if err != nil {
@@ -154,14 +97,13 @@ func measureVerify(ctx context.Context, b *benchmark) error {
 }
 
 // measureTakeover times from the start of the export until every node is less than a second behind
-// a source under load. Transload's leader is killed halfway through the load; the peer gets no fault.
+// a source under load. A local Transload's leader is killed halfway through the load; the peer gets no fault.
 func measureTakeover(ctx context.Context, b *benchmark) error {
 	template, err := b.startFreightOrigin(ctx)
 	if err != nil {
 		return err
 	}
 	defer template.close()
-	template.Shutdown()
 	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(singlePeerName), func(ctx context.Context, name string, t target) error {
 		// Each run starts from the same data, because the traffic makes the source grow.
 		o, err := b.copyOrigin(ctx, template)
@@ -169,16 +111,16 @@ func measureTakeover(ctx context.Context, b *benchmark) error {
 			return err
 		}
 		defer o.close()
-		ledger := workload.NewLedger(o.dataset)
-		traffic := o.dataset.Start(ctx, ledger, workload.Options{Endpoints: []sqlclient.Endpoint{o.Endpoint}, ClientCount: b.threadCount, Rate: b.takeoverRate})
+		countBefore := o.ledger.AcknowledgedCount()
+		traffic := o.dataset.Start(ctx, o.ledger, workload.Options{Endpoints: []sqlclient.Endpoint{o.Endpoint}, ClientCount: b.threadCount, Rate: b.takeoverRate})
 		startTime := time.Now()
 		err = runTakeover(ctx, t, o, b.freightMegabytes*1e6/2)
-		seconds, acknowledgedCount := time.Since(startTime).Seconds(), ledger.AcknowledgedCount()
+		seconds, acknowledgedCount := time.Since(startTime).Seconds(), o.ledger.AcknowledgedCount()-countBefore
 		traffic.Stop()
 		if err != nil {
 			return err
 		}
-		if _, err := requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
+		if _, err := b.requireEqualData(ctx, t, o.Endpoint, workload.Database); err != nil {
 			return err
 		}
 		b.results.add(metric{"takeover", "s", false}, name, seconds)
@@ -204,28 +146,6 @@ func runTakeover(ctx context.Context, t target, o *origin, crashAfterBytes int64
 	}
 }
 
-// copyOrigin starts a server on a copy of the stopped template, with its rows in the buffer pool.
-func (b *benchmark) copyOrigin(ctx context.Context, template *origin) (*origin, error) {
-	directory, err := b.newDirectory()
-	if err != nil {
-		return nil, err
-	}
-	if err := os.CopyFS(filepath.Join(directory, filepath.Base(template.DataDirectory())), os.DirFS(template.DataDirectory())); err != nil {
-		return nil, err
-	}
-	syscall.Sync()
-	server, err := b.launchServer(ctx, directory)
-	if err != nil {
-		return nil, err
-	}
-	o := &origin{Server: server, dataset: template.dataset}
-	if err := (&peerTarget{servers: []*mysqltest.Server{server}}).verifyAgainst(ctx, o.Endpoint, workload.Database); err != nil {
-		o.close()
-		return nil, err
-	}
-	return o, nil
-}
-
 func measureSysbenchCatchUp(ctx context.Context, b *benchmark) error {
 	o, err := b.startOrigin(ctx, func(o *origin) error { return b.prepareSysbench(ctx, o.Endpoint) })
 	if err != nil {
@@ -249,11 +169,10 @@ func measureFreightCatchUp(ctx context.Context, b *benchmark) error {
 		return err
 	}
 	defer o.close()
-	ledger := workload.NewLedger(o.dataset)
 	return b.measureCatchUp(ctx, o, workload.Database, []backlog{{"catch-up, freight", func() (int64, error) {
-		countBefore := ledger.AcknowledgedCount()
-		o.dataset.Start(ctx, ledger, workload.Options{Endpoints: []sqlclient.Endpoint{o.Endpoint}, ClientCount: b.threadCount, TransactionCount: int64(b.backlog)}).Wait()
-		return int64(ledger.AcknowledgedCount() - countBefore), context.Cause(ctx)
+		countBefore := o.ledger.AcknowledgedCount()
+		o.dataset.Start(ctx, o.ledger, workload.Options{Endpoints: []sqlclient.Endpoint{o.Endpoint}, ClientCount: b.threadCount, TransactionCount: int64(b.backlog)}).Wait()
+		return int64(o.ledger.AcknowledgedCount() - countBefore), context.Cause(ctx)
 	}}})
 }
 
@@ -294,7 +213,7 @@ func (b *benchmark) measureCatchUp(ctx context.Context, o *origin, database stri
 				return err
 			}
 			seconds := time.Since(startTime).Seconds()
-			if _, err := requireEqualData(ctx, t, o.Endpoint, database); err != nil {
+			if _, err := b.requireEqualData(ctx, t, o.Endpoint, database); err != nil {
 				return err
 			}
 			b.results.add(metric{backlog.name, "tx/s", true}, s.name, float64(transactionCount)/seconds)

@@ -4,90 +4,55 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 const (
-	singlePeerName = "mysql"
-	groupPeerName  = "group"
-	// internalUser has no password. Servers use it among themselves, on loopback.
-	internalUser = "replication"
-	channel      = " FOR CHANNEL 'upstream'"
+	singlePeerName   = "mysql"
+	replicasPeerName = "replicas"
+	groupPeerName    = "group"
+	channel          = " FOR CHANNEL 'upstream'"
 )
 
-// serverOptions tune MySQL without weakening its durability: the redo log and the binlog are synced
-// at every group commit, and the doublewrite buffer is on.
-var serverOptions = []string{
-	"--tls-version=", "--max-prepared-stmt-count=1000000", "--table-open-cache=16000", "--performance-schema-instrument=%=OFF",
-	"--sync-binlog=1", "--innodb-flush-log-at-trx-commit=1", "--innodb-doublewrite=ON", "--innodb-use-native-aio=ON",
-	"--innodb-log-buffer-size=128M", "--innodb-flush-method=O_DIRECT", "--innodb-io-capacity=2000", "--innodb-io-capacity-max=20000",
-	// Pages are flushed only when the buffer pool or the redo log is under pressure.
-	"--innodb-max-dirty-pages-pct-lwm=60", "--innodb-adaptive-flushing-lwm=40",
-	// Dedicated log writers spin, which is wasteful when several servers share the cores.
-	"--innodb-log-writer-threads=OFF",
-	"--max-binlog-size=256M", "--binlog-cache-size=1M", "--binlog-transaction-dependency-history-size=100000",
-	"--skip-replica-start", "--replica-parallel-workers=64", "--replica-preserve-commit-order=ON",
-	"--replica-pending-jobs-size-max=1G", "--replica-checkpoint-group=8192",
-	// Auto-positioning fetches a lost relay log again.
-	"--sync-relay-log=0",
-	"--report-host=127.0.0.1", "--plugin-load-add=mysql_clone.so",
-}
+var peerNames = []string{singlePeerName, replicasPeerName, groupPeerName}
 
-var groupOptions = []string{
-	"--plugin-load-add=group_replication.so",
-	"--loose-group-replication-group-name=6d797371-6c2d-4065-8572-000000000001", "--loose-group-replication-start-on-boot=OFF",
-	// The MYSQL stack uses the client port, and so stays on loopback.
-	"--loose-group-replication-communication-stack=MYSQL", "--loose-group-replication-single-primary-mode=ON",
-	"--loose-group-replication-paxos-single-leader=ON", "--loose-group-replication-preemptive-garbage-collection=ON",
-	"--loose-group-replication-compression-threshold=0",
-	// The default thresholds of flow control throttle short bursts.
-	"--loose-group-replication-flow-control-applier-threshold=100000", "--loose-group-replication-flow-control-certifier-threshold=100000",
-}
-
-// launchServer starts a tuned server in directory, which may hold the data of an earlier one.
-func (b *benchmark) launchServer(ctx context.Context, directory string, options ...string) (*mysqltest.Server, error) {
-	sizes := []string{"--innodb-buffer-pool-size=" + b.bufferPoolSize, "--innodb-redo-log-capacity=" + b.redoLogCapacity}
-	server, err := mysqltest.Launch(ctx, directory, slices.Concat(serverOptions, sizes, options)...)
-	if err != nil {
-		return nil, err
-	}
-	err = execute(ctx, server.Endpoint, "SET sql_log_bin = 0", "CREATE USER IF NOT EXISTS "+internalUser, "GRANT ALL ON *.* TO "+internalUser)
-	if err != nil {
-		server.Close()
-		return nil, err
-	}
-	return server, nil
-}
-
-// peerTarget is one MySQL server, or the servers of a group. The group is formed when it is first
-// needed, so that a load can fill one server and clone it.
+// peerTarget is one MySQL server, several independent replicas of the source, or the servers of a
+// group. The group is formed when it is first needed, so that a load can fill one server and clone it.
 type peerTarget struct {
+	endpoints []sqlclient.Endpoint
+	// servers is empty if the endpoints were already running.
 	servers           []*mysqltest.Server
 	directory         string
 	isGroup, isFormed bool
 }
 
-func (b *benchmark) startPeer(ctx context.Context, nodeCount int, isGroup bool) (target, error) {
+func (b *benchmark) startPeer(ctx context.Context, name string) (target, error) {
 	directory, err := b.newDirectory()
 	if err != nil {
 		return nil, err
 	}
+	nodeCount := b.nodeCount
 	var options []string
-	if isGroup {
+	switch name {
+	case singlePeerName:
+		nodeCount = 1
+	case groupPeerName:
 		options = groupOptions
 	}
-	t := &peerTarget{servers: make([]*mysqltest.Server, nodeCount), directory: directory, isGroup: isGroup}
+	t := &peerTarget{servers: make([]*mysqltest.Server, nodeCount), directory: directory, isGroup: name == groupPeerName}
 	var group errgroup.Group
 	for i := range t.servers {
 		group.Go(func() (err error) {
@@ -98,6 +63,9 @@ func (b *benchmark) startPeer(ctx context.Context, nodeCount int, isGroup bool) 
 	if err := group.Wait(); err != nil {
 		t.close()
 		return nil, err
+	}
+	for _, server := range t.servers {
+		t.endpoints = append(t.endpoints, server.Endpoint)
 	}
 	return t, nil
 }
@@ -112,11 +80,27 @@ func (t *peerTarget) close() {
 }
 
 func (t *peerTarget) listEndpoints(ctx context.Context) ([]sqlclient.Endpoint, error) {
-	var endpoints []sqlclient.Endpoint
-	for _, server := range t.servers {
-		endpoints = append(endpoints, server.Endpoint)
+	return t.endpoints, t.formGroup(ctx)
+}
+
+// listReplicas returns the servers that read the source's binlog.
+func (t *peerTarget) listReplicas() []sqlclient.Endpoint {
+	if t.isGroup {
+		return t.endpoints[:1]
 	}
-	return endpoints, t.formGroup(ctx)
+	return t.endpoints
+}
+
+func (t *peerTarget) executeOnReplicas(ctx context.Context, statements ...string) error {
+	var group errgroup.Group
+	for _, replica := range t.listReplicas() {
+		group.Go(func() error { return execute(ctx, replica, statements...) })
+	}
+	return group.Wait()
+}
+
+func formatSourceAccount(endpoint sqlclient.Endpoint) string {
+	return "SOURCE_USER = " + catalog.QuoteString(endpoint.User) + ", SOURCE_PASSWORD = " + catalog.QuoteString(endpoint.Password)
 }
 
 func (t *peerTarget) formGroup(ctx context.Context) error {
@@ -124,23 +108,28 @@ func (t *peerTarget) formGroup(ctx context.Context) error {
 		return nil
 	}
 	t.isFormed = true
-	for i, server := range t.servers {
-		err := execute(ctx, server.Endpoint,
-			"SET GLOBAL group_replication_local_address = '"+server.Address+"'",
-			"SET GLOBAL group_replication_group_seeds = '"+t.servers[0].Address+"'",
-			"CHANGE REPLICATION SOURCE TO SOURCE_USER = '"+internalUser+"' FOR CHANNEL 'group_replication_recovery'",
+	for i, endpoint := range t.endpoints {
+		err := execute(ctx, endpoint,
+			"SET GLOBAL group_replication_local_address = "+catalog.QuoteString(endpoint.Address),
+			"SET GLOBAL group_replication_group_seeds = "+catalog.QuoteString(t.endpoints[0].Address),
+			"CHANGE REPLICATION SOURCE TO "+formatSourceAccount(endpoint)+" FOR CHANNEL 'group_replication_recovery'",
 			"SET GLOBAL group_replication_bootstrap_group = "+strconv.FormatBool(i == 0),
 			"START GROUP_REPLICATION", "SET GLOBAL group_replication_bootstrap_group = OFF")
 		if err != nil {
 			return err
 		}
 	}
-	pool := t.servers[0].Open("")
+	return waitForRows(ctx, t.endpoints[0], len(t.endpoints),
+		"SELECT MEMBER_ID FROM performance_schema.replication_group_members WHERE MEMBER_STATE = 'ONLINE'")
+}
+
+func waitForRows(ctx context.Context, endpoint sqlclient.Endpoint, expectedCount int, query string) error {
+	pool := endpoint.Open("")
 	defer pool.Close()
 	return poll.WaitUntil(ctx, func() error {
-		members, err := sqlclient.QueryColumn(ctx, pool, "SELECT MEMBER_ID FROM performance_schema.replication_group_members WHERE MEMBER_STATE = 'ONLINE'")
-		if err == nil && len(members) < len(t.servers) {
-			return fmt.Errorf("%d of %d members are online", len(members), len(t.servers))
+		rows, err := sqlclient.QueryColumn(ctx, pool, query)
+		if err == nil && len(rows) < expectedCount {
+			return fmt.Errorf("%s: expected %d rows, actual %d", query, expectedCount, len(rows))
 		}
 		return err
 	})
@@ -148,20 +137,10 @@ func (t *peerTarget) formGroup(ctx context.Context) error {
 
 // cloneServers doubles the copies in each step, because a donor serves one clone at a time.
 func (t *peerTarget) cloneServers(ctx context.Context) error {
-	// The recipient ends with this error, or drops the connection, because nothing supervises it.
-	const restartFailed = 3707
-	for copyCount := 1; copyCount < len(t.servers); copyCount *= 2 {
+	for copyCount := 1; copyCount < len(t.endpoints); copyCount *= 2 {
 		var group errgroup.Group
-		for i := copyCount; i < min(2*copyCount, len(t.servers)); i++ {
-			donor, recipient := t.servers[i-copyCount], t.servers[i]
-			group.Go(func() error {
-				err := execute(ctx, recipient.Endpoint, "SET GLOBAL clone_valid_donor_list = '"+donor.Address+"'",
-					fmt.Sprintf("CLONE INSTANCE FROM %s@'127.0.0.1':%d IDENTIFIED BY ''", internalUser, donor.Port))
-				if number := sqlclient.GetErrorNumber(err); number != 0 && number != restartFailed {
-					return err
-				}
-				return recipient.Restart(ctx)
-			})
+		for i := copyCount; i < min(2*copyCount, len(t.endpoints)); i++ {
+			group.Go(func() error { return t.cloneServer(ctx, t.endpoints[i-copyCount], i) })
 		}
 		if err := group.Wait(); err != nil {
 			return err
@@ -170,10 +149,28 @@ func (t *peerTarget) cloneServers(ctx context.Context) error {
 	return nil
 }
 
-func (t *peerTarget) startTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) error {
-	if err := loadInParallel(ctx, origin, t.servers[0].Endpoint, database); err != nil {
+func (t *peerTarget) cloneServer(ctx context.Context, donor sqlclient.Endpoint, recipientIndex int) error {
+	// A recipient that nothing supervises ends with this error, or drops the connection.
+	const restartFailed = 3707
+	recipient := t.endpoints[recipientIndex]
+	host, port, _ := strings.Cut(donor.Address, ":")
+	err := execute(ctx, recipient, "SET GLOBAL clone_valid_donor_list = "+catalog.QuoteString(donor.Address),
+		fmt.Sprintf("CLONE INSTANCE FROM %s@%s:%s IDENTIFIED BY %s", donor.User, catalog.QuoteString(host), port, catalog.QuoteString(donor.Password)))
+	if number := sqlclient.GetErrorNumber(err); number != 0 && number != restartFailed {
 		return err
 	}
+	if len(t.servers) > 0 {
+		return t.servers[recipientIndex].Restart(ctx)
+	}
+	return waitForRows(ctx, recipient, 1, "SELECT ID FROM performance_schema.clone_status WHERE STATE = 'Completed'")
+}
+
+func (t *peerTarget) startTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) error {
+	startTime := time.Now()
+	if err := loadInParallel(ctx, origin, t.endpoints[0], database); err != nil {
+		return err
+	}
+	log.Printf("the first server loaded in %.1f s", time.Since(startTime).Seconds())
 	return t.startReplication(ctx, origin)
 }
 
@@ -183,7 +180,7 @@ func (t *peerTarget) startDumpLoad(ctx context.Context, origin sqlclient.Endpoin
 		return err
 	}
 	defer file.Close()
-	command := newClientCommand(ctx, "mysql", t.servers[0])
+	command := newClientCommand(ctx, "mysql", t.endpoints[0])
 	command.Stdin = file
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("mysql: %w: %s", err, output)
@@ -191,9 +188,12 @@ func (t *peerTarget) startDumpLoad(ctx context.Context, origin sqlclient.Endpoin
 	return t.startReplication(ctx, origin)
 }
 
-func newClientCommand(ctx context.Context, program string, server *mysqltest.Server, arguments ...string) *exec.Cmd {
-	connection := []string{"--no-defaults", "--host=127.0.0.1", "--port=" + strconv.Itoa(server.Port), "--user=" + internalUser}
-	return exec.CommandContext(ctx, mysqltest.GetProgramPath(program), append(connection, arguments...)...)
+func newClientCommand(ctx context.Context, program string, endpoint sqlclient.Endpoint, arguments ...string) *exec.Cmd {
+	host, port, _ := strings.Cut(endpoint.Address, ":")
+	connection := []string{"--no-defaults", "--host=" + host, "--port=" + port, "--user=" + endpoint.User, "--get-server-public-key"}
+	command := exec.CommandContext(ctx, mysqltest.GetProgramPath(program), append(connection, arguments...)...)
+	command.Env = append(os.Environ(), "MYSQL_PWD="+endpoint.Password)
+	return command
 }
 
 func (t *peerTarget) startReplication(ctx context.Context, origin sqlclient.Endpoint) error {
@@ -204,25 +204,30 @@ func (t *peerTarget) startReplication(ctx context.Context, origin sqlclient.Endp
 		return err
 	}
 	host, port, _ := strings.Cut(origin.Address, ":")
-	return execute(ctx, t.servers[0].Endpoint, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %s, SOURCE_USER = '%s', "+
-		"SOURCE_AUTO_POSITION = 1, GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1", host, port, internalUser)+channel, "START REPLICA"+channel)
+	return t.executeOnReplicas(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, %s, GET_SOURCE_PUBLIC_KEY = 1, "+
+		"SOURCE_AUTO_POSITION = 1, GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1", catalog.QuoteString(host), port, formatSourceAccount(origin))+channel, "START REPLICA"+channel)
 }
 
 func (t *peerTarget) setFollowing(ctx context.Context, isFollowing bool) error {
 	if isFollowing {
-		return execute(ctx, t.servers[0].Endpoint, "START REPLICA"+channel)
+		return t.executeOnReplicas(ctx, "START REPLICA"+channel)
 	}
-	return execute(ctx, t.servers[0].Endpoint, "STOP REPLICA"+channel)
+	return t.executeOnReplicas(ctx, "STOP REPLICA"+channel)
 }
 
 func (t *peerTarget) checkFailure(ctx context.Context) error {
-	pool := t.servers[0].Open("")
-	defer pool.Close()
-	messages, err := sqlclient.QueryColumn(ctx, pool,
-		"SELECT LAST_ERROR_MESSAGE FROM performance_schema.replication_applier_status_by_worker WHERE LAST_ERROR_NUMBER <> 0 UNION "+
-			"SELECT LAST_ERROR_MESSAGE FROM performance_schema.replication_connection_status WHERE LAST_ERROR_NUMBER <> 0")
-	if err == nil && len(messages) > 0 {
-		return errors.New(messages[0])
+	for _, replica := range t.listReplicas() {
+		pool := replica.Open("")
+		defer pool.Close()
+		messages, err := sqlclient.QueryColumn(ctx, pool,
+			"SELECT LAST_ERROR_MESSAGE FROM performance_schema.replication_applier_status_by_worker WHERE LAST_ERROR_NUMBER <> 0 UNION "+
+				"SELECT LAST_ERROR_MESSAGE FROM performance_schema.replication_connection_status WHERE LAST_ERROR_NUMBER <> 0")
+		if err != nil {
+			return err
+		}
+		if len(messages) > 0 {
+			return errors.New(messages[0])
+		}
 	}
-	return err
+	return nil
 }

@@ -62,7 +62,7 @@ func listPeerChunks(ctx context.Context, conn *source.Conn, tables []source.Tabl
 func visitPeerChunks(ctx context.Context, origin sqlclient.Endpoint, database string, prepare func(*source.Snapshot, *source.Schema) error,
 	visit func(ctx context.Context, conn *source.Conn, chunk peerChunk) error,
 ) error {
-	config, err := source.ParseURL(origin.FormatURL())
+	config, err := source.ParseURL(formatSourceURL(origin))
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func appendLoadDataRow(content []byte, cells [][]byte) []byte {
 
 // verifyAgainst compares checksums that both servers compute for each key range, as pt-table-checksum does.
 func (t *peerTarget) verifyAgainst(ctx context.Context, origin sqlclient.Endpoint, database string) error {
-	pool := t.servers[0].Open("")
+	pool := t.endpoints[0].Open("")
 	defer pool.Close()
 	pool.SetMaxIdleConns(peerConnectionCount)
 	prepare := func(*source.Snapshot, *source.Schema) error { return nil }

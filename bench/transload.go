@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ import (
 )
 
 type transloadTarget struct {
+	endpoints []sqlclient.Endpoint
+	admin     *admin.Client
+	// These are zero if the endpoints were already running.
 	cluster     *localcluster.Cluster
 	reservation *ports.Reservation
 	directory   string
@@ -36,7 +40,8 @@ func (b *benchmark) startTransload(ctx context.Context, binaryPath string) (targ
 	}
 	launcher := localcluster.Launcher{Executable: binaryPath, Password: "benchmark-password"}
 	layout := localcluster.Layout{NodeCount: b.nodeCount, BasePort: reservation.First}
-	t := &transloadTarget{launcher.NewCluster(directory, layout, b.nodeArguments...), reservation, directory}
+	cluster := launcher.NewCluster(directory, layout, b.nodeArguments...)
+	t := &transloadTarget{cluster.Endpoints(), cluster.Admin(), cluster, reservation, directory}
 	if err := t.cluster.Up(ctx); err != nil {
 		t.close()
 		return nil, err
@@ -55,17 +60,15 @@ func (t *transloadTarget) close() {
 }
 
 func (t *transloadTarget) listEndpoints(ctx context.Context) ([]sqlclient.Endpoint, error) {
-	leader, err := t.cluster.WaitForLeader(ctx)
+	status, err := t.admin.WaitForLeader(ctx)
 	if err != nil {
 		return nil, err
 	}
-	endpoints := []sqlclient.Endpoint{leader.Endpoint}
-	for _, node := range t.cluster.Nodes {
-		if node != leader {
-			endpoints = append(endpoints, node.Endpoint)
-		}
+	leaderIndex := slices.IndexFunc(t.endpoints, func(endpoint sqlclient.Endpoint) bool { return endpoint.Address == status.Leader })
+	if leaderIndex < 0 {
+		return nil, fmt.Errorf("leader %s is not among the given addresses", status.Leader)
 	}
-	return endpoints, nil
+	return slices.Concat(t.endpoints[leaderIndex:], t.endpoints[:leaderIndex]), nil
 }
 
 func (t *transloadTarget) startTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) error {
@@ -73,27 +76,29 @@ func (t *transloadTarget) startTakeover(ctx context.Context, origin sqlclient.En
 }
 
 func (t *transloadTarget) startDumpLoad(ctx context.Context, origin sqlclient.Endpoint, database, path string) error {
-	request := migration.StartRequest{SourceURL: origin.FormatURL(), Databases: []string{database}, DumpPath: path}
-	_, err := admin.StartMigration.Call(ctx, t.cluster.Admin(), request)
+	request := migration.StartRequest{SourceURL: formatSourceURL(origin), Databases: []string{database}, DumpPath: path}
+	_, err := admin.StartMigration.Call(ctx, t.admin, request)
 	return err
 }
 
 func (t *transloadTarget) setFollowing(ctx context.Context, isFollowing bool) (err error) {
 	if isFollowing {
-		_, err = admin.ResumeMigration.Call(ctx, t.cluster.Admin(), migration.ResumeRequest{})
+		_, err = admin.ResumeMigration.Call(ctx, t.admin, migration.ResumeRequest{})
 	} else {
-		_, err = admin.PauseMigration.Call(ctx, t.cluster.Admin(), admin.Empty{})
+		_, err = admin.PauseMigration.Call(ctx, t.admin, admin.Empty{})
 	}
 	return err
 }
 
 func (t *transloadTarget) checkFailure(ctx context.Context) error {
-	for _, node := range t.cluster.Nodes {
-		if pid, err := node.FindPID(); err == nil && pid == 0 {
-			return fmt.Errorf("node %s exited:\n%s", node.Address, node.ReadLogTail())
+	if t.cluster != nil {
+		for _, node := range t.cluster.Nodes {
+			if pid, err := node.FindPID(); err == nil && pid == 0 {
+				return fmt.Errorf("node %s exited:\n%s", node.Address, node.ReadLogTail())
+			}
 		}
 	}
-	status, err := t.cluster.Admin().WaitForLeader(ctx)
+	status, err := t.admin.WaitForLeader(ctx)
 	if err == nil && status.Migration.Failure != "" {
 		return errors.New(status.Migration.Failure)
 	}
@@ -101,7 +106,7 @@ func (t *transloadTarget) checkFailure(ctx context.Context) error {
 }
 
 func (t *transloadTarget) verifyAgainst(ctx context.Context, _ sqlclient.Endpoint, _ string) error {
-	report, err := admin.VerifyMigration.Call(ctx, t.cluster.Admin(), admin.Empty{})
+	report, err := admin.VerifyMigration.Call(ctx, t.admin, admin.Empty{})
 	if err == nil && !report.IsEqual {
 		return errors.New(strings.Join(report.ListDifferences(), "\n"))
 	}
@@ -111,7 +116,7 @@ func (t *transloadTarget) verifyAgainst(ctx context.Context, _ sqlclient.Endpoin
 // crashLeaderInLoad kills and restarts the leader once it has copied copiedBytes, or has ended the load.
 func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
 	for {
-		status, err := t.cluster.Admin().WaitForLeader(ctx)
+		status, err := t.admin.WaitForLeader(ctx)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+// serverOptions tune MySQL without weakening its durability: the redo log and the binlog are synced
+// at every group commit, and the doublewrite buffer is on.
+var serverOptions = []string{
+	"--tls-version=", "--max-prepared-stmt-count=1000000", "--table-open-cache=16000", "--performance-schema-instrument=%=OFF",
+	"--sync-binlog=1", "--innodb-flush-log-at-trx-commit=1", "--innodb-doublewrite=ON", "--innodb-use-native-aio=ON",
+	"--innodb-log-buffer-size=128M", "--innodb-flush-method=O_DIRECT", "--innodb-io-capacity=2000", "--innodb-io-capacity-max=20000",
+	// Pages are flushed only when the buffer pool or the redo log is under pressure.
+	"--innodb-max-dirty-pages-pct-lwm=60", "--innodb-adaptive-flushing-lwm=40",
+	// Dedicated log writers spin, which is wasteful when several servers share the cores.
+	"--innodb-log-writer-threads=OFF",
+	"--max-binlog-size=256M", "--binlog-cache-size=1M", "--binlog-transaction-dependency-history-size=100000",
+	"--skip-replica-start", "--replica-parallel-workers=64", "--replica-preserve-commit-order=ON",
+	"--replica-pending-jobs-size-max=1G", "--replica-checkpoint-group=8192",
+	// Auto-positioning fetches a lost relay log again.
+	"--sync-relay-log=0",
+	"--plugin-load-add=mysql_clone.so",
+}
+
+var groupOptions = []string{
+	"--plugin-load-add=group_replication.so",
+	"--loose-group-replication-group-name=6d797371-6c2d-4065-8572-000000000001", "--loose-group-replication-start-on-boot=OFF",
+	// The MYSQL stack uses the client port, and so opens no other.
+	"--loose-group-replication-communication-stack=MYSQL", "--loose-group-replication-single-primary-mode=ON",
+	"--loose-group-replication-paxos-single-leader=ON", "--loose-group-replication-preemptive-garbage-collection=ON",
+	"--loose-group-replication-compression-threshold=0", "--loose-group-replication-recovery-get-public-key=ON",
+	// The default thresholds of flow control throttle short bursts.
+	"--loose-group-replication-flow-control-applier-threshold=100000", "--loose-group-replication-flow-control-certifier-threshold=100000",
+}
+
+func (s settings) listServerOptions(options ...string) []string {
+	sizes := []string{"--innodb-buffer-pool-size=" + s.bufferPoolSize, "--innodb-redo-log-capacity=" + s.redoLogCapacity}
+	return slices.Concat(serverOptions, sizes, options)
+}
+
+// launchServer starts a tuned server in directory, which may hold the data of an earlier one.
+func (b *benchmark) launchServer(ctx context.Context, directory string, options ...string) (*mysqltest.Server, error) {
+	return mysqltest.Launch(ctx, directory, append(b.listServerOptions(options...), "--report-host=127.0.0.1")...)
+}

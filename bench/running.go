@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/admin"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/tabledigest"
+)
+
+const runningSourceName = "source"
+
+func (s settings) usesRunningServers() bool { return len(s.running) > 0 }
+
+// addRunningSystems uses servers on other machines. TRANSLOAD_PASSWORD is the password of root on all of them.
+func (b *benchmark) addRunningSystems() error {
+	for _, argument := range b.running {
+		name, addresses, hasName := strings.Cut(argument, "=")
+		if !hasName {
+			return fmt.Errorf("--running has %q; expected NAME=HOST:PORT,...", argument) //nolint:staticcheck // The dots are syntax.
+		}
+		var endpoints []sqlclient.Endpoint
+		for address := range strings.SplitSeq(addresses, ",") {
+			endpoints = append(endpoints, sqlclient.Endpoint{Address: address, User: "root", Password: os.Getenv("TRANSLOAD_PASSWORD")})
+		}
+		t := &runningTarget{}
+		switch {
+		case name == runningSourceName:
+			b.runningOrigin = &origin{Endpoint: endpoints[0]}
+			continue
+		case slices.Contains(peerNames, name):
+			t.target = &peerTarget{endpoints: endpoints, isGroup: name == groupPeerName}
+		default:
+			t.target = &transloadTarget{endpoints: endpoints, admin: admin.NewClient(endpoints)}
+		}
+		b.systems = append(b.systems, system{name, func(context.Context) (target, error) { return t, nil }})
+	}
+	return nil
+}
+
+// runningTarget outlives the measures, so it is loaded once and follows the source only during a run.
+type runningTarget struct {
+	target
+	isLoaded, isFollowing bool
+}
+
+func (t *runningTarget) startTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) error {
+	if t.isLoaded {
+		return t.setFollowing(ctx, true)
+	}
+	t.isLoaded, t.isFollowing = true, true
+	return t.target.startTakeover(ctx, origin, database)
+}
+
+func (t *runningTarget) setFollowing(ctx context.Context, isFollowing bool) error {
+	if t.isFollowing == isFollowing {
+		return nil
+	}
+	t.isFollowing = isFollowing
+	return t.target.setFollowing(ctx, isFollowing)
+}
+
+func (t *runningTarget) close() {
+	if err := t.setFollowing(context.Background(), false); err != nil {
+		log.Print(err)
+	}
+}
+
+// computeDigestsInServer has the server hash its rows, because sending the rows of every node to one
+// machine takes longer than the run that they verify.
+func computeDigestsInServer(ctx context.Context, queryer sqlclient.Queryer, database string) (map[string]tabledigest.Digest, error) {
+	hashes := map[string][]string{}
+	err := sqlclient.VisitRows(ctx, queryer, "SELECT TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = "+
+		catalog.QuoteString(database)+" ORDER BY ORDINAL_POSITION", func(values []sql.RawBytes) error {
+		table := string(values[0])
+		hashes[table] = append(hashes[table], "IFNULL(CRC32("+catalog.QuoteIdentifier(string(values[1]))+"), -1)")
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	digests := map[string]tabledigest.Digest{}
+	for table, columnHashes := range hashes {
+		query := "SELECT COUNT(*), IFNULL(SUM(CRC32(CONCAT_WS(',', " + strings.Join(columnHashes, ", ") + "))), 0) FROM " + catalog.QuoteQualifiedName(database, table)
+		err := sqlclient.VisitRows(ctx, queryer, query, func(values []sql.RawBytes) error {
+			var digest tabledigest.Digest
+			_, err := fmt.Sscan(string(values[0])+" "+string(values[1]), &digest.RowCount, &digest.HashSum)
+			digests[table] = digest
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return digests, nil
+}
