@@ -22,12 +22,14 @@ type Reporter struct {
 	Role       consensus.Role `json:"role"`
 	Term       uint64         `json:"term"`
 	// WaitingFor says why the node does not vote or answer, and the remedy.
-	WaitingFor   string                    `json:"waiting_for,omitempty"`
-	Snapshot     *consensus.SnapshotStatus `json:"snapshot,omitempty"`
-	CommitIndex  uint64                    `json:"commit_index"`
-	AppliedIndex uint64                    `json:"applied_index"`
-	DataBytes    int64                     `json:"data_bytes"`
-	LogBytes     int64                     `json:"log_bytes"`
+	WaitingFor       string                    `json:"waiting_for,omitempty"`
+	Snapshot         *consensus.SnapshotStatus `json:"snapshot,omitempty"`
+	CommitIndex      uint64                    `json:"commit_index"`
+	AppliedIndex     uint64                    `json:"applied_index"`
+	DataBytes        int64                     `json:"data_bytes"`
+	LogBytes         int64                     `json:"log_bytes"`
+	BinlogBytes      int64                     `json:"binlog_bytes"`
+	BinlogLimitBytes int64                     `json:"binlog_limit_bytes"`
 }
 
 // IsFromLeader reports whether the leader produced s.

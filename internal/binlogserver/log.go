@@ -49,8 +49,11 @@ var ErrClosed = errors.New("the binlog is closed")
 type Options struct {
 	// Retention is the age of a commit after which it is purged, within a further quarter of that age.
 	Retention time.Duration
-	FS        vfs.FS
-	Logger    *slog.Logger
+	// MaxSize is the total size above which the oldest files are purged whatever their age. Zero selects half of the sum of
+	// that size and the free disk space.
+	MaxSize int64
+	FS      vfs.FS
+	Logger  *slog.Logger
 }
 
 // file is one binlog file. Its fields are protected by Log.mutex.
@@ -76,9 +79,10 @@ type Log struct {
 
 	mutex sync.Mutex
 	// err is the first failure, after which nothing is written or served.
-	err        error
-	serverUUID [16]byte
-	nextNumber uint64
+	err               error
+	serverUUID        [16]byte
+	nextNumber        uint64
+	lastEvictedNumber uint64
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
 	// for the bytes in buffer.
 	files        []*file

@@ -2,6 +2,7 @@ package binlogserver_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -63,7 +64,7 @@ func openNode(t testing.TB, options binlogserver.Options, appliedCount uint64) *
 	root, err := options.FS.OpenDir("/")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(root.Sync(), root.Close()))
-	options.Logger = slog.New(slog.DiscardHandler)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n := &node{TB: t, state: &statemachine.State{Catalog: schema, Identity: command.Identity{ServerUUID: serverUUID}, ClientTransactionCount: appliedCount}}
 	n.log, err = binlogserver.Open(directory, options)
 	require.NoError(t, err)

@@ -2,15 +2,22 @@ package binlogserver
 
 import "time"
 
+// maxPurgeInterval bounds the bytes that are written between two checks of the size limit.
+const maxPurgeInterval = time.Second
+
 func (l *Log) purgePeriodically() {
-	ticker := time.NewTicker(min(l.rotationInterval, time.Minute))
+	ticker := time.NewTicker(min(l.rotationInterval, maxPurgeInterval))
 	defer ticker.Stop()
 	for {
 		select {
 		case <-l.stopPurge:
 			return
 		case now := <-ticker.C:
-			if err := l.PurgeBefore(now.Add(-l.options.Retention)); err != nil {
+			err := l.PurgeBefore(now.Add(-l.options.Retention))
+			if err == nil {
+				err = l.enforceSizeLimit()
+			}
+			if err != nil {
 				// The error is permanent, so the next Observe stops the state machine.
 				l.options.Logger.Error("failed to purge the binlog", "cause", err)
 				return

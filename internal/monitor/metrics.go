@@ -30,6 +30,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("raft_commit_index", "The last log index known to be committed.", float64(reporter.CommitIndex), nil)
 	sink.addGauge("raft_applied_index", "The last log index applied on this node.", float64(reporter.AppliedIndex), nil)
 	sink.addGauge("raft_log_bytes", "Disk space of the log and its bulk files.", float64(reporter.LogBytes), nil)
+	sink.addGauge("binlog_bytes", "Disk space of the binlog.", float64(reporter.BinlogBytes), nil)
+	sink.addGauge("binlog_limit_bytes", "Size above which the binlog is purged before the end of its retention.", float64(reporter.BinlogLimitBytes), nil)
 	sink.addGauge("data_bytes", "Disk space of the database.", float64(reporter.DataBytes), nil)
 	sink.addGauge("receiving_snapshot", "Whether this node is receiving a snapshot.", convertBool(reporter.Snapshot != nil), nil)
 	sink.addMigration(status.Migration)

@@ -26,6 +26,7 @@ type Config struct {
 
 	MemoryBudget       int64
 	BinlogRetention    time.Duration
+	BinlogMaxSize      int64
 	MaxConnections     int
 	SlowQueryThreshold time.Duration
 

@@ -80,7 +80,8 @@ func (n *node) runWithStorage(use func() error) (err error) {
 		return fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
 	}
 	defer lock.Close()
-	if n.binlog, err = binlogserver.Open(n.getPath(binlogDirectory), binlogserver.Options{Retention: n.BinlogRetention, Logger: n.Logger}); err != nil {
+	binlogOptions := binlogserver.Options{Retention: n.BinlogRetention, MaxSize: n.BinlogMaxSize, Logger: n.Logger}
+	if n.binlog, err = binlogserver.Open(n.getPath(binlogDirectory), binlogOptions); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.binlog.Close()) }()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/transload/transload/internal/admin"
@@ -19,12 +20,19 @@ const (
 func (n *node) GetStatus() admin.Status {
 	status := n.consensus.Status()
 	leader, _ := n.consensus.Leader()
+	binlogUsage, migrationStatus := n.binlog.MeasureUsage(), n.migration.Status()
+	if reverse := migrationStatus.ReverseStream; reverse != nil && !reverse.Running && binlogUsage.LastEvictedNumber > 0 {
+		annotated := *reverse
+		annotated.Error += fmt.Sprintf("; the binlog exceeded its size limit and was purged through GTID number %d, "+
+			"so rollback is impossible unless the source has received that transaction", binlogUsage.LastEvictedNumber)
+		migrationStatus.ReverseStream = &annotated
+	}
 	return admin.Status{
-		Leader: leader.SQLAddress, Nodes: status.Members, Migration: n.migration.Status(),
+		Leader: leader.SQLAddress, Nodes: status.Members, Migration: migrationStatus,
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
-			DataBytes: n.machine.Size(), LogBytes: status.LogBytes,
+			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
 		},
 	}
 }
