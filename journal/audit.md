@@ -5,7 +5,8 @@ against its dependencies' source, takeovers and rollbacks of awkward schemas on 
 about 650 statements, written to probe name resolution and lexing, sent to both MySQL 8.0 and a cluster.
 
 Read in part: migration, the source connection, login and routing, the binlog writer, consensus (reads, appends, old
-disks, recovery), Pebble's options, DDL and the SQL front end. Not read: `commit`, `statemachine`, `txn`, `admin`.
+disks, recovery), Pebble's options, DDL and the SQL front end. A second reader covered `commit`, `statemachine`, `txn` and `admin`; see
+"The write path".
 
 ## Fixed
 
@@ -54,6 +55,27 @@ realistic schema showed that at once; the test had no INSERT.
 | A derived table with two columns of one name | Accepted; error 1060 in MySQL |
 | A CTE with two references reads a view that calls `RAND`, `UUID` or a stored function (read) | The function runs more often |
 | Under `partial_revokes`, a GRANT from the stream is a pattern until the cutover copies the accounts again | Wider read access while following |
+
+## The write path
+
+`commit`, `statemachine`, `txn` and `admin` were read in full, with the callers that decide what a client is told.
+
+| Kind | Finding | Fix and test |
+|---|---|---|
+| Wrong answer | A lock is released when its holder is ordered, and the next holder waited only for pending rows that it read. If the first holder locked a row without changing it and wrote others, the second missed those in its next snapshot. That breaks `SELECT ... FOR UPDATE` on a parent followed by a count of its children, the usual guard against double booking | Locks remember the commit that released them; see `row-locks.md`. `TestSnapshotAfterALockHasTheCommitOfItsEarlierHolder` |
+| Wrong answer | A snapshot that a trigger or function took inside a statement could lack a pending transaction whose rows the statement had already read | The snapshot waits for them. `TestSnapshotInsideAStatementHasThePendingRowsThatItRead` |
+| Unbounded memory | Gap locks of scans did not count toward the table lock, so each probe of a join that found nothing kept a range | They count. `TestGapLocksEscalateToATableLock` |
+| Wrong error | An idempotent admin call was not repeated when its entry was replaced, was undecided, or its node stopped | `TestEveryErrorOfALeaderChangeAllowsARetry` |
+| Hang (read) | `GetStatus` waited forever for an answer that its sender had dropped, if the CLI was suspended for two seconds | The sender waits until the call returns |
+
+The serializability test missed the first because SERIALIZABLE turns every read into a locking read.
+
+Read without a finding: the order of tickets across epochs, the overlay against newer and older views, counters across
+epochs, the mapping of outcomes to 1213, 1290 and 1180, the determinism of apply, deadlock detection with upgrades and
+promotions, unique checks against a moving primary key, and the release of locks on each error path.
+
+Open: `migrate cutover` repeats its request after a leader change. If an operator aborts the attempt in that moment, the
+repeated request starts a new one.
 
 ## Two changed tests
 

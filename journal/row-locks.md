@@ -49,6 +49,19 @@ nothing uncommitted and the wait is deferred until the transaction reads its own
 snapshot. The second run happens only when the row is pending. p99 fell from 332 ms to 126 ms, and
 `oltp_read_write` rose from 882, 898, 871 to 1817, 2306, 1474 tx/s.
 
+## What the next holder sees
+
+Waiting for the pending rows that were read is not enough. InnoDB releases a lock after the commit, so the next holder's
+snapshot has all writes of the previous one, also when the locked row did not change.
+
+| Option | Cost |
+|---|---|
+| Wait for the epoch's last commit, or the table's | A commit latency for each `FOR UPDATE` on a busy table. Not built |
+| Keep locks in the table until their commit is applied | A second pass under the lock table's mutex. Not built |
+| 16,384 slots by the hash of the lock's key, each with the last releasing commit of each mode (kept) | One hash for each lock. With 1,000 pending locks, 6% of locking reads wait for an unrelated commit |
+
+Gaps have one slot for each table. Writes never wait for the slot, so hot rows are as fast as before.
+
 ## Grant order
 
 On separate machines, with 256 clients 2 ms away and Pareto keys, writes ran at 390 tx/s against 880 for

@@ -134,7 +134,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status Status
 		err    error
 	}
-	answers := make(chan answer)
+	answers, returned := make(chan answer), make(chan struct{})
+	defer close(returned)
 	var fallback *Status
 	var failures []error
 	// Answers may name further members, which are then asked too.
@@ -145,7 +146,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 				status, err := GetStatus.CallNode(ctx, endpoint, Empty{})
 				select {
 				case answers <- answer{status, err}:
-				case <-time.After(statusTimeout):
+				case <-returned:
 				}
 			}()
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/consensus"
 )
 
 // Server dispatches calls to handlers. The zero value has none.
@@ -26,10 +27,16 @@ func (o Operation[Request, Response]) Handle(server *Server, handler func(contex
 		}
 		response, err := handler(ctx, request)
 		if err != nil {
-			return json.Marshal(envelope[Response]{Error: err.Error(), Retry: errors.Is(err, commit.ErrNotLeader)})
+			return json.Marshal(envelope[Response]{Error: err.Error(), Retry: isLeaderChange(err)})
 		}
 		return json.Marshal(envelope[Response]{Response: response})
 	}
+}
+
+// isLeaderChange reports whether err is caused by a loss of leadership, so that the next leader may succeed.
+func isLeaderChange(err error) bool {
+	return errors.Is(err, commit.ErrNotLeader) || errors.Is(err, commit.ErrNotCommitted) ||
+		errors.Is(err, commit.ErrOutcomeUnknown) || errors.Is(err, consensus.ErrClosed)
 }
 
 // Execute runs one call.

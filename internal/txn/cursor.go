@@ -51,6 +51,9 @@ type Cursor struct {
 func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *catalog.Index, options ScanOptions) (*Cursor, error) {
 	if options.Lock = t.getLockMode(options.ReadOptions); options.Lock != LockNone {
 		state, err := t.openTable(ctx, table, options.Lock)
+		if err == nil {
+			err = t.escalateLocks(ctx, state, options.Lock.toModeSet(), t.getTimeout(options.Wait))
+		}
 		if err != nil {
 			return nil, t.handleError(err)
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+
+	"github.com/transload/transload/internal/commit"
 )
 
 // tableLocks prevents phantoms in the indexes of one table. Uncommitted rows are private to their
@@ -19,6 +21,8 @@ type tableLocks struct {
 	commitCount atomic.Uint64
 	intents     btree.Map[string, intent]
 	gaps        []*gapSet
+	// lastGapCommit is the last commit that released a gap. It is the predecessor of later inserts.
+	lastGapCommit *commit.Ticket
 }
 
 // intent is an uncommitted index entry. Its scope holds an exclusive lock on primaryKey.
@@ -76,10 +80,12 @@ func (t *lockTable) getTableLocks(tableID uint32) *tableLocks {
 }
 
 // addGap protects [start, end) from the inserts of other scopes. The caller holds the mutex.
-func (s *lockScope) addGap(table *tableLocks, start, end string) {
-	if start >= end {
+func (s *lockScope) addGap(state *tableState, start, end string) {
+	// A lock on the whole table excludes every insert.
+	if start >= end || state.modes.covers(modeShared) {
 		return
 	}
+	table := state.locks
 	position := slices.IndexFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
 	if position < 0 {
 		position = len(table.gaps)
@@ -91,19 +97,20 @@ func (s *lockScope) addGap(table *tableLocks, start, end string) {
 		s.completion.addHolder(s, modeExclusive)
 	}
 	table.gaps[position].addRange(start, end)
+	state.gapCount = table.gaps[position].ends.Len()
 }
 
 // lockAbsentKey protects one key from inserts. The scope holds its row lock, so it has no intent.
-func (s *lockScope) lockAbsentKey(table *tableLocks, key []byte) {
+func (s *lockScope) lockAbsentKey(state *tableState, key []byte) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	s.addGap(table, string(key), string(key)+"\x00")
+	s.addGap(state, string(key), string(key)+"\x00")
 }
 
 // passRange moves a scan across [start, end), in which its reader has no entry, and stops before
 // the first intent of another scope, which it returns. Unless gapOrigin is empty, it locks the gap
 // from there to where it stopped.
-func (s *lockScope) passRange(table *tableLocks, start, end string, reverse bool, gapOrigin string) (key string, blocker intent) {
+func (s *lockScope) passRange(state *tableState, start, end string, reverse bool, gapOrigin string) (key string, blocker intent) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	visit := func(candidateKey string, candidate intent) bool {
@@ -114,16 +121,16 @@ func (s *lockScope) passRange(table *tableLocks, start, end string, reverse bool
 		return candidateKey >= start && candidateKey <= end
 	}
 	if reverse {
-		if table.intents.Descend(end, visit); blocker.scope != nil {
+		if state.locks.intents.Descend(end, visit); blocker.scope != nil {
 			start = key + "\x00"
 		}
-	} else if table.intents.Ascend(start, visit); blocker.scope != nil {
+	} else if state.locks.intents.Ascend(start, visit); blocker.scope != nil {
 		end = key
 	}
 	if gapOrigin != "" && reverse {
-		s.addGap(table, start, gapOrigin)
+		s.addGap(state, start, gapOrigin)
 	} else if gapOrigin != "" {
-		s.addGap(table, gapOrigin, end)
+		s.addGap(state, gapOrigin, end)
 	}
 	return key, blocker
 }
@@ -143,6 +150,7 @@ func (s *lockScope) addIntents(table *tableLocks, keys []string, primaryKey []by
 			}
 		}
 	}
+	s.predecessor = commit.SelectLater(s.predecessor, table.lastGapCommit)
 	for _, key := range keys {
 		if _, replaced := table.intents.Set(key, intent{s, primaryKey}); !replaced {
 			s.intents = append(s.intents, intentReference{table, key})

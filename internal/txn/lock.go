@@ -58,14 +58,16 @@ type lockTable struct {
 	locks  map[string]*lock
 	tables map[uint32]*tableLocks
 	// waiting holds the request that each blocked session waits for.
-	waiting map[*Session]*waiter
+	waiting          map[*Session]*waiter
+	releaseHistories [releaseHistoryCount]releaseHistory
 }
 
 // lock grants requests in arrival order, except that a session that holds it already goes first, and
 // that a free row goes to the request that blocks the most others; see promoteWaiter.
 type lock struct {
-	// key is empty for a lockScope.completion, which is not in the table.
+	// key is empty and history is nil for a lockScope.completion, which is not in the table.
 	key     string
+	history *releaseHistory
 	holders []holder
 	waiters []*waiter
 	// countedWaiters is what the lock adds to the blockedCount of each holder.
@@ -102,6 +104,9 @@ type lockScope struct {
 	completion *lock
 	gapTables  []*tableLocks
 	intents    []intentReference
+	// predecessor is the last commit that released a lock that conflicts with one of the scope, and ticket is the
+	// scope's own commit. Either may be nil.
+	predecessor, ticket *commit.Ticket
 }
 
 func (l *lock) findHolder(scope *lockScope) int {
@@ -121,6 +126,9 @@ func (l *lock) getHeldModes(session *Session) (own, others modeSet) {
 }
 
 func (l *lock) addHolder(scope *lockScope, mode modeSet) {
+	if l.history != nil {
+		scope.predecessor = commit.SelectLater(scope.predecessor, l.history.findPredecessor(mode))
+	}
 	if position := l.findHolder(scope); position >= 0 {
 		l.holders[position].modes |= mode
 		return
@@ -176,7 +184,7 @@ func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeo
 	s.table.mutex.Lock()
 	l := s.table.locks[string(key)]
 	if l == nil {
-		l = &lock{key: string(key)}
+		l = &lock{key: string(key), history: s.table.getReleaseHistory(key)}
 		s.table.locks[l.key] = l
 	}
 	return s.acquireAndUnlock(ctx, l, mode, timeout)
@@ -272,6 +280,9 @@ func (t *lockTable) grantWaiters(l *lock) {
 // and maintains s.held.
 func (s *lockScope) setModes(l *lock, modes modeSet) {
 	position := l.findHolder(s)
+	if s.ticket != nil && l.history != nil {
+		l.history.recordRelease(l.holders[position].modes, s.ticket)
+	}
 	if l.holders[position].modes = modes; modes == 0 {
 		last := len(l.holders) - 1
 		l.holders[position], l.holders[last] = l.holders[last], holder{}
@@ -322,6 +333,7 @@ func (s *lockScope) release() {
 	}
 	for _, table := range s.gapTables {
 		table.gaps = slices.DeleteFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
+		table.lastGapCommit = commit.SelectLater(table.lastGapCommit, s.ticket)
 	}
 	// Releasing in reverse order keeps each table's lock until its rows are released.
 	for i, l := range slices.Backward(s.held) {

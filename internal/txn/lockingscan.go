@@ -91,7 +91,7 @@ func (s *lockingScan) passGap() (key string, primaryKey []byte, isIntent bool) {
 			end = key
 		}
 	}
-	intentKey, blocker := s.transaction.scope.passRange(s.state.locks, start, end, s.options.Reverse, s.gapOrigin)
+	intentKey, blocker := s.transaction.scope.passRange(s.state, start, end, s.options.Reverse, s.gapOrigin)
 	if blocker.scope != nil {
 		return intentKey, blocker.primaryKey, true
 	}

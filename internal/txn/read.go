@@ -112,8 +112,7 @@ func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key [
 	case row == nil:
 		// As in InnoDB, a missing row has a gap lock, which blocks inserts but no other reader.
 		if t.options.Isolation != ReadCommitted && granted.lock != nil {
-			t.scope.lockAbsentKey(state.locks, key)
-			state.rowLockCount++
+			t.scope.lockAbsentKey(state, key)
 		}
 		t.unlockRow(state, granted)
 	case options.Lock == LockExclusive:

@@ -12,7 +12,7 @@ import (
 	"github.com/transload/transload/internal/statemachine"
 )
 
-// escalationThreshold is the number of row locks in one table at which a transaction locks the
+// escalationThreshold is the number of row and gap locks in one table at which a transaction locks the
 // whole table instead, which bounds the memory of its locks.
 const escalationThreshold = 200_000
 
@@ -21,9 +21,9 @@ type tableState struct {
 	table *catalog.Table
 	locks *tableLocks
 	// modes are held on the table itself.
-	modes        modeSet
-	rowLockCount int
-	hasChanges   bool
+	modes                  modeSet
+	rowLockCount, gapCount int
+	hasChanges             bool
 }
 
 // Snapshot returns the state that plain reads see, and takes the snapshot if there is none, as
@@ -41,6 +41,9 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	}
 	if t.deferredDependency = nil; t.snapshot != nil {
 		return t.snapshot, nil
+	}
+	if err := t.waitForPredecessor(ctx); err != nil {
+		return nil, t.handleError(err)
 	}
 	if t.options.LocalReads {
 		t.snapshot, err = t.manager.pipeline.LocalView(ctx)
@@ -259,18 +262,24 @@ func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, 
 	}
 }
 
+// escalateLocks locks the whole table in mode once the transaction has escalationThreshold locks in it.
+func (t *Transaction) escalateLocks(ctx context.Context, state *tableState, mode modeSet, timeout time.Duration) error {
+	if state.rowLockCount+state.gapCount < escalationThreshold || state.modes.covers(mode) {
+		return nil
+	}
+	_, err := t.lockTable(ctx, state.table, mode, timeout)
+	if err == nil {
+		state.modes |= mode
+	} else if !errors.Is(err, ErrLockNotAvailable) {
+		return err
+	}
+	return nil
+}
+
 // lockRow locks a primary key, or a value of a unique index.
 func (t *Transaction) lockRow(ctx context.Context, state *tableState, key []byte, mode modeSet, timeout time.Duration) (grant, error) {
-	if state.rowLockCount >= escalationThreshold && !state.modes.covers(mode) {
-		_, err := t.lockTable(ctx, state.table, mode, timeout)
-		if err == nil {
-			state.modes |= mode
-		} else if !errors.Is(err, ErrLockNotAvailable) {
-			return grant{}, err
-		}
-	}
-	if state.modes.covers(mode) {
-		return grant{}, nil
+	if err := t.escalateLocks(ctx, state, mode, timeout); err != nil || state.modes.covers(mode) {
+		return grant{}, err
 	}
 	granted, err := t.scope.acquire(ctx, key, mode, timeout)
 	if granted.lock != nil && granted.previous == 0 {

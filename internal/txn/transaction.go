@@ -169,7 +169,10 @@ func (t *Transaction) waitForDependency(ctx context.Context) error {
 
 // confirmReads returns once the current reads of the statement may reach the client.
 func (t *Transaction) confirmReads(ctx context.Context) error {
-	if err := t.waitForDependency(ctx); err != nil || !t.statement.hasCurrentRead || t.statement.isConfirmed {
+	if !t.statement.hasCurrentRead {
+		return t.waitForDependency(ctx)
+	}
+	if err := t.waitForPredecessor(ctx); err != nil || t.statement.isConfirmed {
 		return err
 	}
 	err := t.scope.table.epoch.ConfirmLeadership(ctx)
@@ -211,6 +214,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		}
 		return ConvertError(err)
 	}
+	t.scope.ticket = ticket
 	for _, table := range t.tables {
 		if table.hasChanges {
 			table.locks.commitCount.Add(1)

@@ -1,0 +1,51 @@
+package txn
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/commit"
+)
+
+// In InnoDB, a transaction that gets a lock then sees everything that the earlier holders wrote, in any row. Here a
+// lock is released before its holder has committed. So each lock remembers the commits that released it, and a
+// transaction waits for its predecessor, the last of those that conflict with its own locks, before it takes a snapshot
+// and before a locking read returns. A write does not wait: its own commit is ordered after the predecessor.
+
+// releaseHistoryCount is the number of histories that all locks share by the hash of their key. A collision
+// costs only a wait for an unrelated commit.
+const releaseHistoryCount = 1 << 14
+
+// releaseHistory holds, for the bit of each mode, the last commit that released a lock in that mode.
+type releaseHistory [4]*commit.Ticket
+
+func (t *lockTable) getReleaseHistory(key []byte) *releaseHistory {
+	return &t.releaseHistories[xxhash.Sum64(key)%releaseHistoryCount]
+}
+
+func (h *releaseHistory) recordRelease(modes modeSet, ticket *commit.Ticket) {
+	for ; modes != 0; modes &= modes - 1 {
+		last := &h[bits.TrailingZeros8(uint8(modes))]
+		*last = commit.SelectLater(*last, ticket)
+	}
+}
+
+// findPredecessor returns the last commit that released a mode that conflicts with mode, or nil.
+func (h *releaseHistory) findPredecessor(mode modeSet) (predecessor *commit.Ticket) {
+	for conflicts := mode.getConflicts(); conflicts != 0; conflicts &= conflicts - 1 {
+		predecessor = commit.SelectLater(predecessor, h[bits.TrailingZeros8(uint8(conflicts))])
+	}
+	return predecessor
+}
+
+// waitForPredecessor returns once the earlier holders of the transaction's locks, and the writers of the pending rows
+// that it has read, are applied.
+func (t *Transaction) waitForPredecessor(ctx context.Context) error {
+	if t.scope == nil {
+		return nil
+	}
+	t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)
+	return t.waitForDependency(ctx)
+}
