@@ -16,6 +16,24 @@ Raft assumes that a node remembers its votes and acknowledgements. A restored di
 
 **Answers of unverified nodes count.** Otherwise five rebooted machines would wait for each other forever. The price is that two old disks without witnesses vouch for each other. Requiring all four answers in that case would close the gap, but one dead machine would then block every restart after a power failure. The limit is documented.
 
+## The poll of a majority was unsafe, in two ways
+
+The two decisions above about the poll ("one route", "answers of unverified nodes count") were reversed later.
+
+**Two old disks.** `TestOldDisksOfAMinorityElectNobodyWithoutTheOnlyCopy` failed on five and seven nodes. With f = n − quorum, a node must assume that it is stale itself, and that f − 1 of the unverified nodes that answer are too. So it needs `answers − min(unverified, f − 1) ≥ f + 1`. For odd n that has only two solutions: everyone answers, or a majority of verified voters does. A node that answers with an empty disk is known to be one of the f, so it counts as having answered. Four of five rebooted nodes cannot be told from two old disks beside a dead holder of the only copy, so no protocol can let them start.
+
+**One old disk and a paused leader.** I was about to implement that count when I looked at what the silent voter may hold. If it is a paused leader with the old disk's forgotten acknowledgement, it needs one more, and one of the three polled voters can give it *after* it answered the poll. The old disk and the two others then elect a leader without the write. `TestForgottenAcknowledgementCompletesNoQuorumAfterThePoll` lost an acknowledged write that way with the original rule, and the count would not have helped. A forgotten vote works in the same way. Reading from a majority is not enough; the majority must also change, as in Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage".
+
+| Way to change the majority | Verdict |
+|---|---|
+| Crash vectors in every message, as in that paper | Raft's library would have to discard responses that it has counted. |
+| Raise the polled voters' terms | Deposes a healthy leader, and a candidate's term has no bound that the poll can see. |
+| The leader commits an empty entry without the node | Kept. It needs no "verified" flag, since only verified nodes take part in Raft. |
+
+The cost: with an even number of voters, half of them verified no longer suffices. One rebooted and one dead node of four now wait, as one rebooted and one dead node of three always did.
+
+`TestRebootedQuorumWaitsForAFourthNode` required four of five rebooted nodes to start, which is the unsafe state. It became `TestRebootedQuorumWaitsForEveryVoter`.
+
 ## What the seeded fault test found
 
 200 schedules of 15 faults, on five nodes:

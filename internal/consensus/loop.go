@@ -27,6 +27,8 @@ type loopState struct {
 	status raft.BasicStatus
 	// committedIndex is the last entry that is committed and synced.
 	committedIndex uint64
+	// lastAppended is the last entry that this run has appended, synced or not.
+	lastAppended entryID
 	// termStartIndex is the first entry of this node's term, while it leads.
 	termStartIndex     uint64
 	published          readState
@@ -233,6 +235,10 @@ func (r *replica) adoptConfiguration(next *membership.Configuration) {
 // publishState makes Raft's state visible to the other goroutines. It precedes
 // the messages of a Ready, whose entries it is given.
 func (r *replica) publishState(entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		r.lastAppended = entryID{last.GetIndex(), last.GetTerm()}
+	}
 	previous := r.status
 	r.status = r.rawNode.BasicStatus()
 	term, isLeader := r.status.GetTerm(), r.status.RaftState == raft.StateLeader
@@ -247,7 +253,7 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 		time.AfterFunc(outcomeTimeout.scale(r.node.config.ElectionTimeout), func() { r.node.proposals.abandonThrough(previous.GetTerm()) })
 	}
 	if isLeader && r.termStartIndex == 0 {
-		r.termStartIndex, r.termStartTick = entries[len(entries)-1].GetIndex(), r.tickCount
+		r.termStartIndex, r.termStartTick = r.lastAppended.Index, r.tickCount
 		r.progressTick = r.tickCount
 		clear(r.responseTicks)
 		r.node.uploads.beginTerm(term)

@@ -82,6 +82,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node.transport.Handle(controlService, node.serveLink)
 	node.transport.Handle(appendService, node.serveLink)
 	node.transport.Handle(describeService, transport.NewCallHandler(node.describeSelf))
+	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
 	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))
 	node.files.Register(node.transport)

@@ -1,19 +1,32 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/transport"
 	"github.com/transload/transload/internal/poll"
 )
 
 // A node without a witness cannot tell a restart from the return of an old disk,
-// which has forgotten votes and acknowledgements. Each quorum that it was part
-// of contains one of any n - quorum + 1 other voters, so it polls that many. It
-// then never votes in a term that they have reached, follows no earlier leader,
-// and votes only for a log that is as new as theirs until its own is.
+// which has forgotten votes and acknowledgements. It takes no part in Raft until
+// one of two conditions gives it a term and a vote floor:
+//
+//   - Every other voter has answered its poll. While at most a minority of the
+//     disks is old or lost, each earlier quorum contains one that is neither.
+//   - A leader has committed a new entry, the barrier, without it. The quorum that
+//     holds the barrier refuses every earlier leader and candidate.
+//
+// The answers of a mere majority do not suffice. Some may come from other old disks,
+// and a silent voter may hold a forgotten response and complete its quorum later.
+//
+// The node then never votes in a term that was reached, follows no earlier leader,
+// and votes only for a log that is as new as the floor until its own is.
 
-// pollResult summarizes a sufficient set of answers.
+const barrierService = "barrier"
+
+// pollResult summarizes the answers of the other voters.
 type pollResult struct {
 	highestTerm uint64
 	newestEntry entryID
@@ -22,21 +35,30 @@ type pollResult struct {
 	hasLeader bool
 }
 
-// evaluatePoll returns why the answers do not suffice for the member id.
+// evaluatePoll returns an error that says why the answers alone do not suffice for the member id.
 func evaluatePoll(id uint64, configuration *membership.Configuration, result survey) (pollResult, error) {
 	var polled pollResult
 	var reportedLeaderID uint64
-	answerCount, otherVoterCount := 0, 0
+	answerCount, requiredCount, silentCount := 0, 0, 0
+	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
+	includesLearners := result.hasPendingChange(configuration.ClusterID)
 	for _, member := range configuration.ListPeers(id) {
-		if member.Learner {
+		if member.Learner && !includesLearners {
 			continue
 		}
-		otherVoterCount++
-		described := result.descriptions[member.PeerAddress]
+		if !member.Learner {
+			requiredCount++
+		}
+		described, hasAnswered := result.descriptions[member.PeerAddress]
+		if !hasAnswered {
+			silentCount++
+		}
 		if described.Member.ID != member.ID || described.Role == RoleJoining {
-			continue
+			continue // If it has answered, its disk is one of the lost minority.
 		}
-		answerCount++
+		if !member.Learner {
+			answerCount++
+		}
 		if described.Term > polled.highestTerm {
 			polled.highestTerm, reportedLeaderID = described.Term, 0
 		}
@@ -47,13 +69,15 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result sur
 			polled.newestEntry = described.LastEntry
 		}
 	}
-	if requiredCount := min(otherVoterCount, configuration.VoterCount()-configuration.Quorum()+1); answerCount < requiredCount {
-		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, answerCount)
-	}
-	// A live leader may be counting this member's earlier acknowledgements.
 	polled.leader, polled.hasLeader = result.findLeader(configuration.ClusterID)
 	polled.hasLeader = polled.hasLeader && polled.leader.Term == polled.highestTerm
-	if reportedLeaderID != 0 && !polled.hasLeader {
+	requiredCount = min(requiredCount, configuration.VoterCount()-configuration.Quorum()+1)
+	switch {
+	case silentCount > 0:
+		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", silentCount)
+	case answerCount < requiredCount:
+		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, answerCount)
+	case reportedLeaderID != 0 && !polled.hasLeader:
 		return polled, fmt.Errorf("the leader of term %d to answer or be replaced", polled.highestTerm)
 	}
 	return polled, nil
@@ -73,6 +97,11 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		}
 		n.publishIdentity()
 		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, result)
+		if err != nil && polled.hasLeader {
+			if barrier, barrierErr := n.requestBarrier(polled.leader); barrierErr == nil {
+				polled.newestEntry, err = barrier, nil
+			}
+		}
 		if err == nil {
 			return n.acceptPoll(polled)
 		}
@@ -81,6 +110,26 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			return nil, err
 		}
 	}
+}
+
+func (n *Node) requestBarrier(leader description) (entryID, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout.scale(n.config.ElectionTimeout))
+	defer cancel()
+	return transport.Call[entryID](ctx, n.dialService, leader.Member.PeerAddress, barrierService, leader.Term)
+}
+
+// commitBarrier commits an empty entry in term. No earlier acknowledgement of the caller covers it.
+func (n *Node) commitBarrier(ctx context.Context, term uint64) (entryID, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout.scale(n.config.ElectionTimeout))
+	defer cancel()
+	proposal, err := n.Propose(ctx, term, nil, nil)
+	if err == nil {
+		err = proposal.Wait(ctx)
+	}
+	if err != nil {
+		return entryID{}, err
+	}
+	return entryID{Index: proposal.index, Term: term}, nil
 }
 
 func (n *Node) acceptPoll(polled pollResult) (*entryID, error) {

@@ -17,17 +17,20 @@ func TestRestartedQuorumNeedsNoFourthNode(t *testing.T) {
 	cluster.requireConverged(cluster.nodes[:3]...)
 }
 
-func TestRebootedQuorumWaitsForAFourthNode(t *testing.T) {
+func TestRebootedQuorumWaitsForEveryVoter(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	for _, node := range cluster.nodes {
 		node.cutPower(nil)
 	}
 	cluster.startNodes(cluster.nodes[:3]...)
-	cluster.nodes[0].waitForReason("3 other voters to answer (2 did)")
+	cluster.nodes[0].waitForReason("every other voter to answer (2 did not)")
 	require.Contains(t, cluster.nodes[0].node().Status().WaitingFor, "--trust-disk")
 	require.ErrorIs(t, cluster.nodes[0].node().ConfirmCaughtUp(cluster.ctx), ErrNoQuorum)
 	cluster.startNodes(cluster.nodes[3])
-	cluster.requireConverged(cluster.nodes[:4]...)
+	cluster.nodes[0].waitForReason("every other voter to answer (1 did not)")
+	cluster.requireNoLeader()
+	cluster.startNodes(cluster.nodes[4])
+	cluster.requireConverged(cluster.nodes...)
 }
 
 func TestRebootDuringTheLossOfTwoDisksNeedsTheOverride(t *testing.T) {
@@ -61,10 +64,7 @@ func loseAcknowledgedWrites(cluster *testCluster) (holder, forgetful, uninformed
 
 func requireOldDiskElectsNobody(cluster *testCluster, holder, forgetful, uninformed *testNode) {
 	cluster.startNodes(forgetful, uninformed)
-	cluster.requireStable("no leader is elected", func() bool {
-		leader, _, _ := findLeader(cluster.nodes)
-		return leader == nil
-	})
+	cluster.requireNoLeader()
 	require.Contains(cluster.t, forgetful.node().Status().WaitingFor, "old copy")
 	cluster.startNodes(holder)
 	cluster.requireConverged(cluster.nodes...)

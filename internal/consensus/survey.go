@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,8 @@ type description struct {
 	// Acknowledged is, from a leader, the last entry that the asker acknowledged.
 	// Its term is zero if the leader has compacted it.
 	Acknowledged entryID `json:"acknowledged"`
+	// HasPendingChange is true if the log holds a newer configuration than Configuration.
+	HasPendingChange bool `json:"has_pending_change"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
@@ -38,6 +41,8 @@ func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, e
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
 			described.Acknowledged.Index = running.rawNode.Status().Progress[askerID].Match
+			// A leader sends entries before it has synced them, and their acknowledgements may be in transit.
+			described.LastEntry = running.lastAppended
 		})
 		if err != nil {
 			return described, err
@@ -46,7 +51,12 @@ func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, e
 	}
 	described.Member.ID, described.Configuration, described.Role, described.LeaderID = current.id, current.configuration, current.role, current.leaderID
 	described.Term = max(current.term, n.log.State().Term)
-	return described, nil
+	if current.configuration == nil {
+		return described, nil
+	}
+	newest, err := findNewestConfiguration(current.configuration, nil, n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64))
+	described.HasPendingChange = newest != current.configuration
+	return described, err
 }
 
 // survey is the result of asking every known peer to describe itself.
@@ -127,6 +137,15 @@ func (s survey) findNewestConfiguration(current *membership.Configuration) *memb
 		}
 	}
 	return current
+}
+
+func (s survey) hasPendingChange(clusterID string) bool {
+	for _, described := range s.descriptions {
+		if described.HasPendingChange && described.Configuration.ClusterID == clusterID {
+			return true
+		}
+	}
+	return false
 }
 
 // findLeader returns the answering leader of the cluster with the highest term.
