@@ -34,6 +34,19 @@ The cost: with an even number of voters, half of them verified no longer suffice
 
 `TestRebootedQuorumWaitsForAFourthNode` required four of five rebooted nodes to start, which is the unsafe state. It became `TestRebootedQuorumWaitsForEveryVoter`.
 
+## Time to the first commit after a power loss
+
+On separate machines, commits had paused for 7.6 s after a power loss of all five nodes. Locally (five processes killed under sysbench, witnesses deleted, files evicted from the page cache, 200 MB of rows) the pause was 2.8 s:
+
+| Part | Time |
+|---|---|
+| Start and open, mostly reading the last two log segments cold, 64 MiB | 0.5 to 0.9 s |
+| Poll | Under 0.1 s after the last node; there is no backoff |
+| Election timeout | 0.65 s, overlapped by the replay |
+| Replay of the entries that the state machine had not flushed | 1.9 s; it grows with the memtable |
+
+The replay began only after the poll, so the pause was the slowest node's start plus a replay. Each node now replays while it polls, and any node that is ready can lead. The 7.5 s that one of the separate machines took to open its directory did not recur locally. Flushing more often would shorten the replay and cost compaction work all the time, so it was not done. Skipping the scan of the spare segment would save 32 MiB of reads and would miss a damaged first batch, so that stays too.
+
 ## What the seeded fault test found
 
 200 schedules of 15 faults, on five nodes:

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,10 +19,8 @@ const maximumApplySize = 8 << 20
 
 // applyEntries feeds the committed log to the state machine.
 func (r *replica) applyEntries() error {
-	node := r.node
-	_, appliedTerm, _ := node.machine.Applied()
 	for r.ctx.Err() == nil {
-		appliedIndex, target := node.appliedIndex.Load(), r.applyTarget.Load()
+		appliedIndex, target := r.node.appliedIndex.Load(), r.applyTarget.Load()
 		if appliedIndex >= target {
 			select {
 			case <-r.wakeApplier:
@@ -28,35 +28,63 @@ func (r *replica) applyEntries() error {
 			}
 			continue
 		}
-		stored, err := node.log.ReadEntries(appliedIndex+1, target+1, maximumApplySize)
-		if errors.Is(err, raft.ErrCompacted) {
+		switch missingFiles, err := r.node.applyNextEntries(target); {
+		case errors.Is(err, raft.ErrCompacted):
 			return r.waitForReplacementState(appliedIndex)
-		}
-		if err != nil {
+		case err != nil:
 			return err
-		}
-		entries, missingFiles, err := convertEntries(stored, node.files, node.containsFile)
-		if err != nil {
-			return err
-		}
-		if len(entries) == 0 {
+		case len(missingFiles) > 0:
 			r.downloadFiles(appliedIndex+1, missingFiles)
-			continue
-		}
-		last := entries[len(entries)-1]
-		if err := node.machine.Apply(entries); err != nil {
-			return fmt.Errorf("apply entries %d to %d: %w", appliedIndex+1, last.Index, err)
-		}
-		node.appliedIndex.Store(last.Index)
-		r.fileFailure.Store(nil)
-		node.proposals.resolveApplied(entries)
-		node.reads.releaseApplied()
-		if last.Term != appliedTerm {
-			appliedTerm = last.Term
-			node.views.update(func(next *view) { next.appliedTerm = appliedTerm })
+		default:
+			r.fileFailure.Store(nil)
 		}
 	}
 	return nil
+}
+
+// startReplay applies the entries that the log marks as committed, while no replica runs. Even an
+// old disk holds a valid prefix, so the replay after a reboot need not wait for the other voters.
+// Whatever needs a peer is left to the next replica.
+func (n *Node) startReplay() (stop func()) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for target := n.log.State().Commit; ctx.Err() == nil && n.appliedIndex.Load() < target; {
+			if missingFiles, err := n.applyNextEntries(target); len(missingFiles) > 0 || errors.Is(err, raft.ErrCompacted) {
+				return
+			} else if err != nil {
+				n.cancel(err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// applyNextEntries applies one batch of the entries through target, or returns the files that the first one lacks.
+func (n *Node) applyNextEntries(target uint64) (missingFiles []command.FileReference, err error) {
+	firstIndex := n.appliedIndex.Load() + 1
+	stored, err := n.log.ReadEntries(firstIndex, target+1, maximumApplySize)
+	if err != nil {
+		return nil, err
+	}
+	entries, missingFiles, err := convertEntries(stored, n.files, n.containsFile)
+	if err != nil || len(entries) == 0 {
+		return missingFiles, err
+	}
+	last := entries[len(entries)-1]
+	if err := n.machine.Apply(entries); err != nil {
+		return nil, fmt.Errorf("apply entries %d to %d: %w", firstIndex, last.Index, err)
+	}
+	n.appliedIndex.Store(last.Index)
+	n.proposals.resolveApplied(entries)
+	n.reads.releaseApplied()
+	if last.Term != n.views.load().appliedTerm {
+		n.views.update(func(next *view) { next.appliedTerm = last.Term })
+	}
+	return nil, nil
 }
 
 // waitForReplacementState handles a state machine that is older than the log's

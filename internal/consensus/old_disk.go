@@ -86,6 +86,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result sur
 // verifyDisk polls until it succeeds, and returns the floor for this node's
 // votes, or nil if its own log has reached that.
 func (n *Node) verifyDisk() (*entryID, error) {
+	defer n.startReplay()()
 	for {
 		result := n.surveyPeers(n.ctx, n.identity.ID, n.identity.Configuration)
 		if err := result.checkNotForeign(n.identity.Configuration); err != nil {

@@ -200,3 +200,19 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestRebootedNodeReplaysItsLogWhileItWaits(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	cluster.writeValues(5, 0)
+	cluster.requireConverged(cluster.nodes...)
+	rebooted := cluster.nodes[0]
+	commitIndex := rebooted.node().log.State().Commit
+	require.Less(t, rebooted.node().list.DurableIndex(), commitIndex)
+	for _, node := range cluster.nodes {
+		node.cutPower(nil)
+	}
+	cluster.startNodes(rebooted)
+	cluster.waitUntil("the log is replayed", func() bool { return rebooted.node().Status().AppliedIndex >= commitIndex })
+	require.Equal(t, RoleRecovering, rebooted.node().Status().Role)
+	require.ErrorIs(t, rebooted.node().ConfirmCaughtUp(cluster.ctx), ErrNoQuorum)
+}
