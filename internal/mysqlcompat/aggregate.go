@@ -2,6 +2,7 @@ package mysqlcompat
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -163,8 +164,13 @@ func (a *Aggregate) NewBuffer(*sql.Context) (sql.AggregationBuffer, error) {
 // evaluateArguments appends the arguments for row to dst. It reports false if the aggregate skips the row.
 func (a *Aggregate) evaluateArguments(ctx *sql.Context, dst []sqlvalue.Value, row sql.Row) (_ []sqlvalue.Value, isCounted bool, err error) {
 	isCounted = true
+	var memory reservation
+	defer memory.release(ctx)
 	for _, argument := range a.getArguments() {
 		datum, err := argument.Eval(ctx, row)
+		if err == nil {
+			err = memory.holdValue(ctx, datum)
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -181,6 +187,8 @@ type aggregateBuffer struct {
 	seenKeys    map[string]struct{}
 	// deferred holds the rows of a GROUP_CONCAT that sorts them. With DISTINCT alone, MySQL sorts by value.
 	deferred []sortEntry
+	// overflow holds the arguments of a DISTINCT aggregate that seenKeys has no memory for.
+	overflow *externalSort
 	memory   reservation
 }
 
@@ -200,6 +208,9 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 		} else if b.seenKeys == nil {
 			b.seenKeys = map[string]struct{}{}
 		}
+		if isSpilled, err := b.reserveKey(ctx, key); isSpilled || err != nil {
+			return err
+		}
 		b.seenKeys[string(key)] = struct{}{}
 	}
 	if len(b.descending) > 0 {
@@ -209,30 +220,71 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 			return err
 		}
 	}
-	var retained sql.Row
-	for i := 0; b.function.RetainsValues && i < len(b.arguments); i++ {
-		retained = append(retained, b.arguments[i].Datum)
-	}
-	if retained != nil && key != nil {
-		b.deferred = append(b.deferred, sortEntry{key: key, row: retained})
-	} else if b.accumulator.Add(&state.Context, b.arguments); state.HasFailed() || retained == nil && key == nil {
+	if !b.function.RetainsValues {
+		b.accumulator.Add(&state.Context, b.arguments)
 		return state.Err()
 	}
-	return b.memory.grow(ctx, len(key)+EstimateRowSize(retained))
+	entry := sortEntry{key: key, row: b.listArgumentData()}
+	if key != nil {
+		b.deferred = append(b.deferred, entry)
+		// The accumulator copies the values again.
+		return b.memory.grow(ctx, entry.estimateSize()+EstimateRowSize(entry.row))
+	}
+	b.accumulator.Add(&state.Context, b.arguments)
+	// An accumulator grows by doubling, and copies its content into the result.
+	size := 2 * EstimateRowSize(entry.row)
+	if sized, isSized := b.accumulator.(Sizer); isSized {
+		size = sized.Size() - b.memory.byteCount
+	}
+	return cmp.Or(state.Err(), b.memory.grow(ctx, size))
+}
+
+func (b *aggregateBuffer) listArgumentData() sql.Row {
+	data := make(sql.Row, len(b.arguments))
+	for i := range data {
+		data[i] = b.arguments[i].Datum
+	}
+	return data
+}
+
+// reserveKey charges a new key of seenKeys, or else writes the current arguments to disk.
+func (b *aggregateBuffer) reserveKey(ctx *sql.Context, key []byte) (isSpilled bool, err error) {
+	if b.function.RetainsValues {
+		return false, b.memory.grow(ctx, len(key)+EntryOverhead)
+	}
+	if b.overflow == nil {
+		if isSpilled, err = b.memory.growOrSpill(ctx, len(key)+EntryOverhead); !isSpilled {
+			return false, err
+		}
+		if b.overflow, err = newExternalSort(ctx); err != nil {
+			return false, err
+		}
+	}
+	return true, b.overflow.add(ctx, key, b.listArgumentData())
+}
+
+func (b *aggregateBuffer) accumulate(state *State, data sql.Row) {
+	for i, datum := range data {
+		b.arguments[i].Datum = datum
+	}
+	b.accumulator.Add(&state.Context, b.arguments)
 }
 
 func (b *aggregateBuffer) Eval(ctx *sql.Context) (any, error) {
 	state := GetState(ctx)
 	slices.SortStableFunc(b.deferred, func(a, b sortEntry) int { return bytes.Compare(a.key, b.key) })
 	for _, entry := range b.deferred {
-		for i, datum := range entry.row {
-			b.arguments[i].Datum = datum
-		}
-		b.accumulator.Add(&state.Context, b.arguments)
+		b.accumulate(state, entry.row)
+	}
+	if b.overflow != nil {
+		state.FailWith(visitFirstRows(ctx, b.overflow, func(data sql.Row) error { b.accumulate(state, data); return nil }))
 	}
 	b.deferred = nil
 	result := b.accumulator.GetResult(&state.Context)
 	return result, state.Err()
 }
 
-func (b *aggregateBuffer) Dispose(ctx *sql.Context) { b.memory.release(ctx) }
+func (b *aggregateBuffer) Dispose(ctx *sql.Context) {
+	b.memory.release(ctx)
+	_ = b.overflow.close(ctx) // The node removes leftover files when it starts.
+}

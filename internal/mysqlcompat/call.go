@@ -181,16 +181,24 @@ func hasPlaceholder(children []sql.Expression) bool {
 	})
 }
 
+// operandExpansion covers an operand and what a function derives from it, such as its text in another character set.
+const operandExpansion = 4
+
 // callFrame is the memory of one running call. A session keeps one for each level of nesting.
 type callFrame struct {
 	builtin.Call
 	ctx  *sql.Context
 	call *call
 	row  sql.Row
+	// memory covers the large operands.
+	memory reservation
 }
 
 func (f *callFrame) EvaluateOperand(index int) sqlvalue.Datum {
 	datum, err := f.call.operands[index].Eval(f.ctx, f.row)
+	if size := estimateContentSize(datum); size >= minChargedValueSize && err == nil {
+		err = f.memory.grow(f.ctx, operandExpansion*size)
+	}
 	if err != nil {
 		f.FailWith(err)
 		return nil
@@ -210,6 +218,7 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	frame.ctx, frame.call, frame.row = ctx, c, row
 	datum := frame.Evaluate(&state.Environment, c.function, frame)
+	frame.memory.release(ctx)
 	frame.ctx, frame.call, frame.row = nil, nil, nil
 	state.idleFrames = append(state.idleFrames, frame)
 	return datum, state.Err()

@@ -174,6 +174,10 @@ func (e *keyEncoder) appendKey(ctx *sql.Context, dst []byte, row sql.Row) ([]byt
 			return nil, err
 		}
 		start := len(dst)
+		// The weights of a character take up to 6 bytes, and dst grows by copying.
+		if size := start + 6*estimateContentSize(datum); size > memoryGrantSize && !state.FitsMemory(2*size) {
+			return nil, state.Err()
+		}
 		dst = state.AppendKey(dst, sqlvalue.Value{Type: e.types[i], Datum: normalizeDatum(datum)})
 		for offset := start; len(e.descending) > 0 && e.descending[i] && offset < len(dst); offset++ {
 			dst[offset] = ^dst[offset]

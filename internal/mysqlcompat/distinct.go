@@ -1,8 +1,11 @@
 package mysqlcompat
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -43,104 +46,97 @@ func (e *rowKeyEncoder) encode(ctx *sql.Context, row sql.Row) (key []byte, err e
 	return e.key, err
 }
 
-// countingIterator returns the rows of child that accept allows, given a counter for each distinct row.
-type countingIterator struct {
-	child   sql.RowIter
-	encoder *rowKeyEncoder
-	counts  map[string]int
-	// accept returns whether to emit a row, and its new count.
-	accept func(count int) (bool, int)
-	memory reservation
+// distinctIterator returns the first of equal rows, in their input order. Once the memory for keys is exhausted, the rows with
+// unknown keys are sorted on disk: by key to find the first ones, and then by their position.
+type distinctIterator struct {
+	child    sql.RowIter
+	encoder  *rowKeyEncoder
+	seenKeys map[string]struct{}
+	memory   reservation
+	// mustStream forbids reading ahead, because the input depends on the output.
+	mustStream        bool
+	byKey, byPosition *externalSort
 }
 
-func newDistinctIterator(child sql.RowIter, encoder *rowKeyEncoder) sql.RowIter {
-	return &countingIterator{child: child, encoder: encoder, counts: map[string]int{}, accept: func(count int) (bool, int) { return count == 0, 1 }}
+func newDistinctIterator(child sql.RowIter, encoder *rowKeyEncoder) *distinctIterator {
+	return &distinctIterator{child: child, encoder: encoder, seenKeys: map[string]struct{}{}}
 }
 
-func (c *countingIterator) Next(ctx *sql.Context) (sql.Row, error) {
-	for {
-		row, err := c.child.Next(ctx)
+func (d *distinctIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	for d.byPosition == nil {
+		key, row, err := d.readUnseen(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if isAccepted, err := c.count(ctx, row, c.accept); isAccepted || err != nil {
+		mustSpill := false
+		if d.mustStream {
+			err = d.memory.grow(ctx, len(key)+EntryOverhead)
+		} else {
+			mustSpill, err = d.memory.growOrSpill(ctx, len(key)+EntryOverhead)
+		}
+		if !mustSpill {
+			d.seenKeys[string(key)] = struct{}{}
 			return row, err
 		}
-	}
-}
-
-func (c *countingIterator) count(ctx *sql.Context, row sql.Row, accept func(count int) (bool, int)) (bool, error) {
-	key, err := c.encoder.encode(ctx, row)
-	if err != nil {
-		return false, err
-	}
-	count, exists := c.counts[string(key)]
-	isAccepted, newCount := accept(count)
-	if newCount != count {
-		if c.counts[string(key)] = newCount; !exists {
-			err = c.memory.grow(ctx, len(key)+EntryOverhead)
-		}
-	}
-	return isAccepted, err
-}
-
-func (c *countingIterator) Close(ctx *sql.Context) error {
-	c.memory.release(ctx)
-	return c.child.Close(ctx)
-}
-
-// buildSetOperation also corrects the order of steps: the stock executor skips OFFSET rows before it sorts.
-func buildSetOperation(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetOp, outer sql.Row) (sql.RowIter, error) {
-	encoder := newRowKeyEncoder(ctx, node)
-	return wrapChild(ctx, builder, node.Left(), outer, func(iterator sql.RowIter) (_ sql.RowIter, err error) {
-		if node.SetOpType == plan.UnionType {
-			iterator = &unionIterator{current: iterator, builder: builder, next: node.Right(), outer: outer}
-		}
-		if node.Distinct {
-			iterator = newDistinctIterator(iterator, encoder)
-		}
-		if node.SetOpType != plan.UnionType {
-			filter := &countingIterator{child: iterator, encoder: encoder, counts: map[string]int{}, accept: func(count int) (bool, int) {
-				return count > 0 == (node.SetOpType == plan.IntersectType), max(count-1, 0)
-			}}
-			iterator, err = filter, VisitNode(ctx, builder, node.Right(), outer, func(row sql.Row) error {
-				_, err := filter.count(ctx, row, func(count int) (bool, int) { return false, count + 1 })
-				return err
-			})
-		}
-		if len(node.SortConditions) > 0 && err == nil {
-			iterator, err = newSortIterator(ctx, iterator, node.SortConditions, nil)
-		}
-		if err != nil {
+		if err := d.spill(ctx, key, row); err != nil {
 			return nil, err
 		}
-		return newWindowedIterator(ctx, iterator, node.Offset, node.Limit)
+	}
+	_, row, err := d.byPosition.readNext(ctx)
+	return row, err
+}
+
+func (d *distinctIterator) readUnseen(ctx *sql.Context) (key []byte, row sql.Row, err error) {
+	for isSeen := true; isSeen; _, isSeen = d.seenKeys[string(key)] {
+		if row, err = d.child.Next(ctx); err == nil {
+			key, err = d.encoder.encode(ctx, row)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return key, row, nil
+}
+
+// spill consumes the rest of the input, which starts with row, and fills byPosition.
+func (d *distinctIterator) spill(ctx *sql.Context, key []byte, row sql.Row) (err error) {
+	d.byKey, err = newExternalSort(ctx)
+	for position := uint64(0); err == nil; position++ {
+		if err = d.byKey.add(ctx, key, append(slices.Clip(row), position)); err == nil {
+			key, row, err = d.readUnseen(ctx)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	d.seenKeys = nil
+	d.memory.release(ctx)
+	if d.byPosition, err = newExternalSort(ctx); err != nil {
+		return err
+	}
+	return visitFirstRows(ctx, d.byKey, func(row sql.Row) error {
+		return d.byPosition.add(ctx, binary.BigEndian.AppendUint64(nil, row[len(row)-1].(uint64)), row[:len(row)-1])
 	})
 }
 
-type unionIterator struct {
-	current sql.RowIter
-	builder sql.NodeExecBuilder
-	// next is nil once current is its iterator.
-	next  sql.Node
-	outer sql.Row
+// visitFirstRows calls visit with the first row of each key of input.
+func visitFirstRows(ctx *sql.Context, input keyedRows, visit func(row sql.Row) error) error {
+	var previousKey []byte
+	for isFirst := true; ; isFirst = false {
+		key, row, err := input.readNext(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil && (isFirst || !bytes.Equal(key, previousKey)) {
+			previousKey, err = append(previousKey[:0], key...), visit(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
-func (u *unionIterator) Next(ctx *sql.Context) (sql.Row, error) {
-	row, err := u.current.Next(ctx)
-	if u.next == nil || !errors.Is(err, io.EOF) {
-		return row, err
-	}
-	next, err := u.builder.Build(ctx, u.next, u.outer)
-	if err != nil {
-		return nil, err
-	}
-	previous := u.current
-	u.current, u.next = next, nil
-	if err := previous.Close(ctx); err != nil {
-		return nil, err
-	}
-	return u.current.Next(ctx)
+func (d *distinctIterator) Close(ctx *sql.Context) error {
+	d.memory.release(ctx)
+	return errors.Join(d.byKey.close(ctx), d.byPosition.close(ctx), d.child.Close(ctx))
 }
-
-func (u *unionIterator) Close(ctx *sql.Context) error { return u.current.Close(ctx) }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
@@ -46,10 +47,10 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		})
 	case *plan.HashLookup:
 		return buildHashLookup(ctx, builder, node, outer)
-	case *buffered:
-		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
-			return &accountingIterator{child: child}, nil
-		})
+	case *plan.CachedResults:
+		return buildCachedRows(ctx, builder, node, outer)
+	case *subqueryRoot:
+		return node.build(ctx, outer)
 	}
 	return nil, nil
 }
@@ -100,70 +101,35 @@ func VisitNode(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, out
 type projectIterator struct {
 	sql.RowIter
 	projections []sql.Expression
+	// memory covers the large values of the last row.
+	memory reservation
 }
 
 func (p *projectIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	p.memory.release(ctx)
 	input, err := p.RowIter.Next(ctx)
 	if err != nil {
 		return nil, err
 	}
 	output := make(sql.Row, len(p.projections))
 	for i, projection := range p.projections {
-		if output[i], err = projection.Eval(ctx, input); err != nil {
+		if output[i], err = projection.Eval(ctx, input); err == nil && !isColumn(projection) {
+			err = p.memory.holdValue(ctx, output[i])
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return output, nil
 }
 
-// buildHashLookup builds the whole table at the first probe. The join checks its condition on each row returned.
-func buildHashLookup(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.HashLookup, probe sql.Row) (sql.RowIter, error) {
-	if node.Lookup == nil {
-		buckets := map[any][]sql.Row{}
-		err := VisitNode(ctx, builder, node.Child, probe, func(row sql.Row) error {
-			key, err := node.RightEntryKey.Eval(ctx, row)
-			buckets[key] = append(buckets[key], row)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		node.Lookup = &buckets
-	}
-	key, err := node.LeftProbeKey.Eval(ctx, probe)
-	return sql.RowsToRowIter((*node.Lookup)[key]...), err
+func (p *projectIterator) Close(ctx *sql.Context) error {
+	p.memory.release(ctx)
+	return p.RowIter.Close(ctx)
 }
 
-// buffered marks rows that the parent keeps in memory.
-type buffered struct{ plan.UnaryNode }
-
-func newBuffered(child sql.Node) sql.Node { return &buffered{plan.UnaryNode{Child: child}} }
-
-func (b *buffered) String() string   { return b.Child.String() }
-func (b *buffered) IsReadOnly() bool { return b.Child.IsReadOnly() }
-
-func (b *buffered) WithChildren(_ *sql.Context, children ...sql.Node) (sql.Node, error) {
-	return newBuffered(children[0]), nil
-}
-
-func (b *buffered) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return sql.GetCoercibility(ctx, b.Child)
-}
-
-type accountingIterator struct {
-	child  sql.RowIter
-	memory reservation
-}
-
-func (a *accountingIterator) Next(ctx *sql.Context) (sql.Row, error) {
-	row, err := a.child.Next(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return row, a.memory.grow(ctx, EstimateRowSize(row))
-}
-
-func (a *accountingIterator) Close(ctx *sql.Context) error {
-	a.memory.release(ctx)
-	return a.child.Close(ctx)
+// isColumn reports whether e only passes on a value of its input row, which needs no further memory.
+func isColumn(e sql.Expression) bool {
+	_, isField := unwrapAlias(e).(*expression.GetField)
+	return isField
 }

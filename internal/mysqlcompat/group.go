@@ -1,6 +1,8 @@
 package mysqlcompat
 
 import (
+	"bytes"
+	"errors"
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -8,7 +10,7 @@ import (
 )
 
 // aggregateBufferSize approximates the memory of one aggregate of one group.
-const aggregateBufferSize = 96
+const aggregateBufferSize = 192
 
 // group is one output row. Aggregates have a buffer; the other columns keep the values of the group's first row.
 type group struct {
@@ -16,36 +18,83 @@ type group struct {
 	buffers []sql.AggregationBuffer
 }
 
-// groupIterator aggregates by hash and returns the groups in the order in which they first appeared.
+// newGroup accepts a nil row for the one group of an empty input.
+func newGroup(ctx *sql.Context, columns []sql.Expression, row sql.Row) (_ *group, err error) {
+	created := &group{row: make(sql.Row, len(columns)), buffers: make([]sql.AggregationBuffer, len(columns))}
+	for i, column := range columns {
+		if aggregate, ok := column.(sql.Aggregation); ok {
+			created.buffers[i], err = aggregate.NewBuffer(ctx)
+		} else if row != nil {
+			created.row[i], err = column.Eval(ctx, row)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return created, nil
+}
+
+func (g *group) addRow(ctx *sql.Context, row sql.Row) error {
+	for _, buffer := range g.buffers {
+		if buffer != nil {
+			if err := buffer.Update(ctx, row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *group) finish(ctx *sql.Context) (_ sql.Row, err error) {
+	for i, buffer := range g.buffers {
+		if buffer != nil {
+			if g.row[i], err = buffer.Eval(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	g.dispose(ctx)
+	return g.row, nil
+}
+
+// dispose accepts a nil receiver.
+func (g *group) dispose(ctx *sql.Context) {
+	for i := 0; g != nil && i < len(g.buffers); i++ {
+		if g.buffers[i] != nil {
+			g.buffers[i].Dispose(ctx)
+		}
+	}
+}
+
+// groupIterator aggregates by hash and returns the groups in the order in which they first appeared. Once the memory is
+// exhausted, the rows of further groups are sorted on disk, and those groups come last.
 type groupIterator struct {
 	child     sql.RowIter
 	node      *plan.GroupBy
 	groups    []*group
 	isGrouped bool
 	memory    reservation
+	overflow  *externalSort
+	remainder sortedGroups
 }
 
-func (g *groupIterator) Next(ctx *sql.Context) (_ sql.Row, err error) {
+func (g *groupIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	if !g.isGrouped {
 		g.isGrouped = true
 		if err := g.collect(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if len(g.groups) == 0 {
-		return nil, io.EOF
+	switch {
+	case len(g.groups) > 0:
+		current := g.groups[0]
+		g.groups[0], g.groups = nil, g.groups[1:]
+		return current.finish(ctx)
+	case g.overflow != nil:
+		g.memory.release(ctx)
+		return g.remainder.readGroup(ctx, g.overflow, g.node.SelectDeps)
 	}
-	current := g.groups[0]
-	g.groups = g.groups[1:]
-	for i, buffer := range current.buffers {
-		if buffer != nil {
-			if current.row[i], err = buffer.Eval(ctx); err != nil {
-				return nil, err
-			}
-			buffer.Dispose(ctx)
-		}
-	}
-	return current.row, nil
+	return nil, io.EOF
 }
 
 func (g *groupIterator) collect(ctx *sql.Context) error {
@@ -57,47 +106,82 @@ func (g *groupIterator) collect(ctx *sql.Context) error {
 		if key, err = encoder.appendKey(ctx, key[:0], row); err != nil {
 			return err
 		}
-		if current == nil || string(key) != string(previousKey) {
+		if current == nil || !bytes.Equal(key, previousKey) {
 			if current = groupsByKey[string(key)]; current == nil {
-				if current, err = g.addGroup(ctx, row, len(key)); err != nil {
+				if current, err = g.addGroup(ctx, key, row); current == nil {
 					return err
 				}
 				groupsByKey[string(key)] = current
 			}
 			key, previousKey = previousKey, key
 		}
-		for _, buffer := range current.buffers {
-			if buffer != nil && err == nil {
-				err = buffer.Update(ctx, row)
-			}
-		}
-		return err
+		return current.addRow(ctx, row)
 	})
-	if err == nil && current == nil && len(g.node.GroupByExprs) == 0 {
-		_, err = g.addGroup(ctx, nil, 0)
+	if err == nil && len(g.node.GroupByExprs) == 0 && len(g.groups) == 0 && g.overflow == nil {
+		current, err = newGroup(ctx, g.node.SelectDeps, nil)
+		g.groups = append(g.groups, current)
 	}
 	return err
 }
 
-// addGroup accepts a nil row for the one group of an empty input.
-func (g *groupIterator) addGroup(ctx *sql.Context, row sql.Row, keySize int) (_ *group, err error) {
-	columnCount := len(g.node.SelectDeps)
-	added := &group{row: make(sql.Row, columnCount), buffers: make([]sql.AggregationBuffer, columnCount)}
-	for i, column := range g.node.SelectDeps {
-		if aggregate, ok := column.(sql.Aggregation); ok {
-			added.buffers[i], err = aggregate.NewBuffer(ctx)
-		} else if row != nil {
-			added.row[i], err = column.Eval(ctx, row)
+// addGroup returns no group if row has gone to disk.
+func (g *groupIterator) addGroup(ctx *sql.Context, key []byte, row sql.Row) (*group, error) {
+	if g.overflow == nil {
+		added, err := newGroup(ctx, g.node.SelectDeps, row)
+		if err != nil {
+			return nil, err
+		}
+		mustSpill, err := g.memory.growOrSpill(ctx, len(key)+EntryOverhead+EstimateRowSize(added.row)+aggregateBufferSize*len(added.row))
+		if mustSpill {
+			g.overflow, err = newExternalSort(ctx)
 		}
 		if err != nil {
 			return nil, err
 		}
+		if !mustSpill {
+			g.groups = append(g.groups, added)
+			return added, nil
+		}
 	}
-	g.groups = append(g.groups, added)
-	return added, g.memory.grow(ctx, keySize+EstimateRowSize(added.row)+aggregateBufferSize*columnCount)
+	return nil, g.overflow.add(ctx, key, row)
 }
 
 func (g *groupIterator) Close(ctx *sql.Context) error {
+	for _, remaining := range g.groups {
+		remaining.dispose(ctx)
+	}
+	g.remainder.current.dispose(ctx)
 	g.memory.release(ctx)
-	return g.child.Close(ctx)
+	return errors.Join(g.overflow.close(ctx), g.child.Close(ctx))
+}
+
+// sortedGroups aggregates rows whose equal keys are adjacent, one group at a time.
+type sortedGroups struct {
+	current *group
+	key     []byte
+	isDone  bool
+}
+
+func (s *sortedGroups) readGroup(ctx *sql.Context, input keyedRows, columns []sql.Expression) (sql.Row, error) {
+	for !s.isDone {
+		key, row, err := input.readNext(ctx)
+		var completed *group
+		switch {
+		case err == io.EOF: //nolint:errorlint // keyedRows returns io.EOF itself.
+			completed, s.current, s.isDone, err = s.current, nil, true, nil
+		case err == nil && (s.current == nil || !bytes.Equal(key, s.key)):
+			completed, s.key = s.current, append(s.key[:0], key...)
+			s.current, err = newGroup(ctx, columns, row)
+		}
+		if err == nil && !s.isDone {
+			err = s.current.addRow(ctx, row)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if completed != nil {
+			return completed.finish(ctx)
+		}
+	}
+	return nil, io.EOF
 }

@@ -2,6 +2,7 @@ package mysqlcompat
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -19,20 +20,25 @@ type valueSet struct {
 	key                    []byte
 }
 
-func newValueSet(ctx *sql.Context, rows rowComparator, values []any) (*valueSet, error) {
-	set := &valueSet{rows: rows, buckets: make(map[string][]any, len(values)), values: values}
-	for _, value := range values {
-		key, hasNull, err := rows.appendKey(ctx, set.key[:0], value, false)
-		if err != nil {
-			return nil, err
-		}
-		if set.key = key; hasNull {
-			set.valuesWithNull = append(set.valuesWithNull, value)
-		} else {
-			set.buckets[string(key)] = append(set.buckets[string(key)], value)
-		}
+// add charges value to the statement, unless it repeats a member.
+func (s *valueSet) add(ctx *sql.Context, value any) error {
+	key, hasNull, err := s.rows.appendKey(ctx, s.key[:0], value, false)
+	if s.key = key; err != nil {
+		return err
 	}
-	return set, GetState(ctx).Memory.Reserve(len(values) * (EntryOverhead + len(set.key)))
+	bucket := s.buckets[string(key)]
+	if hasNull {
+		bucket = s.valuesWithNull
+	}
+	if len(s.rows) == 1 && len(bucket) > 0 && bucket[0] == value {
+		return nil
+	}
+	if s.values = append(s.values, value); hasNull {
+		s.valuesWithNull = append(bucket, value)
+	} else {
+		s.buckets[string(key)] = append(bucket, value)
+	}
+	return GetState(ctx).Memory.Reserve(2*EntryOverhead + len(key) + estimateContentSize(value))
 }
 
 func (s *valueSet) contains(ctx *sql.Context, value any) (sqlvalue.Datum, error) {
@@ -64,13 +70,12 @@ func (r rowComparator) search(ctx *sql.Context, operator Operator, value any, ca
 	return result, nil
 }
 
-// quantified is value operator ANY (subquery), of which IN is a case. Plans with subqueries are never reused, so set
-// lives for one statement.
+// quantified is value operator ANY (subquery), of which IN is a case.
 type quantified struct {
 	predicate
 	operator Operator
 	rows     rowComparator
-	set      *valueSet
+	key      cacheKey
 }
 
 func newQuantified(ctx *sql.Context, operator Operator, value, subquery sql.Expression) (sql.Expression, error) {
@@ -100,18 +105,36 @@ func (q *quantified) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.set == nil {
-		subquery := q.operands[1].(*plan.Subquery)
-		values, err := subquery.EvalMultiple(ctx, row)
-		if err != nil {
-			return nil, err
-		}
-		if subquery.IsNonDeterministic() || q.operator != Equal {
-			return q.rows.search(ctx, q.operator, value, values)
-		}
-		if q.set, err = newValueSet(ctx, q.rows, values); err != nil {
-			return nil, err
-		}
+	subquery := q.operands[1].(*plan.Subquery)
+	root := subquery.Query.(*subqueryRoot)
+	if subquery.IsNonDeterministic() {
+		return q.searchRows(ctx, root, row, value)
 	}
-	return q.set.contains(ctx, value)
+	set, err := getCached(ctx, &q.key, func() (*valueSet, error) {
+		set := &valueSet{rows: q.rows, buckets: map[string][]any{}}
+		return set, root.visitValues(ctx, row, func(member any) error { return set.add(ctx, member) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if q.operator != Equal {
+		return q.rows.search(ctx, q.operator, value, set.values)
+	}
+	return set.contains(ctx, value)
+}
+
+// searchRows is search over the rows of a correlated subquery, which it reads up to the first match.
+func (q *quantified) searchRows(ctx *sql.Context, root *subqueryRoot, row sql.Row, value any) (sqlvalue.Datum, error) {
+	result := sqlvalue.NewBoolean(false)
+	err := root.visitValues(ctx, row, func(candidate any) error {
+		holds, err := q.rows.evaluate(ctx, q.operator, value, candidate)
+		if holds != sqlvalue.NewBoolean(false) {
+			result = holds
+		}
+		if err == nil && holds == sqlvalue.NewBoolean(true) {
+			return io.EOF
+		}
+		return err
+	})
+	return result, err
 }

@@ -17,38 +17,53 @@ const (
 	valueOverhead = 32
 	// EntryOverhead covers a slice header or map entry that refers to a buffered row.
 	EntryOverhead = 64
+	// spillDivisor bounds the share of the pool that an operator keeps if it can spill, which leaves room for those that cannot.
+	spillDivisor = 8
+	// minChargedValueSize is the size from which a value is charged while an expression holds it.
+	minChargedValueSize = 1 << 10
 )
 
-// MemoryPool bounds the rows that all statements of a node buffer for sorting, grouping and joining.
+// MemoryPool bounds the rows, values and plans that all statements of a node hold.
 type MemoryPool struct {
 	Limit int64
-	used  atomic.Int64
+	// SpillDirectory takes the temporary files of sorting and grouping. If it is empty, nothing spills.
+	SpillDirectory string
+
+	used, spilled atomic.Int64
 }
 
-// MemoryAccount is one statement's share of a MemoryPool.
+// MemoryAccount is one statement's share of a MemoryPool. granted is the peak of used, and returns to the pool at Reset.
 type MemoryAccount struct {
 	Pool          *MemoryPool
 	used, granted int64
 }
 
-// Reserve accounts for byteCount more bytes, or fails with error 3170.
+// Reserve accounts for byteCount more bytes, or fails with error 3170 and accounts for nothing.
 func (a *MemoryAccount) Reserve(byteCount int) error {
+	if missing := a.used + int64(byteCount) - a.granted - memoryGrantSize; missing > 0 {
+		grant := missing + memoryGrantSize
+		if a.Pool.used.Add(grant) > a.Pool.Limit {
+			a.Pool.used.Add(-grant)
+			return sqlerror.New(3170, "Memory capacity of %d bytes for running statements exceeded. "+
+				"Add an index or a LIMIT, use shorter statements or values, or raise the node's memory budget", a.Pool.Limit)
+		}
+		a.granted += grant
+	}
 	a.used += int64(byteCount)
-	missing := a.used - a.granted - memoryGrantSize
-	if missing <= 0 {
-		return nil
-	}
-	grant := missing + memoryGrantSize
-	a.granted += grant
-	if a.Pool.used.Add(grant) > a.Pool.Limit {
-		return sqlerror.New(3170, "Memory capacity of %d bytes for sorting, grouping and joining exceeded. "+
-			"Add an index or a LIMIT, or raise the node's memory budget", a.Pool.Limit)
-	}
 	return nil
 }
 
 // Release returns bytes for reuse by the same statement.
 func (a *MemoryAccount) Release(byteCount int) { a.used -= int64(byteCount) }
+
+// Check is Reserve for bytes that become garbage before the statement allocates more.
+func (a *MemoryAccount) Check(byteCount int) error {
+	err := a.Reserve(byteCount)
+	if err == nil {
+		a.Release(byteCount)
+	}
+	return err
+}
 
 // Reset returns everything to the pool at the end of a statement.
 func (a *MemoryAccount) Reset() {
@@ -62,13 +77,35 @@ func (a *MemoryAccount) Reset() {
 type reservation struct{ byteCount int }
 
 func (r *reservation) grow(ctx *sql.Context, byteCount int) error {
-	r.byteCount += byteCount
-	return GetState(ctx).Memory.Reserve(byteCount)
+	err := GetState(ctx).Memory.Reserve(byteCount)
+	if err == nil {
+		r.byteCount += byteCount
+	}
+	return err
+}
+
+// growOrSpill is grow for an operator that can continue on disk. If it reports true, it has reserved nothing.
+func (r *reservation) growOrSpill(ctx *sql.Context, byteCount int) (mustSpill bool, err error) {
+	pool := GetState(ctx).Memory.Pool
+	if pool.SpillDirectory == "" {
+		return false, r.grow(ctx, byteCount)
+	}
+	return int64(r.byteCount+byteCount) > pool.Limit/spillDivisor || r.grow(ctx, byteCount) != nil, nil
+}
+
+// holdValue charges a computed value if it is large.
+func (r *reservation) holdValue(ctx *sql.Context, value any) error {
+	if size := estimateContentSize(value); size >= minChargedValueSize {
+		return r.grow(ctx, size)
+	}
+	return nil
 }
 
 func (r *reservation) release(ctx *sql.Context) {
-	GetState(ctx).Memory.Release(r.byteCount)
-	r.byteCount = 0
+	if r.byteCount != 0 {
+		GetState(ctx).Memory.Release(r.byteCount)
+		r.byteCount = 0
+	}
 }
 
 // Sizer is a value that knows the memory that it retains.
@@ -78,14 +115,23 @@ type Sizer interface{ Size() int }
 func EstimateRowSize(row sql.Row) int {
 	size := EntryOverhead + valueOverhead*len(row)
 	for _, value := range row {
-		switch value := value.(type) {
-		case string:
-			size += len(value)
-		case sqlvalue.Decimal, sqlvalue.ScaledDecimal:
-			size += valueOverhead
-		case Sizer:
-			size += value.Size()
-		}
+		size += estimateContentSize(value)
 	}
 	return size
+}
+
+func estimateContentSize(value any) int {
+	switch value := value.(type) {
+	case nil, int64, uint64, float64, sqlvalue.DateTime:
+		return 0
+	case string:
+		return len(value)
+	case sqlvalue.Decimal, sqlvalue.ScaledDecimal:
+		return 2 * valueOverhead
+	case []any:
+		return EstimateRowSize(value)
+	case Sizer:
+		return value.Size()
+	}
+	return 0
 }

@@ -25,7 +25,8 @@ func buildRecursion(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Re
 		recursion := &recursionIterator{current: seed, builder: builder, node: node, outer: outer, maxDepth: maxDepth}
 		var iterator sql.RowIter = recursion
 		if union.Distinct {
-			iterator = newDistinctIterator(iterator, newRowKeyEncoder(ctx, node))
+			distinct := newDistinctIterator(iterator, newRowKeyEncoder(ctx, node))
+			iterator, distinct.mustStream = distinct, true
 		}
 		return newWindowedIterator(ctx, &feedbackIterator{iterator, recursion}, union.Offset, union.Limit)
 	})
@@ -39,6 +40,8 @@ type recursionIterator struct {
 	outer           sql.Row
 	addedRows       []sql.Row
 	depth, maxDepth uint64
+	// workingMemory covers the input of the current run, and addedMemory covers addedRows.
+	workingMemory, addedMemory reservation
 }
 
 func (r *recursionIterator) Next(ctx *sql.Context) (sql.Row, error) {
@@ -51,6 +54,8 @@ func (r *recursionIterator) Next(ctx *sql.Context) (sql.Row, error) {
 			return nil, sqlerror.New(3636, "Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value.", r.depth)
 		}
 		finished := r.current
+		r.workingMemory.release(ctx)
+		r.workingMemory, r.addedMemory = r.addedMemory, reservation{}
 		r.current, r.node.Working.Buf, r.addedRows = sql.RowsToRowIter(), r.addedRows, nil
 		if err := errors.Join(finished.Close(ctx), ctx.Err()); err != nil {
 			return nil, err
@@ -65,6 +70,8 @@ func (r *recursionIterator) Next(ctx *sql.Context) (sql.Row, error) {
 
 func (r *recursionIterator) Close(ctx *sql.Context) error {
 	r.node.Working.Buf = nil
+	r.workingMemory.release(ctx)
+	r.addedMemory.release(ctx)
 	return r.current.Close(ctx)
 }
 
@@ -78,6 +85,7 @@ func (f *feedbackIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	row, err := f.RowIter.Next(ctx)
 	if err == nil {
 		f.recursion.addedRows = append(f.recursion.addedRows, row)
+		err = f.recursion.addedMemory.grow(ctx, EstimateRowSize(row))
 	}
 	return row, err
 }

@@ -18,6 +18,8 @@ import (
 type PlanRewriter struct {
 	Node       func(ctx *sql.Context, node sql.Node) (sql.Node, error)
 	Expression func(ctx *sql.Context, e sql.Expression) (sql.Expression, error)
+	// Subquery receives the rewritten plan of each subquery expression.
+	Subquery func(ctx *sql.Context, query sql.Node) sql.Node
 }
 
 // RewritePlan returns the rewritten plan.
@@ -49,6 +51,9 @@ func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (
 	switch e := e.(type) {
 	case *plan.Subquery:
 		query, err := r.RewritePlan(ctx, e.Query)
+		if r.Subquery != nil && err == nil {
+			query = r.Subquery(ctx, query)
+		}
 		return e.WithQuery(query), transform.TreeIdentity(query == e.Query), err
 	case expression.Tuple:
 		return e, transform.SameTree, nil
@@ -64,7 +69,7 @@ func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (
 var BoundRewriter = PlanRewriter{Node: rewriteBoundNode, Expression: rewriteBoundExpression}
 
 // ExactRewriter replaces the expressions that the analyzer had to recognize by ones that follow MySQL.
-var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replacePredicate}
+var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replacePredicate, Subquery: addSubqueryRoot}
 
 // GetParameterName returns the bind variable that the parser gives to the placeholder with the given index.
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
@@ -173,14 +178,12 @@ func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	case *plan.HashLookup:
 		rows, err := newRowComparator(ctx, "=", node.LeftProbeKey, node.RightEntryKey)
 		lookup := *node
-		lookup.Child = newBuffered(node.Child)
+		lookup.Child = newRetained(node.Child)
 		lookup.LeftProbeKey = &hashKey{predicate: newPredicate(node.LeftProbeKey), rows: rows, isLeft: true}
 		lookup.RightEntryKey = &hashKey{predicate: newPredicate(node.RightEntryKey), rows: rows}
 		return &lookup, err
 	case *plan.CachedResults:
-		return node.WithChildren(ctx, newBuffered(node.Children()[0]))
-	case *plan.RecursiveCte:
-		return node.WithChildren(ctx, newBuffered(node.Left()), newBuffered(node.Right()))
+		return node.WithChildren(ctx, newRetained(node.Children()[0]))
 	}
 	return node, nil
 }
@@ -190,7 +193,7 @@ func IsReusable(ctx *sql.Context, root sql.Node) bool {
 	isReusable := true
 	transform.InspectWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) bool {
 		switch node.(type) {
-		case *plan.HashLookup, *plan.CachedResults, *plan.Max1Row, *plan.RecursiveCte:
+		case *plan.Max1Row, *plan.RecursiveCte:
 			isReusable = false
 		}
 		if holder, ok := node.(sql.Expressioner); ok {

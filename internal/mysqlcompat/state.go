@@ -24,7 +24,10 @@ type State struct {
 	// ParameterContexts is filled while a prepared statement is planned, and is nil otherwise.
 	ParameterContexts ParameterContexts
 	Memory            MemoryAccount
+	// Builder executes subqueries.
+	Builder sql.NodeExecBuilder
 
+	execution  Execution
 	idleFrames []*callFrame
 }
 

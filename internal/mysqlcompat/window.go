@@ -2,6 +2,7 @@ package mysqlcompat
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -42,6 +43,9 @@ func getWindowFunctionType(ctx *sql.Context, name string, arguments []builtin.Ar
 	}
 }
 
+// windowRowSize approximates the memory of a windowRow.
+const windowRowSize = 160
+
 // windowRow is an input row with its position in one window.
 type windowRow struct {
 	input, output sql.Row
@@ -57,13 +61,14 @@ type windowRow struct {
 // buildWindow returns the rows in the order of the last window, as MySQL does.
 func buildWindow(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Window, outer sql.Row) (sql.RowIter, error) {
 	var rows []*windowRow
+	result := &windowIterator{}
 	err := VisitNode(ctx, builder, node.Child, outer, func(row sql.Row) error {
 		rows = append(rows, &windowRow{input: row, output: make(sql.Row, len(node.SelectExprs))})
-		return GetState(ctx).Memory.Reserve(3 * EstimateRowSize(row))
+		return result.memory.grow(ctx, windowRowSize+EstimateRowSize(row)+valueOverhead*len(node.SelectExprs))
 	})
 	for column, e := range node.SelectExprs {
 		if function, isFunction := e.(*Aggregate); isFunction && err == nil {
-			err = function.computeWindow(ctx, rows, column)
+			err = function.computeWindow(ctx, rows, column, &result.memory)
 			continue
 		}
 		for i := 0; i < len(rows) && err == nil; i++ {
@@ -74,15 +79,29 @@ func buildWindow(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Windo
 	for i, row := range rows {
 		outputs[i] = row.output
 	}
-	return sql.RowsToRowIter(outputs...), err
+	result.RowIter = sql.RowsToRowIter(outputs...)
+	return result, err
 }
 
-// computeWindow sorts rows and stores the function's results in one column of their output.
-func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column int) (err error) {
+// windowIterator holds the memory of its rows until Close.
+type windowIterator struct {
+	sql.RowIter
+	memory reservation
+}
+
+func (w *windowIterator) Close(ctx *sql.Context) error {
+	w.memory.release(ctx)
+	return nil
+}
+
+// computeWindow sorts rows and stores the function's results in one column of their output, which it charges to outputMemory.
+func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column int, outputMemory *reservation) (err error) {
 	if a.window == nil {
 		return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; %s needs an OVER clause", a.Name)
 	}
 	partitionEncoder, orderEncoder := newKeyEncoder(ctx, a.window.PartitionBy), newSortKeyEncoder(ctx, a.window.OrderBy)
+	var inputMemory reservation
+	defer inputMemory.release(ctx)
 	for _, row := range rows {
 		if row.key, err = partitionEncoder.appendKey(ctx, row.key[:0], row.input); err != nil {
 			return err
@@ -94,6 +113,13 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 		if row.arguments, row.isCounted, err = a.evaluateArguments(ctx, nil, row.input); err != nil {
 			return err
 		}
+		size := cap(row.key)
+		for _, argument := range row.arguments {
+			size += 2*valueOverhead + estimateContentSize(argument.Datum)
+		}
+		if err := inputMemory.grow(ctx, size); err != nil {
+			return err
+		}
 	}
 	slices.SortStableFunc(rows, func(a, b *windowRow) int { return bytes.Compare(a.key, b.key) })
 	state := GetState(ctx)
@@ -103,7 +129,7 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 		current.findPeers()
 		for i := 0; i < size && !state.HasFailed(); i++ {
 			rows[i].output[column] = current.compute(i)
-			state.FailWith(ctx.Err())
+			state.FailWith(cmp.Or(ctx.Err(), outputMemory.grow(ctx, estimateContentSize(rows[i].output[column]))))
 		}
 		rows = rows[size:]
 	}

@@ -40,6 +40,8 @@ const (
 	stateDirectory     = "state"
 	binlogDirectory    = "binlog"
 	backupDirectory    = "backup"
+	// spillDirectory holds the temporary files of queries, and is emptied at start.
+	spillDirectory = "spill"
 	// restoreDirectory exists until a restore is complete.
 	restoreDirectory = "restore"
 )

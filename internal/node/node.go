@@ -159,11 +159,14 @@ func ignoreShutdown(ctx context.Context, err error) error {
 }
 
 func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
+	if err := errors.Join(os.RemoveAll(n.getPath(spillDirectory)), os.Mkdir(n.getPath(spillDirectory), 0o700)); err != nil {
+		return nil, err
+	}
 	binlog := binlogserver.NewServer(n.binlog, n.machine.State, n.consensus.ReadIndex)
 	registry := accounts.NewRegistry(n.machine)
 	n.engine = sqlengine.New(sqlengine.Config{
 		Pipeline: n.pipeline, Transactions: txn.NewManager(n.pipeline), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
-		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, Logger: n.Logger,
+		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{
 		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,

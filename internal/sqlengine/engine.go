@@ -34,7 +34,9 @@ type Config struct {
 	BinlogRetention time.Duration
 	// MemoryLimit bounds the bytes that all running statements buffer. Zero selects 1 GiB.
 	MemoryLimit int64
-	Logger      *slog.Logger
+	// SpillDirectory exists and takes the temporary files of sorting and grouping. If it is empty, nothing spills.
+	SpillDirectory string
+	Logger         *slog.Logger
 }
 
 // Engine is shared by all sessions of a node. It has no goroutines and needs no closing.
@@ -54,7 +56,7 @@ func New(config Config) *Engine {
 	registerVariables()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Engine{config: config, planner: access.NewPlanner(config.Pipeline.Machine()), functions: newFunctions(), startTime: time.Now()}
-	e.memory.Limit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
+	e.memory.Limit, e.memory.SpillDirectory = cmp.Or(config.MemoryLimit, defaultMemoryLimit), config.SpillDirectory
 	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser(e.isBuiltInFunction)}}
 	e.analyzer = mysqlcompat.NewAnalyzer(provider{e}, overrides, e.planner)
 	catalog := e.analyzer.Catalog

@@ -56,10 +56,24 @@ func wrapWriterError(err error) error {
 	return nil
 }
 
+// checkRowMemory accounts for the text and the packet of a large row, which repeat a value for each column that shows it.
+func (s *Session) checkRowMemory(columns *resultColumns, row sql.Row) error {
+	size := mysqlcompat.EstimateRowSize(row)
+	for _, origin := range columns.direct {
+		if origin.Table != nil {
+			size += len(s.scans.DirectRow[origin.Position])
+		}
+	}
+	return s.values.Memory.Check(2 * size)
+}
+
 func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row sql.Row, isFirst bool) (err error) {
 	text, values := s.output.text[:0], s.output.values[:0]
 	if text == nil {
 		text = []byte{}
+	}
+	if err := s.checkRowMemory(columns, row); err != nil {
+		return err
 	}
 	for i, field := range columns.fields {
 		start, value := len(text), row[i]

@@ -195,6 +195,9 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 }
 
 func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {
+	if err := s.values.Memory.Reserve(built.query.TokenCount * planBytesPerToken); err != nil {
+		return err
+	}
 	tree, err := built.query.TakeTree()
 	if err != nil {
 		return err

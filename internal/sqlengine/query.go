@@ -34,6 +34,7 @@ func (s *Session) runPlan(ctx *sql.Context, f *frame, query *syntax.Query, run f
 	}()
 	return s.runAtomically(ctx, query.Writes || query.Locks, func() error {
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
+		defer s.values.EndExecution(s.values.BeginExecution())
 		planned, err := s.getPlan(ctx, f, query)
 		if err != nil {
 			return err

@@ -21,6 +21,12 @@ import (
 
 var errExecutionTimeout = sqlerror.New(3024, "Query execution was interrupted, maximum statement execution time exceeded")
 
+// The memory of a syntax tree, and of the tree together with its bound and analyzed plans, from journal/query-memory.md.
+const (
+	treeBytesPerToken = 100
+	planBytesPerToken = 400
+)
+
 // Statement is one parsed statement. It belongs to the session that parsed it, and keeps its plans between executions.
 type Statement struct {
 	Text           string
@@ -41,8 +47,10 @@ func (s *Session) Parse(text string) (statement *Statement, remainder string, er
 }
 
 func (s *Session) parse(text string) (statement *Statement, remainder string, err error) {
+	memory := mysqlcompat.MemoryAccount{Pool: &s.engine.memory}
+	defer memory.Reset()
 	err = s.runRecovering(func() error {
-		parsed, rest, err := syntax.Parse(text, s.settings.syntaxMode)
+		parsed, rest, err := syntax.ParseWithBudget(text, s.settings.syntaxMode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
 		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command}, rest
 		return err
 	})

@@ -248,6 +248,9 @@ func (g *concatenation) Add(c *sqlvalue.Context, arguments []value) {
 	}
 }
 
+// Size returns the memory that the text retains.
+func (g *concatenation) Size() int { return g.text.Cap() }
+
 func (g *concatenation) GetResult(c *sqlvalue.Context) datum {
 	if g.rowCount == 0 {
 		return nil

@@ -258,7 +258,7 @@ type Call struct {
 func (c *Call) Evaluate(environment *Environment, function *Function, operands Operands) sqlvalue.Datum {
 	c.Environment, c.function, c.operands = environment, function, operands
 	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
-	clear(c.values)
+	defer clear(c.values)
 	for i := range min(function.strictCount, len(c.values)) {
 		if c.get(i).IsNull() {
 			return nil
@@ -313,7 +313,7 @@ func (c *Call) fitsPacket(name string, size int) bool {
 	if size > c.MaxPacketSize {
 		c.Warn(1301, "Result of %s() was larger than max_allowed_packet (%d) - truncated", name, c.MaxPacketSize)
 	}
-	return size <= c.MaxPacketSize
+	return size <= c.MaxPacketSize && c.FitsMemory(size)
 }
 
 func (c *Call) failOutOfRange(typeName string) datum {

@@ -77,6 +77,8 @@ type Context struct {
 	RowNumber int
 	// ReportWarning receives warnings and notes. It may be nil.
 	ReportWarning func(Warning)
+	// CheckMemory fails if the statement may not allocate byteCount more bytes. It may be nil.
+	CheckMemory func(byteCount int) error
 
 	hasWarned bool
 	err       error
@@ -97,6 +99,16 @@ func (c *Context) FailWith(err error) {
 	if c.err == nil {
 		c.err = err
 	}
+}
+
+// FitsMemory reports whether a value of byteCount bytes may be allocated, and records an error if not.
+func (c *Context) FitsMemory(byteCount int) bool {
+	if c.CheckMemory == nil {
+		return true
+	}
+	err := c.CheckMemory(byteCount)
+	c.FailWith(err)
+	return err == nil
 }
 
 // Fail records an error with one of MySQL's numbers. It returns NULL for the caller to return.
@@ -140,7 +152,7 @@ func (c *Context) addWarning(isNote bool, number uint16, format string, argument
 
 // Try calls convert with a context of its own, and reports whether that stayed free of errors, warnings and notes.
 func (c *Context) Try(convert func(*Context)) (isClean bool) {
-	trial := Context{Settings: c.Settings, Now: c.Now}
+	trial := Context{Settings: c.Settings, Now: c.Now, CheckMemory: c.CheckMemory}
 	convert(&trial)
 	return trial.err == nil && !trial.hasWarned
 }

@@ -36,11 +36,32 @@ func (c *Context) ParseJSON(text Value) (document *JSON, syntaxError *binaryjson
 		c.Fail(3144, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
 		return &JSON{}, nil
 	}
-	encoded, err := binaryjson.Parse(nil, ViewBytes(c.ToUTF8(text)))
+	source := c.ToUTF8(text)
+	// The parser holds each value twice, in slices that grow by doubling. A comma or bracket precedes each value but the first.
+	if len(source) > maxUncheckedJSONSize && !c.FitsMemory(3*len(source)+3*jsonNodeSize*countJSONSeparators(source)) {
+		return &JSON{}, nil
+	}
+	encoded, err := binaryjson.Parse(nil, ViewBytes(source))
 	if !errors.As(err, &syntaxError) {
 		c.failJSON(err)
 	}
 	return &JSON{encoded: encoded}, syntaxError
+}
+
+// countJSONSeparators counts the commas and opening brackets outside strings.
+func countJSONSeparators(source string) (count int) {
+	isInString := false
+	for i := 0; i < len(source); i++ {
+		switch character := source[i]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			i++
+		case !isInString && (character == ',' || character == '[' || character == '{'):
+			count++
+		}
+	}
+	return count
 }
 
 // ToJSONNode returns v as a value inside a document: a string becomes a JSON string, unparsed.

@@ -89,7 +89,15 @@ func (d DateTime) Fields() Fields { return scalar.UnpackDateTime(int64(d)) }
 type JSON struct {
 	encoded []byte
 	root    *binaryjson.Node
+	// size is 0 until Size has computed it.
+	size int
 }
+
+// jsonNodeSize is the memory of one value of a decoded document, without its text.
+const jsonNodeSize = int(unsafe.Sizeof(binaryjson.Node{}))
+
+// maxUncheckedJSONSize is the length up to which the tree of a document is too small to need accounting.
+const maxUncheckedJSONSize = 1 << 10
 
 // NewJSON returns the document root, which must not be modified afterward.
 func NewJSON(root binaryjson.Node) *JSON { return &JSON{root: &root} }
@@ -97,6 +105,9 @@ func NewJSON(root binaryjson.Node) *JSON { return &JSON{root: &root} }
 // GetRoot returns the tree of the document, which must not be modified.
 func (j *JSON) GetRoot(c *Context) *binaryjson.Node {
 	if j.root == nil {
+		if len(j.encoded) > maxUncheckedJSONSize && !c.FitsMemory(j.Size()) {
+			return &binaryjson.Node{}
+		}
 		root, err := binaryjson.Decode(j.encoded)
 		c.FailWith(err)
 		j.root = &root
@@ -114,16 +125,20 @@ func (j *JSON) AppendBinary(c *Context, dst []byte) []byte {
 	return encoded
 }
 
-// Size returns the approximate memory that the document retains.
+// Size returns the approximate memory that the document retains once it is decoded.
 func (j *JSON) Size() int {
-	if j.root == nil {
-		return len(j.encoded)
+	switch {
+	case j.size > 0:
+	case len(j.encoded) == 0 && j.root != nil:
+		j.size = getTreeSize(j.root)
+	default:
+		j.size = len(j.encoded) + jsonNodeSize*binaryjson.CountValues(j.encoded)
 	}
-	return len(j.encoded) + getTreeSize(j.root)
+	return j.size
 }
 
 func getTreeSize(node *binaryjson.Node) int {
-	size := int(unsafe.Sizeof(*node)) + len(node.Key) + len(node.Bytes)
+	size := jsonNodeSize + len(node.Key) + len(node.Bytes)
 	for i := range node.Children {
 		size += getTreeSize(&node.Children[i])
 	}

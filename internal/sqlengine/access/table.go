@@ -29,6 +29,16 @@ type StoredRow struct {
 	Cells      rowcodec.Row
 }
 
+// Size implements mysqlcompat.Sizer.
+func (r *StoredRow) Size() int {
+	const sliceHeaderSize = 24
+	size := mysqlcompat.EntryOverhead + len(r.PrimaryKey)
+	for _, cell := range r.Cells {
+		size += sliceHeaderSize + len(cell)
+	}
+	return size
+}
+
 // State is what the scans of one statement share.
 type State struct {
 	Transaction *txn.Transaction

@@ -26,6 +26,8 @@ type cursor struct {
 	mode           Mode
 	parameterCount int
 	blockDepth     int
+	// reserveTokens, if not nil, is called before a query of tokenCount tokens becomes a syntax tree.
+	reserveTokens func(tokenCount int) error
 }
 
 func newCursor(text string, mode Mode) cursor {

@@ -39,6 +39,8 @@ type Query struct {
 	Mode Mode
 	// FirstParameter is the index of the query's first placeholder within the enclosing statement.
 	FirstParameter, ParameterCount int
+	// TokenCount omits commas and parentheses. The sizes of the tree and the plan are proportional to it.
+	TokenCount int
 	// Into lists the targets of SELECT ... INTO. DiscardsRows is set for DO.
 	Into         []Variable
 	DiscardsRows bool
@@ -102,6 +104,9 @@ func (c *cursor) translateQuery(query *Query) {
 	}
 	var markers markerWriter
 	for !c.IsAtEnd() {
+		if !c.Token.Is(",") && !c.Token.Is("(") && !c.Token.Is(")") {
+			query.TokenCount++
+		}
 		previous := c.Previous
 		first := c.Advance()
 		switch markers.visit(c, &text, previous, first); {
@@ -170,6 +175,9 @@ func (c *cursor) checkQuery(query *Query) {
 		return
 	}
 	err := checkNesting(query.Text, Mode{Mode: sqllexer.Mode{ANSIQuotes: query.Mode.ANSIQuotes}})
+	if err == nil && c.reserveTokens != nil {
+		err = c.reserveTokens(query.TokenCount)
+	}
 	if err == nil {
 		query.tree, err = query.TakeTree()
 	}
@@ -194,7 +202,7 @@ func (c *cursor) parseExpressionText(text string) *Query {
 		return nil
 	}
 	inner := newCursor("SELECT "+text, c.mode)
-	inner.parameterCount = c.parameterCount
+	inner.parameterCount, inner.reserveTokens = c.parameterCount, c.reserveTokens
 	query := inner.parseQuery()
 	if c.parameterCount = inner.parameterCount; inner.Err() != nil {
 		c.Fail(inner.Err())
