@@ -3,6 +3,7 @@ package binlog
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -37,6 +38,8 @@ type pendingTransaction struct {
 	commitTime   time.Time
 	hasStatement bool
 	buffer       []byte
+	// writtenSize counts the events that WriteFinishedEvents has removed from buffer.
+	writtenSize int64
 
 	// The rows event that is still open starts at rowsStart. table is nil if there is none.
 	table     *encodedTable
@@ -94,18 +97,55 @@ func (e *Encoder) AddRow(table *catalog.Table, before, after rowcodec.Row) {
 // Commit returns the events of the transaction, which starts at position in its file. The result
 // is valid until the next Begin.
 func (e *Encoder) Commit(clock LogicalClock, position int64) []byte {
-	pending := &e.pending
-	if !pending.hasStatement {
-		e.endRowsEvent(true)
-		start := e.startEvent(EventXID, 0)
-		pending.buffer = endEvent(appendUint(pending.buffer, pending.id.Number, 8), start)
-	}
+	defer e.releaseLargeBuffer()
+	e.endTransaction()
 	events := e.prependGTIDEvent(clock)
 	sealEvents(events, position)
-	if cap(pending.buffer) > maxIdleBufferSize {
-		pending.buffer = nil
-	}
 	return events
+}
+
+// WriteFinishedEvents moves the complete events of the transaction, which starts at position, from memory to file. The
+// transaction must then end with CommitTo.
+func (e *Encoder) WriteFinishedEvents(file io.WriterAt, position int64) error {
+	pending := &e.pending
+	end := len(pending.buffer)
+	if pending.table != nil {
+		end, pending.rowsStart = pending.rowsStart, maxGTIDEventSize
+	}
+	events := pending.buffer[maxGTIDEventSize:end]
+	position += maxGTIDEventSize + pending.writtenSize
+	sealEvents(events, position)
+	_, err := file.WriteAt(events, position)
+	pending.writtenSize += int64(len(events))
+	pending.buffer = append(pending.buffer[:maxGTIDEventSize], pending.buffer[end:]...)
+	return err
+}
+
+// CommitTo is Commit for a transaction that is written to file in parts. It returns the size of all its events.
+func (e *Encoder) CommitTo(file io.WriterAt, clock LogicalClock, position int64) (size int64, err error) {
+	defer e.releaseLargeBuffer()
+	e.endTransaction()
+	if err := e.WriteFinishedEvents(file, position); err != nil {
+		return 0, err
+	}
+	event := e.prependGTIDEvent(clock)
+	sealEvents(event, position)
+	_, err = file.WriteAt(event, position)
+	return maxGTIDEventSize + e.pending.writtenSize, err
+}
+
+func (e *Encoder) endTransaction() {
+	if pending := &e.pending; !pending.hasStatement {
+		e.endRowsEvent(true)
+		start := e.startEvent(EventXID, 0)
+		pending.buffer, pending.table = endEvent(appendUint(pending.buffer, pending.id.Number, 8), start), nil
+	}
+}
+
+func (e *Encoder) releaseLargeBuffer() {
+	if cap(e.pending.buffer) > maxIdleBufferSize {
+		e.pending.buffer = nil
+	}
 }
 
 func (e *Encoder) buildHeader(eventType EventType, flags uint16) Header {
@@ -130,12 +170,18 @@ func (e *Encoder) prependGTIDEvent(clock LogicalClock) []byte {
 	event = appendUint(appendUint(event, clock.LastCommitted, 8), clock.SequenceNumber, 8)
 	event = appendUint(event, uint64(pending.commitTime.UnixMicro()), 7)
 
-	// The length includes its own encoding.
-	otherSize := uint64(len(pending.buffer) - maxGTIDEventSize + len(event) + 4 + ChecksumSize)
-	lengthStart := len(event)
-	for lengthSize := -1; lengthSize != len(event)-lengthStart; {
-		lengthSize = len(event) - lengthStart
-		event = mysqlwire.AppendLength(event[:lengthStart], otherSize+uint64(lengthSize))
+	if pending.writtenSize > 0 {
+		// The later events already have their positions, which leave room for the longest encoding of the length.
+		const eightByteLengthMarker = 0xfe
+		event = appendUint(append(event, eightByteLengthMarker), uint64(maxGTIDEventSize+pending.writtenSize), 8)
+	} else {
+		// The length includes its own encoding.
+		otherSize := uint64(len(pending.buffer) - maxGTIDEventSize + len(event) + 4 + ChecksumSize)
+		lengthStart := len(event)
+		for lengthSize := -1; lengthSize != len(event)-lengthStart; {
+			lengthSize = len(event) - lengthStart
+			event = mysqlwire.AppendLength(event[:lengthStart], otherSize+uint64(lengthSize))
+		}
 	}
 	event = endEvent(appendUint(event, serverVersionNumber, 4), 0)
 

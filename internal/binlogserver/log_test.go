@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -153,6 +154,41 @@ func requireFatal(t testing.TB, err error, message string) {
 	t.Helper()
 	require.True(t, sqlerror.HasNumber(err, sqlerror.BinlogReadFailed), "expected error 1236, actual %v", err)
 	require.ErrorContains(t, err, message)
+}
+
+func TestTransactionInRowFilesHasTheEventsOfOneInAnEntry(t *testing.T) {
+	var rows []command.RowChange
+	for id := range int64(3000) {
+		rows = append(rows, buildInsert(id, strings.Repeat("x", int(id%100)), startTime).Rows...)
+	}
+	dumpRows := func(large *command.Transaction) (events [][]byte) {
+		n := openNode(t, binlogserver.Options{}, 0)
+		n.apply(buildInsert(-1, "before", startTime))
+		large.Origin, large.CommitTime = command.OriginClient, startTime
+		n.apply(large)
+		n.apply(buildInsert(-2, "after", startTime))
+		require.Equal(t, []uint64{3}, n.requireEvents(binlog.DumpRequest{GTIDSet: parseOwnSet(t, ":1-2")}).listNumbers(t))
+		received := n.requireEvents(binlog.DumpRequest{GTIDSet: &gtid.Set{}})
+		require.Equal(t, []uint64{1, 2, 3}, received.listNumbers(t))
+		position := uint32(len(binlog.FileMagic))
+		for _, event := range received.events[1:] {
+			header := binlog.ParseHeader(event)
+			position += header.Size
+			require.Equal(t, position, header.NextPosition)
+			if header.Type != binlog.EventGTID {
+				events = append(events, event[binlog.HeaderSize:len(event)-binlog.ChecksumSize])
+			}
+		}
+		return events
+	}
+	visitRows := func(visit func([]command.RowChange) error) (err error) {
+		for chunk := range slices.Chunk(rows, 77) {
+			err = errors.Join(err, visit(chunk))
+		}
+		return err
+	}
+	require.Equal(t, dumpRows(&command.Transaction{Rows: rows}),
+		dumpRows(&command.Transaction{Files: make([]command.FileReference, 2), RowFiles: &command.RowFiles{VisitRows: visitRows}}))
 }
 
 func TestDumpOmitsExactlyTheReplicasSet(t *testing.T) {

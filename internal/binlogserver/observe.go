@@ -76,38 +76,46 @@ func (l *Log) Observe(t *command.Transaction, before, after *statemachine.State)
 			return err
 		}
 	}
-	events, err := l.encodeTransaction(t, id, after.Catalog)
-	if err != nil {
+	write := l.appendTransaction
+	if t.RowFiles != nil {
+		write = l.writeLargeTransaction
+	}
+	if err := write(t, id, after.Catalog); err != nil {
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
 	}
 	active := l.getActiveFile()
 	active.LastCommitTime = max(active.LastCommitTime, commitTime)
 	l.nextNumber++
-	return l.appendBytes(events)
+	return nil
 }
 
 // canEncode reports whether a replica can repeat t from either its statement or its rows.
 func canEncode(t *command.Transaction, before *catalog.Catalog) bool {
 	if t.Statement == nil {
 		// The Writes of a transaction with Rows are their index entries.
-		return t.Catalog == nil && len(t.Files)+len(t.DeleteSpans) == 0 && (len(t.Writes) == 0 || len(t.Rows) > 0)
+		return t.Catalog == nil && len(t.DeleteSpans) == 0 && (len(t.Files) == 0 || t.RowFiles != nil) && (len(t.Writes) == 0 || len(t.Rows) > 0)
 	}
 	return !slices.ContainsFunc(t.Rows, func(row command.RowChange) bool { return before.TableByID(row.TableID) == nil })
 }
 
-func (l *Log) encodeTransaction(t *command.Transaction, id gtid.GTID, schema *catalog.Catalog) ([]byte, error) {
-	active, changed := l.getActiveFile(), &l.scratch.writeSet
-	sequenceNumber := id.Number - active.FirstNumber + 1
+func (l *Log) appendTransaction(t *command.Transaction, id gtid.GTID, schema *catalog.Catalog) error {
+	changed := &l.scratch.writeSet
 	changed.reset()
 	l.encoder.Begin(id, t.CommitTime)
 	if t.Statement != nil {
 		changed.isBarrier = true
 		l.encoder.AddStatement(convertStatement(t))
 	} else if err := l.encodeRows(t.Rows, schema); err != nil {
-		return nil, err
+		return err
 	}
-	lastCommitted := l.dependencies.addTransaction(uint32(sequenceNumber), changed)
-	return l.encoder.Commit(binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(lastCommitted)}, active.Size), nil
+	return l.appendBytes(l.encoder.Commit(l.advanceClock(id), l.getActiveFile().Size))
+}
+
+// advanceClock records the write set in l.scratch as that of the transaction id.
+func (l *Log) advanceClock(id gtid.GTID) binlog.LogicalClock {
+	sequenceNumber := id.Number - l.getActiveFile().FirstNumber + 1
+	lastCommitted := l.dependencies.addTransaction(uint32(sequenceNumber), &l.scratch.writeSet)
+	return binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(lastCommitted)}
 }
 
 func convertStatement(t *command.Transaction) *binlog.Statement {

@@ -19,6 +19,10 @@ import (
 // the transaction takes its position in the commit order.
 const FormatVersion = 1
 
+// RowFilesFormatVersion replaces FormatVersion in an entry whose transaction has RowFiles, so that a release that would
+// ingest those files refuses the entry.
+const RowFilesFormatVersion = 2
+
 // ErrMalformed means that encoded data is truncated or has an unknown version.
 var ErrMalformed = errors.New("malformed log entry")
 
@@ -34,6 +38,7 @@ const (
 	hasGate
 	hasIdentity
 	hasHashRequest
+	hasRowFiles
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -54,7 +59,8 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.Statement != nil, hasStatement) |
 		selectFlag(t.Gate != nil, hasGate) |
 		selectFlag(t.Identity != nil, hasIdentity) |
-		selectFlag(t.RequestHash, hasHashRequest)
+		selectFlag(t.RequestHash, hasHashRequest) |
+		selectFlag(t.RowFiles != nil, hasRowFiles)
 	dst = binary.AppendUvarint(dst, uint64(t.Origin))
 	dst = binary.AppendUvarint(dst, flags)
 	dst = binary.AppendUvarint(dst, uint64(t.CommitTime.UnixMicro()))
@@ -94,6 +100,10 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 	}
 	if t.Identity != nil {
 		dst = appendBytes(appendBytes(dst, t.Identity.ClusterID), t.Identity.ServerUUID[:])
+	}
+	if t.RowFiles != nil {
+		dst = binary.AppendUvarint(dst, uint64(t.RowFiles.FileCount))
+		dst = appendList(dst, t.RowFiles.TableIDs, func(dst []byte, id uint32) []byte { return binary.AppendUvarint(dst, uint64(id)) })
 	}
 	dst = appendList(dst, t.Conditions.Records, appendRecord)
 	dst = appendList(dst, t.Records, appendRecord)
@@ -185,8 +195,8 @@ func (d *Decoder) Reset(data []byte) {
 	if d.data, d.err = nil, nil; cap(d.images) > 1<<20 {
 		d.images = nil
 	}
-	if len(data) > 0 && data[0] != FormatVersion {
-		d.setError(fmt.Errorf("format version %d, expected %d", data[0], FormatVersion))
+	if len(data) > 0 && data[0] != FormatVersion && data[0] != RowFilesFormatVersion {
+		d.setError(fmt.Errorf("format version %d, expected %d or %d", data[0], FormatVersion, RowFilesFormatVersion))
 	} else if len(data) > 0 {
 		d.data = data[1:]
 	}
@@ -204,6 +214,19 @@ func (d *Decoder) Next(t *Transaction) bool {
 	*t = Transaction{Rows: t.Rows[:0], Writes: t.Writes[:0], Counters: t.Counters[:0]}
 	d.images = d.images[:0]
 	d.readHeader(t)
+	d.readBody(t)
+	return d.err == nil
+}
+
+// DecodeRows returns the rows of a body that AppendBody encoded. They alias it.
+func DecodeRows(body []byte) ([]RowChange, error) {
+	var t Transaction
+	decoder := Decoder{data: body}
+	decoder.readBody(&t)
+	return t.Rows, decoder.err
+}
+
+func (d *Decoder) readBody(t *Transaction) {
 	for range d.readCount() {
 		tableID := d.readNumber()
 		row := RowChange{TableID: uint32(tableID >> 1), KeyChanged: tableID&1 != 0, Key: d.readBytes(), After: d.readOptionalBytes()}
@@ -214,7 +237,6 @@ func (d *Decoder) Next(t *Transaction) bool {
 		key, value := d.readBytes(), d.readOptionalBytes()
 		t.Writes = append(t.Writes, Write{Key: key, Value: value, Delete: value == nil})
 	}
-	return d.err == nil
 }
 
 func (d *Decoder) readHeader(t *Transaction) {
@@ -258,6 +280,12 @@ func (d *Decoder) readHeader(t *Transaction) {
 	if flags&hasIdentity != 0 {
 		t.Identity = &Identity{ClusterID: string(d.readBytes())}
 		copy(t.Identity.ServerUUID[:], d.readBytes())
+	}
+	if flags&hasRowFiles != 0 {
+		t.RowFiles = &RowFiles{FileCount: d.readCount()}
+		for range d.readCount() {
+			t.RowFiles.TableIDs = append(t.RowFiles.TableIDs, uint32(d.readNumber()))
+		}
 	}
 	t.Conditions.Records = d.readRecords()
 	t.Records = d.readRecords()

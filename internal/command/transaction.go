@@ -1,6 +1,8 @@
 package command
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -46,6 +48,8 @@ type Transaction struct {
 	DeleteSpans []Span
 	// Files are sstables to ingest.
 	Files []FileReference
+	// RowFiles is set if the transaction is a client's and its rows are in files instead of in Rows.
+	RowFiles *RowFiles
 
 	Counters []CounterAdvance
 	Records  []RecordWrite
@@ -55,6 +59,17 @@ type Transaction struct {
 	Identity *Identity
 	// RequestHash makes every member hash its state at the entry of this transaction.
 	RequestHash bool
+}
+
+// ScanTableIDs yields the tables of the transaction's rows, some of them more than once.
+func (t *Transaction) ScanTableIDs() iter.Seq[uint32] {
+	if t.RowFiles != nil {
+		return slices.Values(t.RowFiles.TableIDs)
+	}
+	return func(yield func(uint32) bool) {
+		for i := 0; i < len(t.Rows) && yield(t.Rows[i].TableID); i++ {
+		}
+	}
 }
 
 // Identity is the source of the cluster's own GTIDs. A cluster restored from a backup has a new
@@ -75,6 +90,22 @@ type RowChange struct {
 	// KeyChanged marks the delete of an UPDATE that changed the primary key. The next RowChange is
 	// its insert, and the binlog shows the two as one update.
 	KeyChanged bool
+}
+
+// RowSource calls visit with the rows of a transaction in execution order, a chunk at a time. No chunk ends with a
+// change that has KeyChanged, and each is valid only during the call.
+type RowSource func(visit func(rows []RowChange) error) error
+
+// RowFiles describes the rows of a client transaction that is too large for a log entry. Its other files hold the result
+// of those rows.
+type RowFiles struct {
+	// FileCount is the number of files at the end of Transaction.Files that are not ingested. Their values, in key
+	// order, are the chunks of the rows, each as the body of a transaction.
+	FileCount int
+	// TableIDs are the tables of the rows.
+	TableIDs []uint32
+	// VisitRows is not encoded. The submitter sets it, and apply sets it for the observer.
+	VisitRows RowSource
 }
 
 // Write sets or deletes one storage key.

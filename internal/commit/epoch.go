@@ -29,6 +29,8 @@ type Epoch struct {
 	end          context.CancelFunc
 	pendingBytes *semaphore.Weighted
 	counters     counterTable
+	// largeSubmissions bounds the calls of SubmitLarge that are building files.
+	largeSubmissions *semaphore.Weighted
 	// wakeProposer has capacity 1.
 	wakeProposer chan struct{}
 
@@ -59,6 +61,7 @@ func newEpoch(pipeline *Pipeline, term uint64, leadership context.Context) *Epoc
 		pipeline: pipeline, term: term, pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 		counters:     counterTable{machine: pipeline.machine, counters: map[uint32]*counter{}},
 		wakeProposer: make(chan struct{}, 1), fileBounds: map[string]command.Span{},
+		largeSubmissions: semaphore.NewWeighted(maxLargeSubmissionCount),
 	}
 	e.ctx, e.end = context.WithCancel(leadership)
 	e.state.Store(pipeline.machine.State())
@@ -101,7 +104,10 @@ func (e *Epoch) Submit(ctx context.Context, t *command.Transaction) (*Ticket, er
 		if err != nil {
 			return nil, err
 		}
-		ticket := &Ticket{done: make(chan struct{}), body: resolved.body, files: slices.Clone(t.Files)}
+		ticket := &Ticket{done: make(chan struct{}), body: resolved.body, files: slices.Clone(t.Files), formatVersion: command.FormatVersion}
+		if t.RowFiles != nil {
+			ticket.formatVersion = command.RowFilesFormatVersion
+		}
 		ticket.weight = min(int64(len(resolved.body)+ticketOverhead), maxPendingBytes)
 		run := resolved.buildRun(ticket)
 		if err := e.pendingBytes.Acquire(ctx, ticket.weight); err != nil {
@@ -174,13 +180,27 @@ func (e *Epoch) enqueueTransaction(header command.Transaction, ticket *Ticket, r
 		delete(e.fileBounds, file.ID)
 	}
 	for _, watcher := range e.watchers {
-		for i := range header.Rows {
-			if header.Rows[i].TableID == watcher.tableID {
-				watcher.notify(header.Rows[i].Key)
-			}
+		if err := watcher.notifyTransaction(&header); err != nil {
+			// The watcher has missed keys, and its work ends with the epoch.
+			e.end()
 		}
 	}
 	return nil
+}
+
+func (w *tableWatcher) notifyTransaction(t *command.Transaction) error {
+	notifyRows := func(rows []command.RowChange) error {
+		for i := range rows {
+			if rows[i].TableID == w.tableID {
+				w.notify(rows[i].Key)
+			}
+		}
+		return nil
+	}
+	if t.RowFiles != nil && slices.Contains(t.RowFiles.TableIDs, w.tableID) {
+		return t.RowFiles.VisitRows(notifyRows)
+	}
+	return notifyRows(t.Rows)
 }
 
 // WatchTable calls notify with the key of each RowChange of a table that is submitted from now until

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/transload/transload/internal/command"
 )
 
 const (
@@ -70,7 +68,7 @@ func (e *Epoch) proposeGroups(groups chan<- group) {
 			}
 			continue
 		}
-		data = append(data[:0], command.FormatVersion)
+		data = append(data[:0], tickets[0].formatVersion)
 		for _, ticket := range tickets {
 			data = append(append(data, ticket.header...), ticket.body...)
 			ticket.header, ticket.body = nil, nil

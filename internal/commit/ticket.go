@@ -18,6 +18,8 @@ type Ticket struct {
 	// header, body and files are released once they are proposed.
 	header, body []byte
 	files        []command.FileReference
+	// formatVersion is that of the entry that carries the transaction.
+	formatVersion byte
 	// done is closed once err is set.
 	done chan struct{}
 	err  error

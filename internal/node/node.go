@@ -165,7 +165,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 	binlog := binlogserver.NewServer(n.binlog, n.machine.State, n.consensus.ReadIndex)
 	registry := accounts.NewRegistry(n.machine)
 	n.engine = sqlengine.New(sqlengine.Config{
-		Pipeline: n.pipeline, Transactions: txn.NewManager(n.pipeline), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
+		Pipeline: n.pipeline, Transactions: txn.NewManagerWithBudget(n.pipeline, n.MemoryBudget/16), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
 		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{

@@ -115,6 +115,12 @@ func (a *applier) addEntry(entry command.Entry) (acceptedCount int, err error) {
 			return 0, fmt.Errorf("entry %d has %d files, but its transaction has %d files, %d rows and %d writes",
 				entry.Index, len(entry.FilePaths), len(t.Files), len(t.Rows), len(t.Writes))
 		}
+		if t.RowFiles != nil {
+			if t.RowFiles.FileCount > len(t.Files) {
+				return 0, fmt.Errorf("entry %d has %d files, but %d row files", entry.Index, len(t.Files), t.RowFiles.FileCount)
+			}
+			t.RowFiles.VisitRows = a.newRowSource(entry.FilePaths[len(t.Files)-t.RowFiles.FileCount:])
+		}
 		after, refusal := a.state.Advance(t)
 		if refusal != nil {
 			a.machine.rejectedCount.Add(1)
@@ -128,6 +134,19 @@ func (a *applier) addEntry(entry command.Entry) (acceptedCount int, err error) {
 		acceptedCount++
 	}
 	return acceptedCount, decoder.Err()
+}
+
+// newRowSource returns the rows in the row files at paths.
+func (a *applier) newRowSource(paths []string) command.RowSource {
+	return func(visit func([]command.RowChange) error) error {
+		return storage.VisitTables(a.machine.options.FS, paths, nil, nil, func(_, chunk []byte) error {
+			rows, err := command.DecodeRows(chunk)
+			if err != nil {
+				return err
+			}
+			return visit(rows)
+		})
+	}
 }
 
 func (a *applier) notifyObserver(t *command.Transaction, after *State) error {
@@ -235,7 +254,11 @@ func (a *applier) ingestEntry(entry command.Entry) error {
 		}
 	}
 	if acceptedCount > 0 {
-		for _, path := range entry.FilePaths {
+		dataPaths := entry.FilePaths
+		if rowFiles := a.transaction.RowFiles; rowFiles != nil {
+			dataPaths = dataPaths[:len(dataPaths)-rowFiles.FileCount]
+		}
+		for _, path := range dataPaths {
 			if err := vfs.LinkOrCopy(m.options.FS, path, addPath()); err != nil {
 				return err
 			}

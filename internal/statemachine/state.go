@@ -204,10 +204,10 @@ func (s *State) checkClientWrite(t *command.Transaction, after *catalog.Catalog)
 	if gate.Mode == command.GateReadOnly && len(gate.Databases) == 0 {
 		return GateError{gate.Mode}
 	}
-	for _, row := range t.Rows {
-		table := after.TableByID(row.TableID)
+	for id := range t.ScanTableIDs() {
+		table := after.TableByID(id)
 		if table == nil {
-			return fmt.Errorf("%w: ID %d", ErrUnknownTable, row.TableID)
+			return fmt.Errorf("%w: ID %d", ErrUnknownTable, id)
 		}
 		if gate.GetMode(table.Database) != command.GateOpen {
 			return GateError{gate.Mode}

@@ -48,6 +48,10 @@ func newFormatOptions() *pebble.Options {
 	return options
 }
 
+func getMemtableSize(memoryBudget int64) uint64 {
+	return uint64(min(max(memoryBudget/(2*memtableCount), 256<<10), 256<<20))
+}
+
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
 	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush}
@@ -60,7 +64,7 @@ func newPebbleOptions(o Options) *pebble.Options {
 
 	// Pebble reserves the memtables in the block cache, so CacheSize bounds both.
 	options.CacheSize = o.MemoryBudget
-	options.MemTableSize = uint64(min(max(o.MemoryBudget/(2*memtableCount), 256<<10), 256<<20))
+	options.MemTableSize = getMemtableSize(o.MemoryBudget)
 	options.MemTableStopWritesThreshold = memtableCount
 	// The space of a dropped table is reclaimed only after its range deletion is flushed.
 	options.FlushDelayDeleteRange = 10 * time.Second

@@ -175,12 +175,22 @@ func (s *Sorter) writeRun(mergeCount int, visitAll func(visit func(key, value []
 }
 
 func visitRuns(runs []sorterRun, lower, upper []byte, visit func(key, value []byte) error) error {
-	if len(runs) == 0 {
+	paths := make([]string, len(runs))
+	for i, run := range runs {
+		paths[i] = run.path
+	}
+	return VisitTables(vfs.Default, paths, lower, upper, visit)
+}
+
+// VisitTables calls visit with the keys of [lower, upper) in the sstables at paths, in ascending order. Of equal keys
+// it passes that of the last file. A nil bound is unlimited. Key and value are valid only during the call.
+func VisitTables(fs vfs.FS, paths []string, lower, upper []byte, visit func(key, value []byte) error) error {
+	if len(paths) == 0 {
 		return nil
 	}
 	var files [][]sstable.ReadableFile
-	for _, run := range slices.Backward(runs) {
-		file, err := vfs.Default.Open(run.path)
+	for _, path := range slices.Backward(paths) {
+		file, err := fs.Open(path)
 		if err != nil {
 			for _, opened := range files {
 				_ = opened[0].Close()

@@ -1,38 +1,68 @@
 package txn
 
 import (
-	"bytes"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/storage"
 )
 
-// change is a row or an index entry of the transaction. A nil value is a deleted row.
-type change struct{ key, value []byte }
+// changeStore holds a log of changeRecords in execution order, and a sorted map of rows and index entries in which a nil
+// value is a deleted row. It retains the slices that it is given, and those that it returns stay valid. After a failure
+// its methods return zero values, and getError returns the cause.
+type changeStore interface {
+	changeReader
+	setChange(key, value []byte) (previous []byte, wasChanged bool)
+	removeChange(key []byte)
+	// freeze returns a copy of the map that later changes do not affect.
+	freeze() frozenChanges
+	appendRecord(record changeRecord)
+	removeLastRecord() changeRecord
+	getError() error
+}
 
-type changeTree = btree.BTreeG[change]
+type changeReader interface {
+	findChange(key []byte) (value []byte, isChanged bool)
+	close()
+}
 
-// changeSet holds the uncommitted changes of a transaction.
-type changeSet struct {
-	// log is in execution order, and undo has one element for each of its elements.
-	log  []command.RowChange
-	undo []undoRecord
-	size int
-	// tree holds the last version of each changed row. For each index in indexes it also holds the
-	// entries of all those rows, changed or not; the stored entries of those rows are then ignored.
-	// That is right for any snapshot, whichever version of a row the snapshot has.
-	tree    *changeTree
-	indexes []tableIndex
+type frozenChanges interface {
+	changeReader
+	// openCursor returns the changes of the keys [lower, upper). It invalidates the previous cursor.
+	openCursor(lower, upper []byte, reverse bool) storage.Changes
+}
+
+// findChange looks key up in reader, which may be nil.
+func findChange(reader changeReader, key []byte) (value []byte, isChanged bool) {
+	if reader == nil {
+		return nil, false
+	}
+	return reader.findChange(key)
+}
+
+type changeRecord struct {
+	command.RowChange
+	undoRecord
 }
 
 type undoRecord struct {
-	// wasChanged is true if the tree had the row before.
+	// wasChanged is true if the map had the row before.
 	wasChanged bool
 	size       int
+}
+
+// changeSet holds the uncommitted changes of a transaction.
+type changeSet struct {
+	// store is nil until the first change. Its map holds the last version of each changed row. For each index in
+	// indexes it also holds the entries of all those rows, changed or not; the stored entries of those rows are then
+	// ignored. That is right for any snapshot, whichever version of a row the snapshot has.
+	store       changeStore
+	indexes     []tableIndex
+	count, size int
+	// reservedMemory is what the changes have drawn from the node's changeMemory.
+	reservedMemory int64
 }
 
 type tableIndex struct {
@@ -40,126 +70,79 @@ type tableIndex struct {
 	index *catalog.Index
 }
 
-// getChangedRow looks key up in tree, which may be nil.
-func getChangedRow(tree *changeTree, key []byte) (row []byte, isChanged bool) {
-	if tree == nil {
-		return nil, false
-	}
-	found, isChanged := tree.Get(change{key: key})
-	return found.value, isChanged
-}
-
 // add appends a change, whose images the caller has decoded or encoded before.
 func (c *changeSet) add(row command.RowChange, size int) {
-	if c.tree == nil {
-		c.tree = btree.NewBTreeGOptions(func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 },
-			btree.Options{Degree: 8, NoLocks: true})
+	if c.store == nil {
+		c.store = &memoryChanges{}
 	}
-	previous, wasChanged := c.tree.Set(change{row.Key, row.After})
-	c.replaceEntries(c.indexes, row.TableID, row.Key, previous.value, row.After)
-	c.log, c.undo = append(c.log, row), append(c.undo, undoRecord{wasChanged, size})
-	c.size += size
+	previous, wasChanged := c.store.setChange(row.Key, row.After)
+	c.replaceEntries(c.indexes, row.TableID, row.Key, previous, row.After)
+	c.store.appendRecord(changeRecord{row, undoRecord{wasChanged, size}})
+	c.count, c.size = c.count+1, c.size+size
 }
 
-// truncate undoes all but the first length changes.
-func (c *changeSet) truncate(length int) {
-	for i := len(c.log) - 1; i >= length; i-- {
-		row := c.log[i]
+// truncate undoes all but the first count changes.
+func (c *changeSet) truncate(count int) {
+	for ; c.count > count && c.getError() == nil; c.count-- {
+		record := c.store.removeLastRecord()
 		var restored []byte
-		if c.undo[i].wasChanged {
-			restored = row.Before
-			c.tree.Set(change{row.Key, restored})
+		if record.wasChanged {
+			restored = record.Before
+			c.store.setChange(record.Key, restored)
 		} else {
-			c.tree.Delete(change{key: row.Key})
+			c.store.removeChange(record.Key)
 		}
-		c.replaceEntries(c.indexes, row.TableID, row.Key, row.After, restored)
-		c.size -= c.undo[i].size
+		c.replaceEntries(c.indexes, record.TableID, record.Key, record.After, restored)
+		c.size -= record.size
 	}
-	clear(c.log[length:])
-	c.log, c.undo = c.log[:length], c.undo[:length]
 }
 
-// replaceEntries replaces, in the tree, the entries of one version of a row with those of another.
+// getError returns the failure after which the changes are incomplete, or nil.
+func (c *changeSet) getError() error {
+	if c.store == nil {
+		return nil
+	}
+	return c.store.getError()
+}
+
+// replaceEntries replaces, in the map, the entries of one version of a row with those of another.
 func (c *changeSet) replaceEntries(indexes []tableIndex, tableID uint32, key, oldRow, newRow []byte) {
 	for _, target := range indexes {
 		if target.table.ID != tableID {
 			continue
 		}
 		if oldRow != nil {
-			c.tree.Delete(target.encodeEntry(key, oldRow))
+			entryKey, _ := target.encodeEntry(key, oldRow)
+			c.store.removeChange(entryKey)
 		}
 		if newRow != nil {
-			c.tree.Set(target.encodeEntry(key, newRow))
+			c.store.setChange(target.encodeEntry(key, newRow))
 		}
 	}
 }
 
-func (i tableIndex) encodeEntry(primaryKey, encoded []byte) change {
+func (i tableIndex) encodeEntry(primaryKey, encoded []byte) (key, value []byte) {
 	var buffer [32]rowcodec.Value
 	row, err := rowcodec.DecodeRow(buffer[:0], i.table, encoded)
 	if err != nil {
 		panic("txn: a row that the transaction encoded does not decode: " + err.Error())
 	}
-	key, value := rowcodec.AppendIndexEntry(nil, i.table, i.index, row, primaryKey)
-	return change{key, value}
+	return rowcodec.AppendIndexEntry(nil, i.table, i.index, row, primaryKey)
 }
 
-// freeze returns a copy of the tree that has the entries of index and that later changes do not affect.
-func (c *changeSet) freeze(table *catalog.Table, index *catalog.Index) *changeTree {
+// freeze returns a copy of the map that has the entries of index and that later changes do not affect.
+func (c *changeSet) freeze(table *catalog.Table, index *catalog.Index) frozenChanges {
 	if index.ID != table.Primary.ID && !slices.ContainsFunc(c.indexes, func(i tableIndex) bool { return i.index.ID == index.ID }) {
 		added := []tableIndex{{table, index}}
 		c.indexes = append(c.indexes, added...)
+		frozen := c.store.freeze()
+		defer frozen.close()
 		lower, upper := rowcodec.IndexBounds(table.Primary.ID)
-		c.tree.Copy().Ascend(change{key: lower}, func(row change) bool {
-			if bytes.Compare(row.key, upper) >= 0 {
-				return false
-			}
-			c.replaceEntries(added, table.ID, row.key, nil, row.value)
-			return true
-		})
-	}
-	return c.tree.Copy()
-}
-
-// treeCursor is the storage.Changes of the keys [lower, upper) of a frozen tree.
-type treeCursor struct {
-	iterator     btree.IterG[change]
-	lower, upper []byte
-	reverse      bool
-}
-
-func (c *treeCursor) Seek(key []byte) ([]byte, bool) {
-	if !c.reverse {
-		if bytes.Compare(key, c.lower) < 0 {
-			key = c.lower
+		rows := frozen.openCursor(lower, upper, false)
+		for key, found := rows.Seek(nil); found; key, found = rows.Next() {
+			row, _ := rows.Read()
+			c.replaceEntries(added, table.ID, key, nil, row)
 		}
-		return c.checkBounds(c.iterator.Seek(change{key: key}))
 	}
-	if key == nil || bytes.Compare(key, c.upper) > 0 {
-		key = c.upper
-	}
-	if c.iterator.Seek(change{key: key}) {
-		return c.Next()
-	}
-	return c.checkBounds(c.iterator.Last())
-}
-
-func (c *treeCursor) Next() ([]byte, bool) {
-	if c.reverse {
-		return c.checkBounds(c.iterator.Prev())
-	}
-	return c.checkBounds(c.iterator.Next())
-}
-
-func (c *treeCursor) checkBounds(isValid bool) ([]byte, bool) {
-	if !isValid {
-		return nil, false
-	}
-	key := c.iterator.Item().key
-	return key, bytes.Compare(key, c.lower) >= 0 && bytes.Compare(key, c.upper) < 0
-}
-
-func (c *treeCursor) Read() (value []byte, isDeleted bool) {
-	value = c.iterator.Item().value
-	return value, value == nil
+	return c.store.freeze()
 }

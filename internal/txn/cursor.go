@@ -32,7 +32,7 @@ type Cursor struct {
 	options     ScanOptions
 	isPrimary   bool
 	// changes holds the transaction's changes at Scan. It is nil if there are none in the table.
-	changes  *changeTree
+	changes  frozenChanges
 	reader   storage.Reader
 	iterator storage.Iterator
 	// locking is nil for a snapshot read.
@@ -65,7 +65,7 @@ func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *cat
 	}
 	c := t.newCursor(table, index, options)
 	if err := c.openIterator(snapshot); err != nil {
-		return nil, err
+		return nil, cmp.Or(err, c.Close())
 	}
 	return c, nil
 }
@@ -93,7 +93,7 @@ func (c *Cursor) openIterator(reader storage.Reader) error {
 		return err
 	}
 	if c.changes != nil {
-		changes := &treeCursor{iterator: c.changes.Iter(), lower: c.options.Lower, upper: c.options.Upper, reverse: c.options.Reverse}
+		changes := c.changes.openCursor(c.options.Lower, c.options.Upper, c.options.Reverse)
 		iterator = storage.MergeChanges(iterator, changes, c.options.Reverse)
 	}
 	c.reader, c.iterator = reader, iterator
@@ -113,11 +113,11 @@ func (c *Cursor) Next(ctx context.Context) bool {
 		if err == nil && !c.options.ForWrite {
 			err = c.transaction.confirmReads(ctx)
 		}
-		err = c.transaction.handleError(err)
 	default:
 		c.row = nil
 		found, err = c.skipHiddenEntries(ctx, c.iterator.Next())
 	}
+	err = c.transaction.handleError(cmp.Or(c.transaction.changes.getError(), err))
 	c.err, c.isDone = err, !found || err != nil
 	return !c.isDone
 }
@@ -138,10 +138,10 @@ func (c *Cursor) skipHiddenEntries(ctx context.Context, isValid bool) (found boo
 			return false, cmp.Or(c.iterator.Err(), err)
 		}
 		c.primaryKey = c.keyBuffer
-		if _, isChanged := getChangedRow(c.changes, c.primaryKey); !isChanged {
+		if _, isChanged := findChange(c.changes, c.primaryKey); !isChanged {
 			return true, nil
 		}
-		if _, isOwnEntry := getChangedRow(c.changes, c.iterator.Key()); isOwnEntry {
+		if _, isOwnEntry := findChange(c.changes, c.iterator.Key()); isOwnEntry {
 			return true, nil
 		}
 	}
@@ -176,8 +176,8 @@ func (c *Cursor) readRow() (row []byte, err error) {
 		row = c.iterator.Value()
 		return row, c.iterator.Err()
 	}
-	if row, isChanged := getChangedRow(c.changes, c.primaryKey); isChanged {
-		return row, nil
+	if row, isChanged := findChange(c.changes, c.primaryKey); isChanged || c.transaction.changes.getError() != nil {
+		return row, c.transaction.changes.getError()
 	}
 	var found bool
 	if c.rowBuffer, found, err = c.reader.Get(c.rowBuffer[:0], c.primaryKey); err != nil {
@@ -196,7 +196,7 @@ func (c *Cursor) UnlockRow() {
 	if c.locking == nil || t.options.Isolation != ReadCommitted {
 		return
 	}
-	if _, isChanged := getChangedRow(t.changes.tree, c.primaryKey); !isChanged {
+	if _, isChanged := findChange(t.changes.store, c.primaryKey); !isChanged {
 		t.unlockRow(c.locking.state, c.locking.returned)
 	}
 	c.locking.returned = grant{}
@@ -209,6 +209,10 @@ func (c *Cursor) Err() error { return c.err }
 func (c *Cursor) Close() error {
 	c.isDone = true
 	c.err = cmp.Or(c.err, c.closeIterator())
+	if c.changes != nil {
+		c.changes.close()
+		c.changes = nil
+	}
 	return c.err
 }
 

@@ -23,7 +23,7 @@ var (
 	ErrSnapshotTooOld   = sqlerror.New(sqlerror.TableDefinitionStale, "Table definition has changed, please retry transaction")
 	ErrReadOnly         = sqlerror.New(1792, "Cannot execute statement in a READ ONLY transaction.")
 	ErrGlobalReadLock   = sqlerror.New(1223, "Can't execute the query because you have a conflicting read lock")
-	ErrTooLarge         = sqlerror.New(1197, "The transaction's row images and index entries exceed the limit of %d MiB; split it into smaller transactions", MaxSize>>20)
+	ErrTooLarge         = sqlerror.New(1197, "The transaction's row images and index entries exceed the limit of %d GiB; split it into smaller transactions", MaxSize>>30)
 	// ErrNamedLockDeadlock leaves the transaction open.
 	ErrNamedLockDeadlock = sqlerror.New(3058, "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition.")
 	// ErrSessionLocksLost is the error of Session.Err.
@@ -41,7 +41,14 @@ var (
 	ErrRowNotFound = errors.New("the row does not exist")
 	// ErrFinished means that the transaction has already committed or rolled back.
 	ErrFinished = errors.New("the transaction has ended")
+
+	errSpillFailed = errors.New("the temporary storage of the transaction failed")
 )
+
+// newSpillError has the number of a deadlock, because that is what tells a client that its whole transaction is undone.
+func newSpillError(cause error) error {
+	return sqlerror.New(sqlerror.Deadlock, "The transaction was rolled back because its temporary storage on the leader failed: %s", cause)
+}
 
 // DuplicateKeyError means that a row equals an existing one in a unique index. The existing row is
 // locked.

@@ -137,7 +137,12 @@ func (s *lockScope) passRange(state *tableState, start, end string, reverse bool
 
 // addIntents publishes the new index entries of the row at primaryKey, unless another scope has
 // locked a gap that one of them falls into. It then returns the lock to pass to waitForScope.
-func (s *lockScope) addIntents(table *tableLocks, keys []string, primaryKey []byte) (completion *lock) {
+func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []byte) (completion *lock) {
+	// An exclusive lock on the whole table excludes every scan and gap.
+	if state.modes.covers(modeExclusive) {
+		return nil
+	}
+	table := state.locks
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for _, gaps := range table.gaps {

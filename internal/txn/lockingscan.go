@@ -160,7 +160,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 			return false, nil
 		}
 		s.passEntry(key)
-		row, isChanged := getChangedRow(t.changes.tree, heldKey)
+		row, isChanged := findChange(t.changes.store, heldKey)
 		if !isChanged {
 			if row, err = s.readRow(); err != nil {
 				return false, err

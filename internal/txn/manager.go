@@ -12,6 +12,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/transload/transload/internal/commit"
 )
 
@@ -19,10 +21,18 @@ import (
 type Manager struct {
 	pipeline *commit.Pipeline
 	locks    atomic.Pointer[lockTable]
+	memory   changeMemory
 }
 
 // NewManager returns the Manager of pipeline. A pipeline must have only one.
-func NewManager(pipeline *commit.Pipeline) *Manager { return &Manager{pipeline: pipeline} }
+func NewManager(pipeline *commit.Pipeline) *Manager {
+	return NewManagerWithBudget(pipeline, DefaultMemoryBudget)
+}
+
+// NewManagerWithBudget is NewManager with the bytes of uncommitted changes beyond which transactions move to disk.
+func NewManagerWithBudget(pipeline *commit.Pipeline, memoryBudget int64) *Manager {
+	return &Manager{pipeline: pipeline, memory: changeMemory{budget: memoryBudget, reloads: semaphore.NewWeighted(1)}}
+}
 
 // getLockTable returns the lock table of the current epoch, or commit.ErrNotLeader.
 func (m *Manager) getLockTable() (*lockTable, error) {

@@ -136,8 +136,15 @@ func (s statement) runOnClient(c *client) (r result, err error) {
 }
 
 func TestOneSessionEqualsModel(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { compareSessionWithModel(t, txn.DefaultMemoryBudget, 400) })
+	t.Run("moved to disk after a few changes", func(t *testing.T) { compareSessionWithModel(t, 8000, 60) })
+	t.Run("on disk and committed as files", func(t *testing.T) { compareSessionWithModel(t, 0, 60) })
+}
+
+func compareSessionWithModel(t *testing.T, memoryBudget int64, transactionCount int) {
 	f, random, committed := newFixture(t), rand.New(rand.NewPCG(1, 1)), model{}
-	for range 400 {
+	f.manager = txn.NewManagerWithBudget(f.Pipeline, memoryBudget)
+	for range transactionCount {
 		c, current := f.begin(txn.Options{Isolation: txn.Isolation(random.IntN(3))}), committed
 		saved := current
 		c.SetSavepoint("saved")
@@ -164,6 +171,7 @@ func TestOneSessionEqualsModel(t *testing.T) {
 		c.Rollback()
 		require.Equal(t, committed.selectRange(byID, 0, 99, false), f.listRows())
 	}
+	require.Empty(t, f.listTemporaryFiles())
 }
 
 // orderObserver lists, in commit order, the markers that the transactions inserted.
@@ -295,8 +303,9 @@ func TestLimitsOfOneTransaction(t *testing.T) {
 	table.Columns[byCode].Type, table.Indexes = catalog.Type{Kind: catalog.KindBlob, Length: catalog.LongBlobLength, Collation: catalog.CollationBinary}, nil
 	f := newFixtureWithTable(t, table)
 	c := f.begin(repeatableRead)
+	c.AddSize(txn.MaxSize - 1<<20)
 	insertLargeRow := func(id int) error {
-		_, err := c.Insert(t.Context(), table, rowcodec.Row{encodeInteger(id), encodeInteger(0), make([]byte, txn.MaxSize/2)}, txn.LockShared)
+		_, err := c.Insert(t.Context(), table, rowcodec.Row{encodeInteger(id), encodeInteger(0), make([]byte, 1<<19)}, txn.LockShared)
 		return err
 	}
 	require.NoError(t, insertLargeRow(1))

@@ -84,8 +84,8 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	if err != nil {
 		return nil, ConvertError(err)
 	}
-	if row, isChanged := getChangedRow(t.changes.tree, primaryKey); isChanged {
-		return row, nil
+	if row, isChanged := findChange(t.changes.store, primaryKey); isChanged || t.changes.getError() != nil {
+		return row, t.handleError(t.changes.getError())
 	}
 	row, _, err := snapshot.Get(nil, primaryKey)
 	return row, err
@@ -123,8 +123,8 @@ func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key [
 
 // readCurrentRow returns the last version of a row that the transaction has locked, or nil.
 func (t *Transaction) readCurrentRow(ctx context.Context, key []byte) ([]byte, error) {
-	if row, isChanged := getChangedRow(t.changes.tree, key); isChanged {
-		return row, nil
+	if row, isChanged := findChange(t.changes.store, key); isChanged || t.changes.getError() != nil {
+		return row, t.changes.getError()
 	}
 	if bytes.Equal(key, t.lastRead.key) {
 		return t.lastRead.row, nil

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/statemachine"
 )
 
 // MaxSize bounds the keys, row images and index entries that one transaction changes, in bytes.
-const MaxSize = 63 << 20
+// Positions in a binlog file have 32 bits.
+const MaxSize = 4 << 30
 
 // DefaultLockWaitTimeout is the default of innodb_lock_wait_timeout.
 const DefaultLockWaitTimeout = 50 * time.Second
@@ -106,7 +106,7 @@ func (t *Transaction) SetLockWaitTimeout(timeout time.Duration) {
 	t.options.LockWaitTimeout = cmp.Or(timeout, DefaultLockWaitTimeout)
 }
 
-// IsActive is false after Commit, Rollback, ErrDeadlock and ErrLeaderChanged.
+// IsActive is false after Commit, Rollback, ErrDeadlock, ErrLeaderChanged and a failure of the temporary storage.
 func (t *Transaction) IsActive() bool { return t.err == nil }
 
 // BeginStatement starts a top-level statement. A nested one uses Mark and RollbackTo.
@@ -156,7 +156,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	if t.options.Isolation == ReadCommitted {
 		t.closeSnapshot()
 	}
-	return cmp.Or(t.handleError(err), statementErr)
+	return cmp.Or(t.handleError(cmp.Or(t.changes.getError(), err)), statementErr)
 }
 
 func (t *Transaction) waitForDependency(ctx context.Context) error {
@@ -188,7 +188,7 @@ func (t *Transaction) handleError(err error) error {
 	if t.scope != nil && errors.Is(err, commit.ErrNotLeader) {
 		err = ErrLeaderChanged
 	}
-	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) {
+	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) || errors.Is(err, errSpillFailed) {
 		t.finish(err)
 	}
 	return ConvertError(err)
@@ -201,13 +201,13 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return t.err
 	}
 	defer t.finish(ErrFinished)
-	if len(t.changes.log) == 0 {
-		return nil
+	if err := t.changes.getError(); err != nil || t.changes.count == 0 {
+		return err
 	}
 	if err := t.lockGlobally(ctx, true); err != nil {
 		return t.handleError(err)
 	}
-	ticket, err := t.scope.table.epoch.Submit(ctx, &command.Transaction{Origin: command.OriginClient, Rows: t.changes.log})
+	ticket, err := t.submitChanges(ctx)
 	if err != nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -237,6 +237,10 @@ func (t *Transaction) finish(reason error) {
 	if t.scope != nil {
 		t.scope.release()
 	}
+	if t.changes.store != nil {
+		t.changes.store.close()
+		t.manager.memory.release(&t.changes)
+	}
 	t.changes, t.tables, t.savepoints = changeSet{}, nil, nil
 }
 
@@ -244,7 +248,7 @@ func (t *Transaction) finish(reason error) {
 type Mark int
 
 // Mark returns the current position.
-func (t *Transaction) Mark() Mark { return Mark(len(t.changes.log)) }
+func (t *Transaction) Mark() Mark { return Mark(t.changes.count) }
 
 // RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
 func (t *Transaction) RollbackTo(mark Mark) {

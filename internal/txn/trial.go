@@ -28,8 +28,9 @@ type trialRow struct{ key, row []byte }
 // nothing, and every other operation fails.
 func (t *Transaction) TryCommittedVersion(repeat func() bool) {
 	statement := &t.statement
+	memory, isInMemory := t.changes.store.(*memoryChanges)
 	if t.err != nil || t.options.Autocommit || t.dependency.IsCommitted() || statement.hasOtherRead || t.Mark() != statement.start+1 ||
-		!bytes.Equal(statement.firstReadKey, t.changes.log[statement.start].Key) {
+		!isInMemory || !bytes.Equal(statement.firstReadKey, memory.log[statement.start].Key) {
 		return
 	}
 	view := t.manager.pipeline.Machine().View()
@@ -48,7 +49,7 @@ func (t *Transaction) TryCommittedVersion(repeat func() bool) {
 // recordRead notes a current read of key, or of a range if key is nil.
 func (t *Transaction) recordRead(key []byte) {
 	// The transaction's own rows may derive from pending ones, unless it has deleted them.
-	if row, _ := getChangedRow(t.changes.tree, key); key == nil || row != nil {
+	if row, _ := findChange(t.changes.store, key); key == nil || row != nil {
 		t.restoreDependency()
 	}
 	if t.statement.firstReadKey == nil && key != nil {

@@ -114,7 +114,7 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	}
 	newEntries, entrySize := w.listNewEntries()
 	size := len(w.oldKey) + len(w.newKey) + len(w.encodedBefore) + len(encodedAfter) + entrySize + changeOverhead
-	if t.changes.size+size > MaxSize {
+	if int64(t.changes.size+size) > MaxSize {
 		return ErrTooLarge
 	}
 	if err := w.advanceAutoIncrement(); err != nil {
@@ -124,7 +124,7 @@ func (w *rowWrite) execute(ctx context.Context) error {
 		var completion *lock
 		err := w.checkUniqueness(ctx)
 		if err == nil {
-			if completion = t.scope.addIntents(w.state.locks, newEntries, w.newKey); completion == nil {
+			if completion = t.scope.addIntents(w.state, newEntries, w.newKey); completion == nil {
 				break
 			}
 		}
@@ -149,9 +149,9 @@ func (w *rowWrite) execute(ctx context.Context) error {
 		change.Key, change.Before = w.newKey, nil
 	}
 	t.changes.add(change, size)
-	t.scope.changeCount.Store(int64(len(t.changes.log)))
+	t.scope.changeCount.Store(int64(t.changes.count))
 	w.state.hasChanges, t.lastRead.key = true, nil
-	return nil
+	return t.spillIfLarge()
 }
 
 func estimateRowSize(row rowcodec.Row) int {

@@ -214,6 +214,30 @@ func TestMySQLReplicaFollowsClusterThroughFailover(t *testing.T) {
 	require.NotContains(t, actual, "reader-password")
 }
 
+// With this memory budget, a transaction of more than 4 MiB is kept on disk and committed as files.
+func TestMySQLReplicaAppliesTransactionsLargerThanALogEntry(t *testing.T) {
+	cluster := clustertest.Start(t, 3, "--memory", "256MiB")
+	replica := mysqltest.Start(t, "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0").Connect(t, "")
+	follower := cluster.Followers()[0]
+	pool := clustertest.Connect(t, follower.Endpoint, "")
+	followNode(t, replica, follower.Endpoint)
+	clustertest.Execute(t, pool, "CREATE DATABASE shop", "CREATE TABLE shop.large (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE, body MEDIUMTEXT)",
+		`INSERT INTO shop.large (code, body) WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 1000)
+			SELECT n, REPEAT(MD5(n), 200) FROM numbers`,
+		"UPDATE shop.large SET id = id + 5000, code = -code, body = REPEAT(body, 12)",
+		"INSERT INTO shop.large (code) VALUES (0)", "DELETE FROM shop.large WHERE id % 5 = 0")
+	requireReplicaEquals(t, replica, pool)
+	require.Equal(t, "801 61440000", queryText(t, pool, "SELECT CONCAT(COUNT(*), ' ', SUM(LENGTH(body))) FROM shop.large"))
+
+	require.NoError(t, follower.Kill(t.Context()))
+	clustertest.Restart(t, follower)
+	_, err := cluster.Admin().CheckReplicas(t.Context())
+	require.NoError(t, err)
+	output, err := runMySQLBinlog(t, follower.Endpoint, "--read-from-remote-server", "--to-last-log", "--base64-output=DECODE-ROWS", "binlog.000001")
+	require.NoError(t, err, output)
+	require.Equal(t, 4, strings.Count(output, "Xid = "))
+}
+
 func TestMySQLReplicaStopsAtPurgedPosition(t *testing.T) {
 	upstream := clustertest.StartUpstream(t, "--retention", "1s")
 	pool := clustertest.Connect(t, upstream.Endpoint, "")

@@ -207,13 +207,14 @@ func (l *Log) NewFilePath() string {
 	return filepath.Join(l.fileDirectory, strconv.FormatInt(l.fileCount.Add(1), 10)+".sst")
 }
 
-// ReplicateFile implements commit.Log. The ID of the result is path.
+// ReplicateFile implements commit.Log. The ID of the result is the path that the file moves to.
 func (l *Log) ReplicateFile(_ context.Context, _ uint64, path string) (command.FileReference, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return command.FileReference{}, err
 	}
-	return command.FileReference{ID: path, Size: info.Size()}, nil
+	file := command.FileReference{ID: path + ".replicated", Size: info.Size()}
+	return file, os.Rename(path, file.ID)
 }
 
 // DiscardFile implements commit.Log.

@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// memtableEntryOverhead bounds what a key costs in a memtable beyond its bytes.
+const memtableEntryOverhead = 128
+
+// Scratch is a temporary DB that Close deletes. It is a Writer whose changes are visible at once. Unlike a plain DB,
+// it reports a full disk as an error of a write and never blocks on it.
+type Scratch struct {
+	*DB
+	directory string
+	// unflushedSize stays below flushSize, which is below the size at which Pebble stalls writes.
+	unflushedSize, flushSize int
+}
+
+// OpenScratch creates an empty Scratch in directory, which must not exist.
+func OpenScratch(directory string, memoryBudget int64) (*Scratch, error) {
+	db, err := Open(directory, Options{
+		FS: vfs.Default, MemoryBudget: memoryBudget, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &Scratch{DB: db, directory: directory, flushSize: 2 * int(getMemtableSize(memoryBudget))}, nil
+}
+
+// Set implements Writer.
+func (s *Scratch) Set(key, value []byte) error {
+	return s.commitChange(len(key)+len(value), func(batch Batch) error { return batch.Set(key, value) })
+}
+
+// Delete implements Writer.
+func (s *Scratch) Delete(key []byte) error {
+	return s.commitChange(len(key), func(batch Batch) error { return batch.Delete(key) })
+}
+
+func (s *Scratch) commitChange(size int, write func(Batch) error) error {
+	if s.unflushedSize += size + memtableEntryOverhead; s.unflushedSize > s.flushSize {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+		s.unflushedSize = size + memtableEntryOverhead
+	}
+	batch := s.NewBatch(size + memtableEntryOverhead)
+	if err := write(batch); err != nil {
+		return err
+	}
+	return s.Commit(batch)
+}
+
+// Close deletes the database. Every Snapshot and Iterator must be closed first.
+func (s *Scratch) Close() error { return errors.Join(s.DB.Close(), os.RemoveAll(s.directory)) }

@@ -1,0 +1,92 @@
+package txn
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+)
+
+const (
+	// DefaultMemoryBudget is the memory for uncommitted changes that NewManager allows.
+	DefaultMemoryBudget = 256 << 20
+	// maxEntrySize bounds a transaction that is committed as a log entry, of which a commit makes several copies.
+	maxEntrySize = 63 << 20
+	// maxPrivateSize is the most that a transaction may hold without drawing from the shared budget, so that large
+	// transactions cannot push small ones to disk.
+	maxPrivateSize = 2 << 20
+	// changeMemoryOverhead approximates the log, map, lock and intent of one change.
+	changeMemoryOverhead = 400
+)
+
+// changeMemory is the memory that the uncommitted changes of a node's transactions share.
+type changeMemory struct {
+	budget int64
+	used   atomic.Int64
+	// reloads is held while a transaction on disk is read back for a log entry.
+	reloads *semaphore.Weighted
+}
+
+// getSizeLimit bounds one transaction in memory or in a log entry.
+func (m *changeMemory) getSizeLimit() int64 { return min(m.budget/4, maxEntrySize) }
+
+// reserve reports whether changes may stay in memory.
+func (m *changeMemory) reserve(changes *changeSet) bool {
+	size, sizeLimit := int64(changes.size+changes.count*changeMemoryOverhead), m.getSizeLimit()
+	missing := size - min(sizeLimit, maxPrivateSize) - changes.reservedMemory
+	if missing <= 0 {
+		return true
+	}
+	changes.reservedMemory += missing
+	return m.used.Add(missing) <= m.budget && size <= sizeLimit
+}
+
+func (m *changeMemory) release(changes *changeSet) {
+	if changes.reservedMemory != 0 {
+		m.used.Add(-changes.reservedMemory)
+		changes.reservedMemory = 0
+	}
+}
+
+// spillIfLarge moves the changes to disk once they may not stay in memory, and returns the error of their store.
+func (t *Transaction) spillIfLarge() error {
+	memory, isInMemory := t.changes.store.(*memoryChanges)
+	if !isInMemory || t.manager.memory.reserve(&t.changes) {
+		return t.changes.getError()
+	}
+	spilled, err := spillChanges(memory, t.scope.table.epoch.NewFilePath())
+	if err == nil {
+		t.changes.store = spilled
+		t.manager.memory.release(&t.changes)
+	}
+	return err
+}
+
+// submitChanges orders the changes: as a log entry if they fit in one, else as files.
+func (t *Transaction) submitChanges(ctx context.Context) (*commit.Ticket, error) {
+	epoch, memory := t.scope.table.epoch, &t.manager.memory
+	transaction := command.Transaction{Origin: command.OriginClient}
+	switch store := t.changes.store.(type) {
+	case *memoryChanges:
+		transaction.Rows = store.log
+	case *spilledChanges:
+		if int64(t.changes.size) > memory.getSizeLimit() {
+			return epoch.SubmitLarge(ctx, store.visitRows)
+		}
+		if err := memory.reloads.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer memory.reloads.Release(1)
+		err := store.visitRows(func(rows []command.RowChange) error {
+			transaction.Rows = append(transaction.Rows, rows...)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return epoch.Submit(ctx, &transaction)
+}

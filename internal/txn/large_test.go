@@ -1,0 +1,78 @@
+package txn_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/txn"
+)
+
+// newSpillingFixture returns a fixture in which every transaction is on disk and commits as files.
+func newSpillingFixture(t *testing.T) *fixture {
+	f := newFixture(t, twoRows...)
+	f.manager = txn.NewManagerWithBudget(f.Pipeline, 0)
+	return f
+}
+
+func (f *fixture) listTemporaryFiles() []os.DirEntry {
+	entries, err := os.ReadDir(filepath.Dir(f.Log.NewFilePath()))
+	require.NoError(f.t, err)
+	return entries
+}
+
+func TestLargeTransactionIsOrderedLikeAnyOther(t *testing.T) {
+	f := newSpillingFixture(t)
+	var watchedKeys [][]byte
+	defer f.WaitForEpoch(t).WatchTable(f.table.ID, func(key []byte) { watchedKeys = append(watchedKeys, append([]byte{}, key...)) })()
+	first, second := f.begin(repeatableRead), f.begin(repeatableRead)
+	require.NoError(t, first.add(10, 1))
+	require.NoError(t, first.insert(row{id: 70, code: 7}))
+	blocked := f.startBlocked(func() error { return second.add(10, 1) })
+	require.NoError(t, first.commit())
+	require.NoError(t, <-blocked)
+	require.Equal(t, [][]byte{f.getKey(10), f.getKey(70)}, watchedKeys)
+	require.NoError(t, second.commit())
+	require.Equal(t, []row{{10, 102, 1}, {20, 200, 2}, {70, 0, 7}}, f.listRows())
+
+	f.ChangeLeader(t)
+	last, err := f.begin(repeatableRead).UpdateAutoIncrement(t.Context(), f.table, func(last uint64) (uint64, error) { return last, nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 70, last)
+}
+
+func TestRefusedLargeTransactionLeavesNothing(t *testing.T) {
+	f := newSpillingFixture(t)
+	deposed := f.begin(repeatableRead)
+	require.NoError(t, deposed.add(10, 1))
+	f.ChangeLeader(t)
+	require.ErrorIs(t, deposed.commit(), txn.ErrLeaderChanged)
+
+	fenced := f.begin(repeatableRead)
+	require.NoError(t, fenced.add(10, 1))
+	f.commitInternally(&command.Transaction{Gate: &command.Gate{Mode: command.GateReadOnly, Databases: []string{"d"}}})
+	require.True(t, sqlerror.HasNumber(fenced.commit(), sqlerror.OptionPrevents))
+	require.Equal(t, twoRows, f.listRows())
+	require.Empty(t, f.listTemporaryFiles())
+}
+
+func TestFailureOfTemporaryStorageRollsTheTransactionBack(t *testing.T) {
+	f := newSpillingFixture(t)
+	c := f.begin(repeatableRead)
+	require.NoError(t, c.add(10, 1))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(f.Log.NewFilePath()), f.listTemporaryFiles()[0].Name())))
+	err := c.runStatement(func(ctx context.Context) (err error) {
+		for id := 100; id < 100_000 && err == nil; id++ {
+			_, err = c.Insert(ctx, f.table, row{id: id}.encode(), txn.LockShared)
+		}
+		return err
+	})
+	require.ErrorContains(t, err, "temporary storage")
+	require.False(t, c.IsActive())
+	require.Equal(t, twoRows, f.listRows())
+}

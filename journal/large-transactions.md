@@ -1,0 +1,28 @@
+# Client transactions larger than a log entry
+
+## Problem
+
+A client transaction was one log entry, at most 63 MiB of old rows, new rows and index entries. With rows of 3.75 KB that
+is an UPDATE of 8,000 rows, which MySQL runs without notice. The changes of open transactions also had no shared bound: each
+session could hold 63 MiB, and its commit copied that about six times.
+
+## Options
+
+1. A larger entry. Memory grows with it on every node, and heartbeats aside, everything queues behind it. Not built.
+2. Several entries with a commit marker. Followers would keep uncommitted parts across snapshots and leader changes. Not built.
+3. Chosen: the path of the stream's large transactions. The changes move to a temporary Pebble store, with the undo log under
+   its own key prefix, and commit as sstables in one entry.
+
+The stream's transactions need no binlog, but a client's does: a rollback depends on it. So a second set of sstables holds
+the rows in execution order, and each node encodes them into its binlog a chunk at a time. The GTID event comes first and
+holds the transaction's length, so it is written last, into room left for the longest encoding. MySQL accepts that encoding
+for any length (`TestMySQLReplicaAppliesTransactionsLargerThanALogEntry`).
+
+A release before this one would ingest the row files, so such an entry has format version 2 and stops that release. With the
+default `--memory`, every transaction that it accepted still travels as a version 1 entry: one that went to disk only because
+the shared budget was used up is read back for its commit.
+
+## What failed
+
+Pebble retries a failed flush forever and stalls writes meanwhile, so a full disk would hang the session with its locks.
+`storage.Scratch` flushes explicitly before the stall can begin, and returns the error.
