@@ -118,6 +118,9 @@ type Index struct {
 	Comment   string `json:",omitempty"`
 	// Implicit marks an index created for a foreign key; a later index that covers it replaces it.
 	Implicit bool `json:",omitempty"`
+	// MayBeAbsentOnSource marks an index that a later one covers, and that may have been implicit on a MySQL server from
+	// which the table was loaded.
+	MayBeAbsentOnSource bool `json:",omitempty"`
 	// UsingBTree, KeyBlockSize and Parser only affect SHOW CREATE TABLE.
 	UsingBTree   bool   `json:",omitempty"`
 	KeyBlockSize int    `json:",omitempty"`

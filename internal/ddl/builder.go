@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl/syntax"
+	"github.com/transload/transload/internal/sqlerror"
 )
 
 const innoDB = "InnoDB"
@@ -35,7 +36,7 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 	b := &tableBuilder{planner: p, old: old, table: copyTable(old), change: change}
 	for _, step := range []func(){
 		b.buildOptions, b.resolveDropConstraints, b.buildColumns, b.buildIndexes, b.buildChecks, b.buildForeignKeys,
-		b.checkColumns, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.renameReferencedColumns,
+		b.checkColumns, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
 	} {
 		if step(); p.err != nil {
 			return nil
@@ -64,6 +65,11 @@ var optionOrder = []string{
 
 func (b *tableBuilder) buildOptions() {
 	table := b.table
+	for _, name := range b.change.OrderColumns {
+		if b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.Name, name) }) {
+			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
+		}
+	}
 	if b.change.Charset != (syntax.CharsetClause{}) {
 		table.Collation = b.resolveTableCollation(b.change.Charset)
 	}

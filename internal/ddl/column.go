@@ -60,8 +60,9 @@ func (b *tableBuilder) buildColumns() {
 	if b.err != nil {
 		return
 	}
+	// MySQL 8.4 does not find a new column, but a source of another version may have.
 	for _, edit := range b.editColumns(drafts, edits, func(d draftColumn, edit syntax.ColumnEdit) bool {
-		return d.source == NewColumn && edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
+		return !b.session.isClient() && d.source == NewColumn && edit.NewName == "" && strings.EqualFold(d.Name, edit.Name)
 	}) {
 		b.failUnknownColumn(edit.Name)
 	}
@@ -167,6 +168,10 @@ func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEd
 			column.Invisible = *edit.Invisible
 		case edit.DropDefault:
 			column.Default = nil
+		case edit.SetDefault.Expression != nil && edit.SetDefault.Expression.HasVariable:
+			b.fail(defaultContext.variable, "Default value expression of column '%s' cannot refer user or system variables.", column.Name)
+		case edit.SetDefault.Expression != nil && isLargeObject(&column.Type) && b.session.isClient():
+			b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 		case !column.AutoIncrement:
 			column.Default = b.resolveDefault(column, edit.SetDefault)
 		}

@@ -54,6 +54,8 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case isLargeObject(&column.Type):
 		b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+	case column.Type.Kind.HasLabels() && b.session.isClient() && isInteger(literal.Text) && !slices.Contains(column.Type.Labels, literal.Text):
+		b.failInvalidDefault(column)
 	case column.Type.Kind.HasLabels() && literal.Kind == syntax.LiteralExact:
 		// A number is the index of a label, or the bits of a SET.
 		number, err := strconv.ParseUint(literal.Text, 10, 64)
@@ -68,6 +70,11 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 		return &catalog.Default{Value: b.convertDefault(column, from, value)}
 	}
 	return nil
+}
+
+func isInteger(text string) bool {
+	_, err := strconv.ParseUint(text, 10, 64)
+	return err == nil
 }
 
 // convertDefault stores a constant in column, which MySQL does strictly whatever the sql_mode.

@@ -30,6 +30,9 @@ func (b *tableBuilder) checkEngineLimits() {
 		return
 	}
 	hasColumn := func(test func(column catalog.Column) bool) bool { return slices.ContainsFunc(b.table.Columns, test) }
+	if b.table.Engine != innoDB {
+		b.checkInnoDBOnlyFeatures()
+	}
 	switch b.table.Engine {
 	case innoDB:
 		b.checkInnoDBLimits()
@@ -54,9 +57,42 @@ func (b *tableBuilder) checkEngineLimits() {
 	}
 }
 
+// checkInnoDBOnlyFeatures rejects what a table of another engine cannot have.
+func (b *tableBuilder) checkInnoDBOnlyFeatures() {
+	table := b.table
+	if table.Partitioning != nil {
+		b.fail(1178, "The storage engine for the table doesn't support native partitioning")
+	}
+	if table.Engine != b.old.Engine && !b.isCreate() && len(table.ForeignKeys)+len(b.catalog.ReferencingForeignKeys(b.old)) > 0 {
+		b.fail(3776, "Cannot change table's storage engine because the table participates in a foreign key constraint.")
+	}
+	if table.Engine != "MyISAM" && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
+		b.fail(3106, "'Specified storage engine' is not supported for generated columns.")
+	}
+	for _, index := range b.indexes {
+		if index.Kind == catalog.IndexFullText && table.Engine != "MyISAM" {
+			b.fail(1214, "The used table type doesn't support FULLTEXT indexes")
+		}
+		for _, part := range index.Parts {
+			if part.Expression != "" || isVirtual(&table.Columns[part.Column]) {
+				b.fail(1478, "Table storage engine '%s' does not support the create option 'Index on virtual generated column'", table.Engine)
+			} else if part.Descending {
+				b.fail(1178, "The storage engine for the table doesn't support descending indexes")
+			}
+		}
+	}
+}
+
 func (b *tableBuilder) checkInnoDBLimits() {
+	for _, column := range b.table.Columns {
+		if containsName([]string{"DB_ROW_ID", "DB_TRX_ID", "DB_ROLL_PTR"}, column.Name) {
+			b.fail(1166, "Incorrect column name '%s'", column.Name)
+		}
+	}
 	format := b.getOption("ROW_FORMAT")
-	if format == "FIXED" || (b.getOption("KEY_BLOCK_SIZE") != "" && cmp.Or(format, "COMPRESSED") != "COMPRESSED") {
+	hasValidOptions := slices.Contains([]string{"", "1", "2", "4", "8", "16"}, b.getOption("KEY_BLOCK_SIZE")) &&
+		containsName([]string{"", "'none'", "'zlib'", "'lz4'"}, b.getOption("COMPRESSION"))
+	if !hasValidOptions || format == "FIXED" || (b.getOption("KEY_BLOCK_SIZE") != "" && cmp.Or(format, "COMPRESSED") != "COMPRESSED") {
 		b.deferForClient(1031, "Table storage engine for '%s' doesn't have this option", b.table.Name)
 	}
 	if format == "COMPACT" || format == "REDUNDANT" {

@@ -166,7 +166,7 @@ func (p *planner) checkForeignKeys(old, table *catalog.Table) {
 			return slices.Equal(columns, foreignKey.Columns) && definition.Parent.Name == foreignKey.ReferencedTable
 		})
 		p.checkChild(table, foreignKey)
-		if parent := p.catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil {
+		if parent := p.catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil && parent.Engine == innoDB {
 			p.checkParent(catalog.Reference{Child: table, ForeignKey: foreignKey}, parent, isNew)
 		} else if isNew && !p.session.DisableForeignKeyChecks {
 			p.fail(1824, "Failed to open the referenced table '%s'", foreignKey.ReferencedTable)
@@ -235,6 +235,9 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 		}
 		child := &reference.Child.Columns[foreignKey.Columns[i]]
 		if !areCompatible(&child.Type, &parent.Columns[position].Type, p.session.DisableForeignKeyChecks && !isNew) {
+			if kind := child.Type.Kind; kind == parent.Columns[position].Type.Kind && (kind == catalog.KindDecimal || kind.IsTemporal()) {
+				p.refuse("a foreign key between columns of different precision")
+			}
 			p.fail(3780, "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", child.Name, name, foreignKey.Name)
 		}
 		positions = append(positions, position)
@@ -243,6 +246,8 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 		return index.Unique && len(index.Parts) == len(positions) && index.StartsWith(positions)
 	}
 	switch {
+	case parent.Engine != innoDB && isNew:
+		p.fail(1215, "Cannot add foreign key constraint")
 	case parent.Partitioning != nil:
 		p.fail(1506, "Foreign keys are not yet supported in conjunction with partitioning")
 	case isNew && !slices.ContainsFunc(parent.ListStoredIndexes(), isUniqueKey):

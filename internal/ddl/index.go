@@ -172,6 +172,12 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 	}
 	for _, written := range definition.KeyParts {
 		part := catalog.IndexPart{Descending: written.Descending}
+		if written.HasOrder && (definition.Kind != catalog.IndexOrdered || definition.Method == "hash") {
+			b.failForClient(1221, "Incorrect usage of spatial/fulltext/hash index and explicit index order")
+		}
+		if written.PrefixLength != syntax.NoLength && definition.Kind == catalog.IndexSpatial {
+			b.failForClient(1089, "Incorrect prefix key; a part of SPATIAL index '%s' cannot have a length", index.Name)
+		}
 		if written.Expression != nil {
 			b.checkFunctionalPart(definition, written.Expression)
 			index.Kind, part.Expression = catalog.IndexFunctional, written.Expression.Text
@@ -186,6 +192,12 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 			index.Kind == catalog.IndexOrdered && !index.Unique && b.table.Columns[part.Column].Type.Kind == catalog.KindGeometry {
 			index.Kind = catalog.IndexSpatial
 		}
+	}
+	if definition.Method == "rtree" && index.Kind != catalog.IndexSpatial {
+		b.failForClient(1687, "A SPATIAL index may only contain a geometrical type column")
+	}
+	if index.Parser != "" && !strings.EqualFold(index.Parser, "ngram") {
+		b.refuseIfReplayed("the full-text parser %s", index.Parser)
 	}
 	return &index
 }
@@ -234,6 +246,11 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 		if b.session.Origin == OriginStream && index.Unique && index.Name == "" && b.mayBeImplicit(other) && covers(index, other) {
 			b.refuse("an unnamed unique index that may or may not replace the foreign key's index %s on the source", other.Name)
 		}
+		if slices.Contains(oldIndexes, other) && covers(index, other) && b.mayBeImplicitOnSource(other) {
+			if other.MayBeAbsentOnSource = true; index.Name == "" && !index.Implicit {
+				b.refuseIfReplayed("an unnamed index that covers the foreign key's index %s", other.Name)
+			}
+		}
 		switch {
 		case other.Implicit && covers(index, other):
 		case index.Implicit && covers(other, index):
@@ -255,6 +272,11 @@ func (b *tableBuilder) mayBeImplicit(index *catalog.Index) bool {
 			return parseGeneratedNumber(foreignKey.Name, b.old.Name, foreignKeyInfix) > 0 &&
 				slices.EqualFunc(foreignKey.Columns, index.Parts, func(column int, part catalog.IndexPart) bool { return column == b.sources[part.Column] })
 		})
+}
+
+// mayBeImplicitOnSource reports whether index has the name and the columns that MySQL gives to the index of a foreign key.
+func (b *tableBuilder) mayBeImplicitOnSource(index *catalog.Index) bool {
+	return b.mayBeImplicit(index) || !index.Unique && !index.Implicit && findForeignKey(b.old.ForeignKeys, index.Name) >= 0
 }
 
 // covers reports whether index starts with the columns of the implicit index.
@@ -281,7 +303,8 @@ func (b *tableBuilder) makeColumnsNotNull(primary *catalog.Index) {
 		switch {
 		case isVirtual(column):
 			b.fail(3106, "'Defining a virtual generated column as primary key' is not supported for generated columns.")
-		case definition != nil && definition.IsNull:
+		case definition != nil && (definition.IsNull || b.session.isClient() && definition.Default != nil &&
+			definition.Default.Literal != nil && definition.Default.Literal.Kind == syntax.LiteralNull):
 			b.fail(1171, "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead")
 		}
 		if column.Nullable = false; column.Default != nil && column.Default.IsNull() {

@@ -7,15 +7,22 @@ import (
 )
 
 func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
-	keySize := 0
+	keySize, arrayCount := 0, 0
 	for i := range index.Parts {
 		part := &index.Parts[i]
 		if part.Expression != "" {
 			b.checkExpression(indexContext, index.Name, b.parseStored(part.Expression), isOld)
+			if arrayCount += countArrayCasts(part.Expression); arrayCount > 1 {
+				b.refuse("more than one multi-valued key part per index")
+			}
 			continue
 		}
 		column := &b.table.Columns[part.Column]
 		switch t := &column.Type; {
+		case (index.Kind == catalog.IndexFullText || index.Kind == catalog.IndexSpatial) && isVirtual(column):
+			b.fail(3106, "'Fulltext or spatial index on virtual generated column' is not supported for generated columns.")
+		case index.Kind == catalog.IndexSpatial && len(index.Parts) > 1:
+			b.fail(1070, "Too many key parts specified; max 1 parts allowed")
 		case index.Kind == catalog.IndexFullText:
 			if !t.Kind.IsText() || t.Collation != b.table.Columns[index.Parts[0].Column].Type.Collation {
 				b.fail(1283, "Column '%s' cannot be part of FULLTEXT index", column.Name)

@@ -139,8 +139,10 @@ func (b *tableBuilder) changePartitions(change *syntax.PartitionChange) {
 	if isHashed(partitioning) && change.Verb == "drop" {
 		b.fail(1512, "DROP PARTITION can only be used on RANGE/LIST partitions")
 	}
-	for _, name := range change.Names {
+	for i, name := range change.Names {
 		switch {
+		case containsName(change.Names[:i], name):
+			b.failForClient(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
 		case findPartition(partitioning.Partitions, name) >= 0 || len(partitioning.Partitions) == 0:
 		case change.Verb == "drop" || change.Verb == "reorganize":
 			b.fail(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
@@ -258,7 +260,7 @@ func (b *tableBuilder) checkPartitions(partitioning *catalog.Partitioning) {
 		b.fail(1492, "For %s partitions each partition must be defined", partitioning.Method)
 	}
 	for i, partition := range partitions {
-		if findPartition(partitions, partition.Name) < i {
+		if b.checkName(1567, "partition", partition.Name); findPartition(partitions, partition.Name) < i {
 			b.fail(1517, "Duplicate partition name %s", partition.Name)
 		}
 		if partitioning.Method != "RANGE" || i == 0 {
@@ -280,6 +282,11 @@ func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
 	expression := &syntax.Expression{Columns: method.Columns}
 	if method.Expression != "" {
 		expression = b.parseStored(method.Expression)
+	}
+	for i, name := range method.Columns {
+		if containsName(method.Columns[:i], name) {
+			b.fail(1652, "Duplicate partition field name '%s'", name)
+		}
 	}
 	for _, position := range b.checkExpression(partitionContext, b.old.Name, expression, b.change.Partitioning == nil) {
 		for _, index := range b.indexes {

@@ -29,6 +29,8 @@ type Result struct {
 	// BinlogSQL is the statement for a replica, in UTF-8. It names the definer of a stored program,
 	// and the columns of CREATE TABLE ... SELECT.
 	BinlogSQL string
+	// IsReplayed is that of the Session.
+	IsReplayed bool
 	// UsesTime tells that existing rows may get Session.Time, which a replica must then use as well.
 	UsesTime bool
 	// NewIDs are the IDs that the plan assigned, in order.
@@ -70,12 +72,15 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 		session.Time = time.Now()
 	}
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
-	p.result.BinlogSQL = text
+	p.result.BinlogSQL, p.result.IsReplayed = text, session.IsReplayed
 	// A replica would stop at an ALGORITHM or LOCK that InnoDB lacks for the change.
 	for _, value := range slices.Backward(statement.MethodValues) {
 		p.result.BinlogSQL = p.result.BinlogSQL[:value.Offset] + "DEFAULT" + p.result.BinlogSQL[value.EndOffset():]
 	}
 	p.planStatement()
+	for _, option := range statement.ServerOptions {
+		p.refuseIfReplayed("the option %s", option)
+	}
 	if err := cmp.Or(p.err, p.deferredErr); err != nil {
 		return nil, err
 	}

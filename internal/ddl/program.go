@@ -12,6 +12,8 @@ import (
 	"github.com/transload/transload/internal/sqllexer"
 )
 
+const maxUserLength, maxHostLength = 32, 255
+
 func (p *planner) planProgram() {
 	s := p.statement
 	switch {
@@ -38,10 +40,12 @@ func (p *planner) planProgram() {
 
 func (p *planner) dropPrograms() {
 	var change catalog.Change
-	for _, name := range p.statement.Names {
+	for i, name := range p.statement.Names {
 		kind := p.statement.Object
 		switch object := p.catalog.Object(kind, name.Database, name.Name); {
 		case !p.session.includes(name):
+		case slices.Contains(p.statement.Names[:i], name):
+			p.fail(1066, "Not unique table/alias: '%s'", name.Name)
 		case object != nil:
 			change.DropObjects = append(change.DropObjects, object.Key())
 		case kind == catalog.ObjectView && p.hasTableOrView(name):
@@ -67,6 +71,9 @@ func (p *planner) newObject(existing *catalog.Object) *catalog.Object {
 	}
 	if program.HasDefiner {
 		object.DefinerUser, object.DefinerHost = program.DefinerUser, program.DefinerHost
+		if utf8.RuneCountInString(object.DefinerUser) > maxUserLength || len(object.DefinerHost) > maxHostLength {
+			p.fail(1470, "String '%.70s' is too long for a user or host name", formatDefiner(object))
+		}
 		return object
 	}
 	if existing != nil && program.DefinerStart == program.DefinerEnd {
@@ -110,6 +117,7 @@ func (p *planner) putView() {
 	if existing != nil && program.Security == "" {
 		view.SecurityInvoker = existing.SecurityInvoker
 	}
+	p.checkView(view, program.Algorithm)
 	if p.session.ExpandWildcards != nil {
 		view.Body = p.session.ExpandWildcards(view)
 	}
@@ -156,6 +164,7 @@ func (p *planner) renameView(old *catalog.Object, to Name) {
 
 func (p *planner) createTrigger() {
 	program, name := &p.statement.Program, p.statement.Names[0]
+	p.checkName(1458, "trigger", name.Name)
 	if program.Table.Database != name.Database {
 		p.fail(1435, "Trigger in wrong schema")
 	}
@@ -204,10 +213,15 @@ func (p *planner) checkRowReferences(table *catalog.Table) {
 		if (row != "NEW" && row != "OLD") || isName || !c.Peek().Is(".") {
 			continue
 		}
+		isAssigned := c.Previous.Is("set")
 		c.Advance()
 		switch column := c.Peek().Unquote(mode); {
 		case (row == "OLD" && program.Event == "INSERT") || (row == "NEW" && program.Event == "DELETE"):
 			p.failForClient(1363, "There is no %s row in on %s trigger", row, program.Event)
+		case isAssigned && row == "OLD":
+			p.failForClient(1362, "Updating of OLD row is not allowed in trigger")
+		case isAssigned && program.Timing == "AFTER":
+			p.failForClient(1362, "Updating of NEW row is not allowed in after trigger")
 		case table.FindColumn(column) < 0:
 			p.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", column, row)
 		}
@@ -244,6 +258,9 @@ func (p *planner) alterRoutine() {
 	routine, program := *old, p.parseObject(old)
 	if change.Security != "" {
 		routine.SecurityInvoker = change.Security == "INVOKER"
+	}
+	if kind == catalog.ObjectFunction && strings.Contains(strings.ToUpper(change.Characteristics), "SQL") && !change.IsSafeForBinlog && change.Security == "" {
+		p.refuseIfReplayed("changing the data access of a function")
 	}
 	// A later characteristic overrides an earlier one.
 	program.Characteristics = strings.TrimSpace(program.Characteristics + " " + change.Characteristics)

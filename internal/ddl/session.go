@@ -55,6 +55,9 @@ type Session struct {
 	ServerVersion int
 	// IncludesDatabase, if set, makes Plan ignore the objects of other databases.
 	IncludesDatabase func(name string) bool
+	// IsReplayed tells that the old source executes the statement too, and would stop following at an error. Whatever
+	// that server may reject or execute differently is then refused.
+	IsReplayed bool
 	// SelectColumns are the result columns of the query of CREATE TABLE ... SELECT. Plan creates the
 	// empty table, and the caller inserts the rows.
 	SelectColumns []catalog.Column

@@ -115,6 +115,8 @@ func (p *planner) planDropTables() {
 	for i, name := range p.statement.Names {
 		table := p.catalog.Table(name.Database, name.Name)
 		switch {
+		case p.session.isClient() && (name.Name == "" || strings.HasSuffix(name.Name, " ")):
+			p.checkName(1103, "table", name.Name)
 		case slices.Contains(p.statement.Names[:i], name):
 			p.fail(1066, "Not unique table/alias: '%s'", name.Name)
 		case table != nil && p.session.includes(name):
@@ -183,7 +185,14 @@ func (p *planner) renameTableOrView(from, to Name) {
 		p.renameView(p.getView(from), to)
 	default:
 		if old := p.findTable(from); old != nil {
+			// Foreign keys that name a missing parent adopt the table.
+			adopted := p.catalog.ReferencingForeignKeys(&catalog.Table{Database: to.Database, Name: to.Name})
 			p.renameTable(old, to)
+			for _, reference := range adopted {
+				if p.session.isClient() && p.err == nil {
+					p.checkParent(reference, p.catalog.TableByID(old.ID), true)
+				}
+			}
 		}
 	}
 }

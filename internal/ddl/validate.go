@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl/syntax"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // maxColumnCount is InnoDB's limit.
@@ -34,7 +35,7 @@ type expressionContext struct {
 
 var (
 	generatedContext = expressionContext{"generated column", 3763, 3102, 3772, 3109, 3108}
-	defaultContext   = expressionContext{"default value expression of column", 3770, 3769, 3772, 3768, 3108}
+	defaultContext   = expressionContext{"default value expression of column", 3770, 3769, 3772, 3768, 3766}
 	checkContext     = expressionContext{"check constraint", 3814, 3815, 3816, 3818, 3959}
 	indexContext     = expressionContext{"functional index", 3758, 3758, 3758, 3754, 3837}
 	partitionContext = expressionContext{"partitioning function of", 1564, 1564, 1564, 0, 3855}
@@ -55,6 +56,12 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	switch {
 	case e.HasSubquery:
 		b.fail(context.subquery, "Expression of %s '%s' contains a disallowed function.", context.description, owner)
+	case e.HasRow && !isOld && (context == generatedContext || context == indexContext):
+		b.failForClient(3764, "Expression of %s '%s' cannot refer to a row value.", context.description, owner)
+	case e.HasRow && !isOld:
+		b.refuseIfReplayed("a row value in %s %s", context.description, owner)
+	case context != indexContext && countArrayCasts(e.Text) > 0:
+		b.refuse("CAST( .. AS .. ARRAY) outside of a functional index")
 	case e.HasVariable:
 		b.fail(context.variable, "Expression of %s '%s' cannot refer to a user or system variable.", context.description, owner)
 	}
@@ -69,7 +76,8 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	var positions []int
 	for _, name := range e.Columns {
 		position := b.table.FindColumn(name)
-		isReplaced := isOld && position >= 0 && b.sources[position] != NewColumn && b.sources[position] != b.old.FindColumn(name)
+		isReplaced := isOld && position >= 0 && b.sources[position] != b.old.FindColumn(name) &&
+			(b.sources[position] != NewColumn || context == checkContext && b.session.isClient())
 		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
 		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
 			return edit.NewName != "" && strings.EqualFold(edit.Name, name)
@@ -86,6 +94,16 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 		}
 	}
 	return positions
+}
+
+// countArrayCasts counts CAST(... AS type ARRAY) in the Text of an expression.
+func countArrayCasts(text string) (count int) {
+	for c := sqllexer.NewCursor(text, sqllexer.Mode{}); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.IsAt("array") && c.Peek().Is(")") {
+			count++
+		}
+	}
+	return count
 }
 
 // checkColumns validates what depends on the whole list of columns and indexes.

@@ -77,6 +77,7 @@ func (b *tableBuilder) planStorage() {
 		work.Columns = append(work.Columns, b.planColumn(position))
 	}
 	b.planConditions()
+	b.planReplayableRows()
 	b.checkForeignKeyValues()
 	work.KeepsPrimaryKeys = b.hasSameEntries(b.old.Primary, b.table.Primary) && !slices.ContainsFunc(b.table.Primary.Parts, func(part catalog.IndexPart) bool {
 		return work.Columns[part.Column].changesValue() || (work.NumbersRows && b.table.Columns[part.Column].AutoIncrement)

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -120,6 +121,7 @@ type plan struct {
 func (e *execution) makePlan(ctx context.Context) (plan, error) {
 	base := e.epoch.State().Catalog
 	session := e.Session
+	session.IsReplayed = e.isReplayed(e.epoch.State().Record(ScopeRecordName))
 	if e.Evaluator != nil {
 		session.ExpandWildcards = func(view *catalog.Object) string { return e.Evaluator.ExpandWildcards(ctx, base, view) }
 	}
@@ -234,6 +236,9 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 			}
 		}
 		transaction, scope := e.newTransaction(current), e.epoch.State().Record(ScopeRecordName)
+		if current.IsReplayed != e.isReplayed(scope) {
+			return nil, errRestart
+		}
 		if err := e.checkScope(transaction, scope); err != nil {
 			return nil, err
 		}
@@ -275,7 +280,7 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 	}
 	if transaction.Origin == command.OriginClient {
 		transaction.Statement = &command.Statement{
-			SQL: p.BinlogSQL, Database: e.Session.Database, SQLMode: e.Session.SQLMode, TimeZone: e.formatTimeZone(p),
+			SQL: p.BinlogSQL, Database: e.Session.Database, SQLMode: e.getReplicaSQLMode(p), TimeZone: e.formatTimeZone(p),
 			Collation: e.Session.Collation, ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
 			LegacyTimestampDefaults: e.Session.LegacyTimestampDefaults,
 			AutoIncrementIncrement:  uint16(e.Session.AutoIncrementIncrement), AutoIncrementOffset: uint16(e.Session.AutoIncrementOffset),
@@ -285,6 +290,17 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 		}
 	}
 	return &transaction
+}
+
+// getReplicaSQLMode returns the sql_mode under which a replica repeats p. In strict mode, MySQL rejects the zero dates that a table
+// already has in its defaults and rows whenever it copies the table, and this storage has no reason to.
+func (e *execution) getReplicaSQLMode(p plan) string {
+	if len(p.Change.PutTables) == 0 || !e.Session.GetConversionMode().Strict {
+		return e.Session.SQLMode
+	}
+	return strings.Join(slices.DeleteFunc(strings.Split(e.Session.SQLMode, ","), func(mode string) bool {
+		return mode == "NO_ZERO_DATE" || mode == "NO_ZERO_IN_DATE" || mode == "TRADITIONAL"
+	}), ",")
 }
 
 // formatTimeZone returns the time_zone under which a replica repeats p. It names a zone only if an offset

@@ -232,6 +232,10 @@ func TestBinlogStatementCarriesTheSession(t *testing.T) {
 		request := h.newRequest(c.sql)
 		request.Session.TimeZone, request.Session.Time = c.zone, time.Unix(1700000000, 0)
 		require.NoError(t, h.executeRequest(request))
-		require.Equal(t, &command.Statement{SQL: c.sql, Database: "d", SQLMode: strictSQLMode, TimeZone: c.expected}, recorder.last.Load())
+		sqlMode := strictSQLMode
+		if c.sql != "CREATE DATABASE d" {
+			sqlMode = "STRICT_TRANS_TABLES,NO_ENGINE_SUBSTITUTION"
+		}
+		require.Equal(t, &command.Statement{SQL: c.sql, Database: "d", SQLMode: sqlMode, TimeZone: c.expected}, recorder.last.Load())
 	}
 }

@@ -247,6 +247,9 @@ func TestRandomAlterTableMatchesMySQL(t *testing.T) {
 			t.Parallel()
 			p, g := newPair(t, pool), generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
 			p.createTable("p", "(id int primary key)", "(1),(2),(3),(4)")
+			if seed%2 == 1 {
+				p.startReverseStream()
+			}
 			sqlMode := g.pick(strictSQLMode, strictSQLMode, "")
 			for step := 0; step < 120; step++ {
 				if g.table = p.getTable("t"); g.table == nil {
@@ -259,6 +262,7 @@ func TestRandomAlterTableMatchesMySQL(t *testing.T) {
 					sql += ", " + g.generateClause()
 				}
 				outcome := p.compareAlter(sql, sqlMode, ddl.Origin(g.IntN(2)))
+				require.False(t, seed%2 == 1 && outcome == "beyond MySQL's algorithms", "the reverse stream would stop at %s\n%s", sql, p.oracle.showCreateTable())
 				if outcome == "refused" || outcome == "beyond MySQL's algorithms" || step%40 == 39 {
 					require.NoError(t, p.oracle.execute("DROP TABLE t"))
 					require.NoError(t, p.execute("DROP TABLE t"))

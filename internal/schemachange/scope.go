@@ -32,6 +32,10 @@ func EncodeScope(allowed, denied []string) ([]byte, error) {
 	return json.Marshal(scopeRecord{Version: scopeRecordVersion, Allowed: allowed, Denied: denied})
 }
 
+func (e *execution) isReplayed(scope []byte) bool {
+	return scope != nil && e.Base.Origin == command.OriginClient
+}
+
 // checkScope refuses a client's statement that is out of scope, and makes transaction depend on the scope.
 func (e *execution) checkScope(transaction *command.Transaction, encoded []byte) error {
 	if transaction.Origin != command.OriginClient {

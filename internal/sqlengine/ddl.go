@@ -49,6 +49,11 @@ func (s *Session) executeDDL(ctx *sql.Context, f *frame, statement *syntax.DDL) 
 	if err := s.checkAccess(func(access *accounts.Access) error { return checkDDLPrivileges(access, &classification) }); err != nil {
 		return Result{}, err
 	}
+	if statement.Program != nil {
+		if err := statement.Program.Validate(programEnvironment{s, ctx}); err != nil {
+			return Result{}, err
+		}
+	}
 	if classification.Object == ddl.ObjectTable && classification.Select != "" {
 		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
 	}
@@ -80,7 +85,7 @@ func (s *Session) changeSchema(ctx *sql.Context, session ddl.Session, text strin
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
 				return s.validateViews(ctx, result.Change)
 			}
-			return s.engine.refuseUnknownFunctions(ctx, result.Change.PutTables)
+			return s.engine.validateTables(ctx, epoch.State().Catalog, result)
 		},
 	})
 	if err != nil {

@@ -93,22 +93,6 @@ func (e *Engine) FindUnsupportedDefinitions(ctx context.Context, schema *catalog
 	}
 }
 
-// refuseUnknownFunctions rejects an expression of tables that calls a function that is not built in, as MySQL does.
-func (e *Engine) refuseUnknownFunctions(ctx context.Context, tables []*catalog.Table) error {
-	const noSuchRoutine = 1305
-	if len(tables) == 0 {
-		return nil
-	}
-	binder := e.newDefinitionBinder(ctx, catalog.New())
-	for _, table := range tables {
-		binder.session.SetCurrentDatabase(table.Database)
-		if err := binder.checkTable(table); sqlerror.HasNumber(err, noSuchRoutine) {
-			return sqlerror.New(3763, "An expression of table '%s' contains a disallowed function: %v", table.Name, err)
-		}
-	}
-	return nil
-}
-
 func (b definitionBinder) checkTable(table *catalog.Table) error {
 	return b.run(func() error {
 		_, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) {

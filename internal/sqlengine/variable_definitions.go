@@ -29,7 +29,7 @@ var combinedSQLModes = map[string]string{
 var fixedVariables = strings.Fields(`sql_safe_updates sql_auto_is_null sql_log_bin completion_type insert_id gtid_next lc_time_names
 	binlog_format binlog_row_image block_encryption_mode sql_require_primary_key
 	sql_generate_invisible_primary_key default_collation_for_utf8mb4 max_join_size max_sp_recursion_depth
-	sql_quote_show_create`)
+	sql_quote_show_create default_storage_engine`)
 
 // registerVariables corrects go-mysql-server's process-wide definitions. Only types and defaults are taken from there: values
 // live in sessions and in replicated records.

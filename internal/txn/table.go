@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -191,13 +192,13 @@ func (t *Transaction) lockTable(ctx context.Context, table *catalog.Table, mode 
 }
 
 // checkDefinition detects a schema change between the planning of the statement and its table lock.
-// Any change counts, because one of another table may have added a foreign key to this one.
+// A change of another table or object counts if it has given this one a foreign key or a trigger.
 func (t *Transaction) checkDefinition(ctx context.Context, table *catalog.Table) error {
 	epoch := t.scope.table.epoch
 	pending := epoch.State().Catalog
 	current := pending.TableByID(table.ID)
 	if current != nil && current.Version == table.Version && current.Primary.ID == table.Primary.ID &&
-		(t.statement.catalog == nil || t.statement.catalog.Version == pending.Version) {
+		(t.statement.catalog == nil || hasSameDependents(t.statement.catalog, pending, table)) {
 		return nil
 	}
 	if err := epoch.Barrier(ctx); err != nil {
@@ -205,6 +206,15 @@ func (t *Transaction) checkDefinition(ctx context.Context, table *catalog.Table)
 	}
 	t.statement.catalog = nil
 	return ErrSchemaChanged
+}
+
+// hasSameDependents reports whether table has the same triggers and child tables in both catalogs.
+func hasSameDependents(a, b *catalog.Catalog, table *catalog.Table) bool {
+	return a.Version == b.Version ||
+		slices.EqualFunc(a.Triggers(table), b.Triggers(table), func(x, y *catalog.Object) bool { return reflect.DeepEqual(x, y) }) &&
+			slices.EqualFunc(a.ReferencingForeignKeys(table), b.ReferencingForeignKeys(table), func(x, y catalog.Reference) bool {
+				return x.Child.ID == y.Child.ID && x.Child.Version == y.Child.Version
+			})
 }
 
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;

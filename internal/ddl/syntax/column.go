@@ -213,6 +213,7 @@ func (p *parser) acceptEngineAttribute() bool {
 	if p.AcceptAny("engine_attribute", "secondary_engine_attribute") == "" {
 		return false
 	}
+	p.recordServerOption()
 	p.Accept("=")
 	p.parseText()
 	return true
@@ -221,6 +222,9 @@ func (p *parser) acceptEngineAttribute() bool {
 func (p *parser) parseDefault() *Default {
 	switch {
 	case p.IsAt("("):
+		if p.Peek().Is("select") {
+			p.FailSyntax()
+		}
 		return &Default{Expression: p.parseParenthesizedExpression()}
 	case p.IsAt(currentTimestampNames...):
 		return &Default{TimestampScale: p.parseCurrentTimestamp()}

@@ -52,7 +52,13 @@ func (p *parser) parseConstraint(name string) {
 		}
 		foreignKey := &ForeignKey{Name: name}
 		p.Expect("(")
-		foreignKey.Columns = sqllexer.ParseList(&p.Cursor, func() string { return p.parseIndexPart().Column })
+		foreignKey.Columns = sqllexer.ParseList(&p.Cursor, func() string {
+			part := p.parseIndexPart()
+			if part.PrefixLength != NoLength || part.HasOrder {
+				p.statement.ServerOptions = append(p.statement.ServerOptions, "a length or order in FOREIGN KEY")
+			}
+			return part.Column
+		})
 		p.Expect(")")
 		p.parseReferences(foreignKey)
 		p.addForeignKey(foreignKey, cmp.Or(name, indexName))
@@ -89,10 +95,12 @@ func (p *parser) parseReferences(foreignKey *ForeignKey) {
 	if p.Accept("match") {
 		p.ExpectAny("full", "partial", "simple")
 	}
-	for p.Accept("on") {
-		action := &foreignKey.OnDelete
-		if p.ExpectAny("delete", "update") == "update" {
-			action = &foreignKey.OnUpdate
+	for actions := map[string]*catalog.ReferentialAction{"delete": &foreignKey.OnDelete, "update": &foreignKey.OnUpdate}; p.Accept("on"); {
+		event := p.ExpectAny("delete", "update")
+		action := actions[event]
+		if delete(actions, event); action == nil {
+			p.FailSyntax()
+			return
 		}
 		switch {
 		case p.Accept("restrict"):
@@ -144,7 +152,11 @@ func (p *parser) acceptIndexType(index *Index) bool {
 	if p.AcceptAny("using", "type") == "" {
 		return false
 	}
-	index.UsingBTree = p.ExpectAny("btree", "hash", "rtree") == "btree"
+	if index.Kind != catalog.IndexOrdered {
+		p.rejectSyntax()
+	}
+	index.Method = p.ExpectAny("btree", "hash", "rtree")
+	index.UsingBTree = index.Method == "btree"
 	return true
 }
 
@@ -162,6 +174,9 @@ func (p *parser) parseIndexBody(index *Index) {
 		case p.Accept("comment"):
 			index.Comment = p.parseText()
 		case p.Accept("with", "parser"):
+			if index.Kind != catalog.IndexFullText {
+				p.rejectSyntax()
+			}
 			index.Parser = p.parseIdentifier()
 		case p.IsAt("visible", "invisible"):
 			index.Invisible = p.Advance().Is("invisible")
@@ -179,6 +194,7 @@ func (p *parser) parseIndexPart() IndexPart {
 		part.PrefixLength = p.parseInteger()
 		p.Expect(")")
 	}
-	part.Descending = p.AcceptAny("asc", "desc") == "desc"
+	order := p.AcceptAny("asc", "desc")
+	part.HasOrder, part.Descending = order != "", order == "desc"
 	return part
 }

@@ -19,7 +19,9 @@ type Expression struct {
 	// Columns and Functions are the names that the expression refers to; functions are in lower case.
 	Columns, Functions       []string
 	HasSubquery, HasVariable bool
-	IsBoolean                bool
+	// HasRow is true if the expression contains a row constructor.
+	HasRow    bool
+	IsBoolean bool
 	// IsColumn is true if the expression is only a column name.
 	IsColumn bool
 	// Literal is set if the expression is a literal, or if it is one function of one literal.
@@ -294,6 +296,7 @@ func (p *parser) parsePrimary() operand {
 		if len(list) == 1 {
 			return list[0]
 		}
+		p.expression.HasRow = true
 		return operand{text: "(" + joinOperands(list) + ")"}
 	case p.Accept("@"):
 		p.Accept("@")

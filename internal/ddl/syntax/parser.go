@@ -70,8 +70,10 @@ func Parse(text string, options Options) (*Statement, error) {
 
 func (p *parser) parseCreate() {
 	s := p.statement
-	s.IsTemporary = p.Accept("temporary")
-	switch {
+	switch s.IsTemporary = p.Accept("temporary"); {
+	case s.IsTemporary && !p.IsAt("table"):
+		s.Object = ObjectTable
+		p.FailSyntax()
 	case p.Accept("table"):
 		p.parseCreateTable()
 	case p.AcceptAny("database", "schema") != "":
@@ -109,7 +111,9 @@ func (p *parser) parseDrop() {
 	s := p.statement
 	s.IsTemporary = p.Accept("temporary")
 	keyword := p.AcceptAny("TABLE", "TABLES", "VIEW", "DATABASE", "SCHEMA", "INDEX", "TRIGGER", "PROCEDURE", "FUNCTION", "EVENT")
-	s.Object = catalog.ObjectKind(keyword)
+	if s.Object = catalog.ObjectKind(keyword); s.IsTemporary && !strings.HasPrefix(keyword, "TABLE") {
+		p.FailSyntax()
+	}
 	s.IsConditional = keyword != "INDEX" && p.Accept("if", "exists")
 	switch keyword {
 	case "":
@@ -144,11 +148,14 @@ func (p *parser) parseRename() {
 }
 
 func (p *parser) parseDatabaseOptions() {
+	if p.statement.Action == ActionAlter && p.IsAtEnd() {
+		p.FailSyntax()
+	}
 	for !p.IsAtEnd() {
 		p.Accept("default")
 		switch {
 		case p.acceptCharsetOption(&p.statement.Table.Charset):
-		case p.Accept("read", "only"):
+		case p.statement.Action == ActionAlter && p.Accept("read", "only"):
 			p.Accept("=")
 			if !p.Accept("default") && p.parseInteger() != 0 {
 				p.statement.Unsupported = "READ ONLY databases"
@@ -186,7 +193,22 @@ func (p *parser) parseCharsetOptionValue(target *string) {
 
 // parseLowerCaseName parses the name of a character set, collation or engine.
 func (p *parser) parseLowerCaseName() string {
+	if p.IsAt("default") {
+		p.rejectSyntax()
+	}
 	return strings.ToLower(p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String))
+}
+
+// rejectSyntax reports a syntax error, unless a MySQL server, perhaps of another version, has accepted the statement.
+func (p *parser) rejectSyntax() {
+	if !p.options.IsTrusted {
+		p.FailSyntax()
+	}
+}
+
+// recordServerOption adds the previous token to Statement.ServerOptions.
+func (p *parser) recordServerOption() {
+	p.statement.ServerOptions = append(p.statement.ServerOptions, strings.ToUpper(p.Previous.Text))
 }
 
 func (p *parser) isAtIdentifier() bool {
@@ -217,6 +239,9 @@ func (p *parser) parseIdentifierList() []string {
 func (p *parser) parseOptionalName() Name {
 	first := p.parseIdentifier()
 	if p.Accept(".") {
+		if first == "" || strings.HasSuffix(first, " ") {
+			p.Fail(sqlerror.New(1102, "Incorrect database name '%s'", first))
+		}
 		return Name{Database: first, Name: p.parseIdentifier()}
 	}
 	return Name{Name: first}
@@ -245,7 +270,11 @@ func (p *parser) parseInteger() int {
 
 // parseText parses a string that is stored in the catalog, such as a comment.
 func (p *parser) parseText() string {
-	return strings.ToValidUTF8(p.ExpectKind(sqllexer.String), "?")
+	text := p.ExpectKind(sqllexer.String)
+	if !utf8.ValidString(text) && !p.options.IsTrusted {
+		p.Fail(sqlerror.New(4088, "Comment contains an invalid utf8mb3 character string: %.32q", text))
+	}
+	return strings.ToValidUTF8(text, "?")
 }
 
 // parseRemainder returns the rest of the text without its final semicolons.

@@ -1,7 +1,11 @@
 package syntax
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
 
@@ -15,27 +19,36 @@ func (p *parser) acceptPartitioning() {
 	}
 	if p.IsAt("(") && !p.isAtQuery() {
 		partitioning.Definitions = p.parsePartitionDefinitions()
+		if partitioning.Count != 0 && partitioning.Count != len(partitioning.Definitions) {
+			p.FailSyntax()
+		}
 	}
 	p.statement.Table.Partitioning = partitioning
 }
 
 func (p *parser) parsePartitionMethod(countKeyword string) catalog.Partitioning {
 	method := catalog.Partitioning{Linear: p.Accept("linear"), Method: p.ExpectAny("HASH", "KEY", "RANGE", "LIST")}
-	switch {
+	switch isHashed := method.Method == "HASH" || method.Method == "KEY"; {
+	case method.Linear && !isHashed:
+		p.FailSyntax()
 	case method.Method == "KEY":
 		if p.Accept("algorithm", "=") {
-			p.parseInteger()
+			if algorithm := p.parseInteger(); algorithm != 1 && algorithm != 2 {
+				p.FailSyntax()
+			}
 		}
 		if !p.Accept("(", ")") {
 			method.Columns = p.parseIdentifierList()
 		}
-	case p.AcceptAny("columns", "fields") != "":
+	case !isHashed && p.AcceptAny("columns", "fields") != "":
 		method.Columns = p.parseIdentifierList()
 	default:
 		method.Expression = p.parseParenthesizedExpression().Text
 	}
 	if p.Accept(countKeyword) {
-		method.Count = p.parseInteger()
+		if method.Count = p.parseInteger(); method.Count == 0 {
+			p.Fail(sqlerror.New(1504, "Number of %s = 0 is not an allowed value", countKeyword))
+		}
 	}
 	return method
 }
@@ -59,10 +72,14 @@ func (p *parser) parsePartition() Partition {
 	case p.Accept("values", "in", "("):
 		partition.Method = "LIST"
 		partition.Tuples = sqllexer.ParseList(&p.Cursor, func() []*Expression {
-			if p.IsAt("(") {
-				return p.parsePartitionTuple()
+			if !p.IsAt("(") {
+				return []*Expression{p.parseExpression()}
 			}
-			return []*Expression{p.parseExpression()}
+			tuple := p.parsePartitionTuple()
+			if len(tuple) == 1 || slices.Contains(tuple, nil) {
+				p.rejectSyntax()
+			}
+			return tuple
 		})
 		p.Expect(")")
 	}
@@ -100,8 +117,12 @@ func (p *parser) parsePartitionOptions() (comment string) {
 			comment = p.parseText()
 		case p.Accept("storage", "engine"), p.Accept("data", "directory"), p.Accept("index", "directory"),
 			p.AcceptAny("engine", "tablespace", "nodegroup", "max_rows", "min_rows") != "":
+			keyword := p.Previous.Text
 			p.Accept("=")
-			p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String, sqllexer.Integer)
+			value := p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String, sqllexer.Integer)
+			if !strings.EqualFold(keyword+value, "engineInnoDB") {
+				p.statement.ServerOptions = append(p.statement.ServerOptions, strings.ToUpper(keyword)+" of a partition")
+			}
 		default:
 			return comment
 		}
@@ -129,7 +150,11 @@ func (p *parser) acceptPartitionChange() bool {
 		p.parseRemainder()
 		p.statement.Unsupported = "DISCARD or IMPORT PARTITION"
 	case verb == "coalesce", verb == "add" && p.Accept("partitions"):
-		change.Count = p.parseInteger()
+		if change.Count = p.parseInteger(); change.Count == 0 && verb == "add" {
+			p.Fail(sqlerror.New(1514, "At least one partition must be added"))
+		} else if change.Count == 0 {
+			p.Fail(sqlerror.New(1515, "At least one partition must be coalesced"))
+		}
 	case verb == "add":
 		change.Definitions = p.parsePartitionDefinitions()
 	case verb != "drop" && verb != "reorganize" && p.Accept("all"):

@@ -29,6 +29,9 @@ func (p *parser) parseProgram() {
 		p.FailSyntax()
 	}
 	s.IsConditional = s.Action == ActionCreate && p.Accept("if", "not", "exists")
+	if s.IsConditional && s.Object == catalog.ObjectView {
+		p.rejectSyntax()
+	}
 	s.Names = []Name{p.parseName()}
 	switch {
 	case s.Object == catalog.ObjectView:
@@ -113,8 +116,13 @@ func (p *parser) parseRoutine() {
 	p.skipParentheses()
 	if p.statement.Object == catalog.ObjectFunction {
 		p.Expect("returns")
-		if p.parseDataType(); p.Accept("collate") {
+		returnType := p.parseDataType()
+		hasCollation := p.Accept("collate")
+		if hasCollation {
 			p.parseLowerCaseName()
+		}
+		if (returnType.HasBinaryAttribute || hasCollation && returnType.Charset == "") && !p.options.IsTrusted {
+			p.statement.Unsupported = "a return value collation without its character set"
 		}
 	}
 	program.Signature = p.GetTextSince(start)

@@ -50,6 +50,8 @@ type Statement struct {
 	Program Program
 	// MethodValues are the values of the ALGORITHM and LOCK clauses.
 	MethodValues []sqllexer.Token
+	// ServerOptions names the clauses whose validity depends on the files or plugins of a MySQL server. The other fields omit them.
+	ServerOptions []string
 	// Unsupported describes a clause that is valid in MySQL and that the other fields omit.
 	Unsupported string
 }
@@ -75,6 +77,8 @@ type TableChange struct {
 	// ConvertTo is the target of CONVERT TO CHARACTER SET, which also sets Charset.
 	ConvertTo *CharsetClause
 	RenameTo  *Name
+	// OrderColumns are the columns of ORDER BY.
+	OrderColumns []string
 	// Algorithm is the upper-case value of the ALGORITHM clause.
 	Algorithm string
 
@@ -160,15 +164,18 @@ type ColumnEdit struct {
 type Index struct {
 	catalog.Index
 	IsPrimary bool
-	KeyParts  []IndexPart
+	// Method is the lower-case word after USING.
+	Method   string
+	KeyParts []IndexPart
 }
 
 // IndexPart is a column or an expression in an index.
 type IndexPart struct {
 	Column       string
 	PrefixLength int
-	Descending   bool
-	Expression   *Expression
+	// HasOrder is true after ASC or DESC.
+	HasOrder, Descending bool
+	Expression           *Expression
 }
 
 // ForeignKey is a FOREIGN KEY clause.

@@ -1,6 +1,9 @@
 package syntax
 
 import (
+	"cmp"
+	"math"
+	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -76,13 +79,24 @@ func (p *parser) acceptTableOption() bool {
 		return option.Name != ""
 	}
 	switch {
-	case p.acceptCharsetOption(&table.Charset), p.Accept("start", "transaction"):
+	case p.acceptCharsetOption(&table.Charset):
+		return true
+	case p.Accept("start", "transaction"):
+		p.recordServerOption()
 		return true
 	case acceptName(numericTableOptions...):
-		option.Name, option.Value = strings.TrimPrefix(option.Name, "TABLE_"), p.ExpectKind(sqllexer.Integer)
+		option.Name, option.Value = strings.TrimPrefix(option.Name, "TABLE_"), p.parseOptionNumber()
 	case acceptName(defaultableTableOptions...):
-		if !p.Accept("default") {
-			option.Value = p.ExpectKind(sqllexer.Integer)
+		if p.Accept("default") {
+			break
+		}
+		option.Value = p.parseOptionNumber()
+		minimum, maximum := 0, 1
+		if option.Name == "STATS_SAMPLE_PAGES" {
+			minimum, maximum = 1, math.MaxUint16
+		}
+		if number, err := strconv.Atoi(option.Value); err != nil || number < minimum || number > maximum {
+			p.rejectSyntax()
 		}
 	case acceptName(textTableOptions...):
 		option.Value = p.parseText()
@@ -95,9 +109,11 @@ func (p *parser) acceptTableOption() bool {
 			option.Value = p.ExpectAny("DYNAMIC", "FIXED", "COMPRESSED", "REDUNDANT", "COMPACT")
 		}
 	case acceptName("UNION"):
+		p.statement.ServerOptions = append(p.statement.ServerOptions, option.Name)
 		p.skipParentheses()
 		return true
 	case p.Accept("data", "directory"), p.Accept("index", "directory"), acceptName(ignoredTableOptions...):
+		p.statement.ServerOptions = append(p.statement.ServerOptions, cmp.Or(option.Name, "DIRECTORY"))
 		p.Accept("=")
 		p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String, sqllexer.Integer)
 		return true
@@ -106,6 +122,12 @@ func (p *parser) acceptTableOption() bool {
 	}
 	table.Options = append(table.Options, option)
 	return true
+}
+
+// parseOptionNumber drops a fraction, as MySQL does.
+func (p *parser) parseOptionNumber() string {
+	integer, _, _ := strings.Cut(p.ExpectKind(sqllexer.Integer, sqllexer.Decimal), ".")
+	return cmp.Or(integer, "0")
 }
 
 func (p *parser) acceptAlgorithmOrLock() bool {
@@ -171,17 +193,25 @@ func (p *parser) parseAlterClause() {
 			p.FailSyntax()
 		}
 		table.Charset.Collation = ""
-		p.parseCharsetOptionValue(&table.Charset.Charset)
+		if p.Accept("default") {
+			table.Charset.Charset = "default"
+		} else {
+			p.parseCharsetOptionValue(&table.Charset.Charset)
+		}
 		if p.Accept("collate") {
 			table.Charset.Collation = p.parseLowerCaseName()
 		}
 		table.ConvertTo = new(table.Charset)
 	case p.Accept("order", "by"):
-		sqllexer.ParseList(&p.Cursor, func() string { p.parseOptionalName(); return p.AcceptAny("asc", "desc") })
+		table.OrderColumns = sqllexer.ParseList(&p.Cursor, func() string {
+			defer p.AcceptAny("asc", "desc")
+			return p.parseOptionalName().Name
+		})
+	case p.AcceptAny("secondary_load", "secondary_unload") != "", p.Accept("with", "validation"), p.Accept("without", "validation"):
+		p.recordServerOption()
 	case p.Accept("discard", "tablespace"), p.Accept("import", "tablespace"):
 		p.statement.Unsupported = "DISCARD or IMPORT TABLESPACE"
-	case p.acceptAlgorithmOrLock(), p.Accept("force"), p.Accept("disable", "keys"), p.Accept("enable", "keys"),
-		p.Accept("with", "validation"), p.Accept("without", "validation"), p.Accept("secondary_load"), p.Accept("secondary_unload"):
+	case p.acceptAlgorithmOrLock(), p.Accept("force"), p.Accept("disable", "keys"), p.Accept("enable", "keys"):
 	case p.acceptTableOption():
 		for p.acceptTableOption() {
 		}

@@ -34,6 +34,9 @@ func NewRowExpression(ctx *sql.Context, table *catalog.Table, e sql.Expression) 
 	return wrapped
 }
 
+// Type returns the type of the expression.
+func (e *RowExpression) Type(ctx *sql.Context) sql.Type { return e.expression.Type(ctx) }
+
 // Evaluate returns the expression's value for row, and its type.
 func (e *RowExpression) Evaluate(ctx *sql.Context, row rowcodec.Row) (value any, t sql.Type, err error) {
 	for _, position := range e.inputs {

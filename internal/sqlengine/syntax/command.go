@@ -1,5 +1,7 @@
 package syntax
 
+import "github.com/transload/transload/internal/sqllexer"
+
 // Command is a parsed statement. Its implementations are the types that embed command.
 type Command interface{ isCommand() }
 
@@ -17,6 +19,8 @@ type Empty struct{ command }
 type DDL struct {
 	command
 	Text string
+	// Program is set if the statement creates one.
+	Program *Program
 }
 
 // Scope says which kind of variable a name denotes.
@@ -159,4 +163,10 @@ type Execute struct {
 type Deallocate struct {
 	command
 	Name string
+}
+
+// IsTemporary reports whether the statement is CREATE TEMPORARY TABLE or DROP TEMPORARY TABLE, which do not commit.
+func (d *DDL) IsTemporary() bool {
+	c := sqllexer.NewCursor(d.Text, sqllexer.Mode{})
+	return c.Peek().Is("temporary")
 }

@@ -153,10 +153,9 @@ func (c *cursor) parseEndTransaction() Command {
 // parseDDL finds the end of a schema change. Only the body of a stored program can contain a semicolon.
 func (c *cursor) parseDDL() Command {
 	start := c.Cursor
+	var program *Program
 	if c.isAtProgramDefinition() {
-		if program := c.parseProgramDefinition(); c.Err() == nil && program.Validate() != nil {
-			c.Fail(program.Validate())
-		}
+		program = c.parseProgramDefinition()
 	} else {
 		c.skipUntil()
 	}
@@ -164,7 +163,7 @@ func (c *cursor) parseDDL() Command {
 	if err := checkNesting(text, c.mode); err != nil {
 		c.Fail(err)
 	}
-	return &DDL{Text: text}
+	return &DDL{Text: text, Program: program}
 }
 
 func (c *cursor) parseTableLock() TableLock {

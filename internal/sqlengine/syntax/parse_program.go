@@ -53,7 +53,12 @@ func (c *cursor) parseProgramDefinition() *Program {
 	default:
 		c.Expect("(")
 		if !c.Token.Is(")") {
-			program.Parameters = parseList(c, c.parseParameter)
+			program.Parameters = parseList(c, func() Parameter {
+				if kind.Is("function") && c.IsAt("in", "out", "inout") {
+					c.FailSyntax()
+				}
+				return c.parseParameter()
+			})
 		}
 		c.Expect(")")
 		if kind.Is("function") {
@@ -123,7 +128,9 @@ func (c *cursor) parseProgramStatement() Command {
 	label := ""
 	if c.Peek().Is(":") {
 		label = c.parseLowercaseIdentifier()
-		c.Expect(":")
+		if c.Expect(":"); !c.IsAt("begin", "loop", "while", "repeat") {
+			c.FailSyntax()
+		}
 	}
 	switch {
 	case c.Accept("begin"):
@@ -246,7 +253,7 @@ func (c *cursor) parseCondition() Condition {
 	case c.Accept("sqlstate"):
 		c.Accept("value")
 		state := c.parseIdentifierOrString()
-		if len(state) != len("HY000") || strings.HasPrefix(state, "00") {
+		if len(state) != len("HY000") || strings.HasPrefix(state, "00") || strings.Trim(state, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
 			c.Fail(sqlerror.New(1407, "Bad SQLSTATE: '%s'", state))
 		}
 		return Condition{SQLState: state}

@@ -1,7 +1,10 @@
 package syntax
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
@@ -10,8 +13,19 @@ import (
 // declaredName is a name in one of a program's namespaces.
 type declaredName struct{ namespace, name string }
 
+// Environment makes the checks of a program that depend on the server. Each method returns MySQL's error.
+type Environment interface {
+	CheckType(text string) error
+	CheckSystemVariable(name string) error
+	// CheckQuery checks what MySQL checks without opening a table.
+	CheckQuery(query *Query) error
+	// CheckDDL checks the syntax of statement.
+	CheckDDL(statement *DDL) error
+}
+
 // validator makes the checks that MySQL makes when a program is created. A MySQL replica stops at a program that fails them.
 type validator struct {
+	environment                          Environment
 	isFunction, allowsResults, hasReturn bool
 	// visible holds the declarations in scope. Those from blockStart on belong to the innermost block.
 	visible    []declaredName
@@ -20,14 +34,62 @@ type validator struct {
 }
 
 // Validate checks the names and the placement of statements in a program.
-func (p *Program) Validate() error {
-	v := validator{isFunction: p.ReturnType != "", allowsResults: p.allowsResults}
+func (p *Program) Validate(environment Environment) error {
+	v := validator{environment: environment, isFunction: p.ReturnType != "", allowsResults: p.allowsResults}
 	for _, parameter := range p.Parameters {
 		v.declare("variable", parameter.Name, 1330)
+		v.record(environment.CheckType(parameter.Type))
 	}
 	v.check(p.Body)
 	v.failIf(v.isFunction && !v.hasReturn, 1320, "No RETURN found in FUNCTION%s", "")
 	return v.err
+}
+
+func (v *validator) record(err error) { v.err = cmp.Or(v.err, err) }
+
+// checkQueries ignores nil.
+func (v *validator) checkQueries(queries ...*Query) {
+	for _, query := range queries {
+		if query != nil {
+			v.record(v.environment.CheckQuery(query))
+			v.checkTargets(query.Into)
+			v.checkLimits(query)
+		}
+	}
+}
+
+func (v *validator) checkTargets(targets []Variable) {
+	for _, target := range targets {
+		v.failIf(target.Scope == ScopeBare && (target.Qualifier != "" || !v.isVisible("variable", target.Name)), 1327, "Undeclared variable: %s", target.Name)
+	}
+}
+
+func (v *validator) checkLimits(query *Query) {
+	for c := newCursor(query.Text, query.Mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.Previous.Is("limit") && c.Token.Kind == sqllexer.Word {
+			v.checkTargets([]Variable{{Name: strings.ToLower(c.Token.Text)}})
+		}
+	}
+}
+
+func (v *validator) checkAssignment(assignment Assignment) {
+	v.checkQueries(assignment.Value)
+	switch isLocal := assignment.Scope == ScopeBare && v.isVisible("variable", assignment.Name); {
+	case isLocal:
+		v.failIf(strings.EqualFold(assignment.Word, "default"), sqlerror.ParseError, "You have an error in your SQL syntax near '%s'", assignment.Word)
+	case assignment.Scope != ScopeUser && assignment.Qualifier != "new" && assignment.Qualifier != "old":
+		v.record(v.environment.CheckSystemVariable(assignment.Name))
+		v.failIf(assignment.Name == "autocommit" && !v.allowsResults, 1445, "Not allowed to set %s from a stored function or trigger", assignment.Name)
+	}
+}
+
+func (v *validator) checkDDL(statement *DDL) {
+	v.checkCommit(!statement.IsTemporary())
+	c := sqllexer.NewCursor(statement.Text, sqllexer.Mode{})
+	v.failIf(statement.Program != nil, 1303, "Can't create a %s from within another stored routine", "stored program")
+	v.failIf(c.Peek().Is("procedure") || c.Peek().Is("function"), 1357, "Can't drop or alter a %s from within another stored routine", "routine")
+	v.failIf(c.Accept("alter", "view"), 1314, "%s is not allowed in stored procedures", "ALTER VIEW")
+	v.record(v.environment.CheckDDL(statement))
 }
 
 func (v *validator) failIf(condition bool, number uint16, format, name string) {
@@ -48,6 +110,9 @@ func (v *validator) isVisible(namespace, name string) bool {
 // checkScope checks statements in a new scope, in which labels are visible.
 func (v *validator) checkScope(statements []Command, labels ...declaredName) {
 	visible, blockStart := v.visible, v.blockStart
+	if len(labels) > 0 && labels[0].name != "" {
+		v.failIf(slices.Contains(visible, labels[0]), 1309, "Redefining label %s", labels[0].name)
+	}
 	v.visible = append(slices.Clip(visible), labels...)
 	v.blockStart = len(v.visible)
 	// Variables and conditions come first, then cursors, handlers, and other statements.
@@ -86,12 +151,16 @@ func (v *validator) check(statement Command) {
 	case *Block:
 		v.checkScope(statement.Statements, declaredName{"label", statement.Label})
 	case *Loop:
+		v.checkQueries(statement.While, statement.Until)
 		v.checkScope(statement.Statements, declaredName{"label", statement.Label}, declaredName{"loop", statement.Label})
 	case *Conditional:
 		for _, branch := range statement.Branches {
+			v.checkQueries(branch.Condition)
 			v.checkScope(branch.Statements)
 		}
 	case *DeclareVariables:
+		v.record(v.environment.CheckType(statement.Type))
+		v.checkQueries(statement.Default)
 		for _, name := range statement.Names {
 			v.declare("variable", name, 1331)
 		}
@@ -101,13 +170,28 @@ func (v *validator) check(statement Command) {
 		}
 	case *DeclareCursor:
 		v.declare("cursor", statement.Name, 1333)
+		v.failIf(statement.Query.Into != nil, 1323, "Cursor SELECT must not have %s", "INTO")
+		v.failIf(statement.Query.Writes, sqlerror.ParseError, "You have an error in your SQL syntax near '%.40s'", statement.Query.Text)
+		v.checkQueries(statement.Query)
 	case *DeclareHandler:
 		for _, condition := range statement.Conditions {
 			v.checkCondition(condition)
+			v.declare("handler", fmt.Sprint(condition), 1413)
 		}
 		v.check(statement.Body)
 	case *CursorOperation:
 		v.failIf(!v.isVisible("cursor", statement.Name), 1324, "Undefined CURSOR: %s", statement.Name)
+		v.checkTargets(statement.Into)
+	case *Set:
+		for _, assignment := range statement.Assignments {
+			v.checkAssignment(assignment)
+		}
+	case *Call:
+		for _, argument := range statement.Arguments {
+			v.checkQueries(argument.Value)
+		}
+	case *Flush:
+		v.failIf(!v.allowsResults, 1336, "%s is not allowed in stored function or trigger", "FLUSH")
 	case *Jump:
 		v.failIf(!v.isVisible("label", statement.Label) || statement.Iterates && !v.isVisible("loop", statement.Label),
 			1308, "LEAVE or ITERATE with no matching label: %s", statement.Label)
@@ -117,16 +201,18 @@ func (v *validator) check(statement Command) {
 			1646, "SIGNAL/RESIGNAL can only use a CONDITION defined with SQLSTATE%s", "")
 	case *Return:
 		v.hasReturn = true
+		v.checkQueries(statement.Value)
 		v.failIf(!v.isFunction, 1313, "RETURN is only allowed in a FUNCTION%s", "")
 	case *Query:
+		v.checkQueries(statement)
+		v.failIf(newCursor(statement.Text, statement.Mode).Token.Is("load"), 1314, "%s is not allowed in stored procedures", "LOAD DATA")
 		v.checkResultSet(!statement.Writes && statement.Into == nil && !statement.DiscardsRows)
 	case *Show, *ShowCreate, *Explain, *Maintenance:
 		v.checkResultSet(true)
 	case *Begin, *EndTransaction:
 		v.checkCommit(true)
 	case *DDL:
-		c := sqllexer.NewCursor(statement.Text, sqllexer.Mode{})
-		v.checkCommit(!c.Peek().Is("temporary"))
+		v.checkDDL(statement)
 	case *Prepare, *Execute, *Deallocate:
 		v.failIf(!v.allowsResults, 1336, "%s is not allowed in stored function or trigger", "Dynamic SQL")
 	case *Use:
