@@ -47,8 +47,8 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	return err
 }
 
-// restoreFence runs on each new session, because a restart can lift the fence: a server started with
-// --no-defaults ignores its persisted variables, and nothing that it reports shows that.
+// restoreFence runs on each new session, because an administrator can lift super_read_only, and so can
+// a restart with --no-defaults. A source that needs the schema fence and lacks it gets it now.
 func (t *term) restoreFence(ctx context.Context, session controlSession, current record) error {
 	if current.Fence.IsExternal {
 		return nil
@@ -56,8 +56,29 @@ func (t *term) restoreFence(ctx context.Context, session controlSession, current
 	if found, err := readFence(ctx, session.Conn); err != nil || found.WasSuperReadOnly {
 		return err
 	}
-	t.logger.Error("the old source has lost its fence; fencing it again")
+	t.logger.Warn("the old source has lost super_read_only; setting it again")
+	if err := t.restoreSchemaFence(ctx, session, current); err != nil {
+		t.logger.Error("the old source's databases could not be made read-only", "error", err)
+	}
 	return session.setSuperReadOnly(ctx, current.Source)
+}
+
+func (t *term) restoreSchemaFence(ctx context.Context, session controlSession, expected record) error {
+	// An earlier session of this task may have added the plan.
+	current, err := readRecord(t.machine.State())
+	if err == nil && current.Fence.Schemas == nil {
+		if current.Fence.Schemas, err = planSchemaFence(ctx, session.Conn, current); err != nil || current.Fence.Schemas == nil {
+			return err
+		}
+		err = t.advancePhase(expected, func(updated *record, _ *command.Transaction) error {
+			updated.Fence.Schemas = current.Fence.Schemas
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return session.setSchemaFence(ctx, current, true)
 }
 
 // detectSourceWrites records the transactions that the old source has committed by itself since the cutover.

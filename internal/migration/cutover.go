@@ -85,6 +85,11 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 	}
 	method.IsExternal = request.ExternalFence
 	notes, err := t.checkCutover(ctx, conn, checked, request)
+	if err == nil && !method.IsExternal {
+		if method.Schemas, err = planSchemaFence(ctx, conn, checked); method.Schemas != nil {
+			notes = append(notes, schemaFenceNote)
+		}
+	}
 	if err == nil {
 		err = t.waitForLowLag(ctx)
 	}
@@ -206,7 +211,7 @@ func (t *term) completeCutover(ctx context.Context, current record, freezeStart 
 	if freezeStart.IsZero() {
 		*freezeStart = time.Now()
 	}
-	if err := session.fenceSource(ctx, current.Source, current.Fence); err != nil {
+	if err := session.fenceSource(ctx, current); err != nil {
 		return err
 	}
 	failpoint.Trigger("cutover-after-fence")
@@ -273,19 +278,11 @@ func enableWrites(current *record, transaction *command.Transaction, state *stat
 	return nil
 }
 
-// finishAbortedCutover is retried until it succeeds, because the source may be fenced.
 func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
-	session, err := t.openControlSession(ctx, current)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	if err := session.unfenceSource(ctx, current.Fence); err != nil {
-		return err
-	}
-	failpoint.Trigger("after-unfence")
-	return t.advancePhase(current, func(updated *record, _ *command.Transaction) error {
-		updated.Phase, updated.Attempt = PhaseFollowing, nil
-		return nil
+	return t.unfenceSource(ctx, current, func(controlSession) error {
+		return t.advancePhase(current, func(updated *record, _ *command.Transaction) error {
+			updated.Phase, updated.Attempt = PhaseFollowing, nil
+			return nil
+		})
 	})
 }

@@ -88,13 +88,8 @@ func readFence(ctx context.Context, conn *source.Conn) (fence, error) {
 	return fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
 }
 
-// interruptRowLockWaits interrupts each statement that waits for a row lock, until stop is called.
-//
-// The fence waits for running write statements, and blocks new ones. If a running one waits for a row
-// lock whose holder has been blocked, MySQL detects no deadlock, and all writes stall until the fence
-// times out. With hot rows that is the normal case. The interrupted transactions could not have
-// committed after the fence anyway. Without the privileges for this, the fence relies on retries.
-func interruptRowLockWaits(ctx context.Context, config source.Config) (stop func(), err error) {
+// runInBackground repeats step on a session of its own, until it fails or stop is called.
+func runInBackground(ctx context.Context, config source.Config, step func(context.Context, *source.Conn) error) (stop func(), err error) {
 	const interval = 5 * time.Millisecond
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
@@ -103,25 +98,32 @@ func interruptRowLockWaits(ctx context.Context, config source.Config) (stop func
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer conn.Close()
-		for poll.Sleep(ctx, interval) == nil {
-			rows, err := conn.Query(ctx, "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w "+
-				"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL")
-			if err != nil {
-				return
-			}
-			for _, row := range rows {
-				if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {
-					_ = conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id))
-				}
-			}
+		for poll.Sleep(ctx, interval) == nil && step(ctx, conn) == nil {
 		}
 	}()
 	return cancel, nil
 }
 
+// interruptRowLockWaits interrupts each statement that waits for a row lock.
+//
+// The fence waits for running write statements, and blocks new ones. If a running one waits for a row
+// lock whose holder has been blocked, MySQL detects no deadlock, and all writes stall until the fence
+// times out. With hot rows that is the normal case. The interrupted transactions could not have
+// committed after the fence anyway. Without the privileges for this, the fence relies on retries.
+func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
+	rows, err := conn.Query(ctx, "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w "+
+		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL")
+	for _, row := range rows {
+		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {
+			_ = conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id))
+		}
+	}
+	return err
+}
+
 func (s controlSession) setSuperReadOnly(ctx context.Context, config source.Config) error {
 	if !s.IsTransload() {
-		stop, err := interruptRowLockWaits(ctx, config)
+		stop, err := runInBackground(ctx, config, interruptRowLockWaits)
 		if err != nil {
 			return err
 		}
@@ -130,14 +132,22 @@ func (s controlSession) setSuperReadOnly(ctx context.Context, config source.Conf
 	return s.Execute(ctx, "SET PERSIST super_read_only = ON")
 }
 
-// fenceSource returns when no transaction can commit on the source any more, and every committed one
-// is in its gtid_executed.
-func (s controlSession) fenceSource(ctx context.Context, config source.Config, method fence) error {
-	if method.IsExternal {
+// ensureSuperReadOnly follows setSchemaFence.
+func (s controlSession) ensureSuperReadOnly(ctx context.Context, config source.Config) error {
+	if found, err := readFence(ctx, s.Conn); err != nil || found.WasSuperReadOnly {
+		return err
+	}
+	return s.setSuperReadOnly(ctx, config)
+}
+
+// fenceSource returns when no transaction can commit on the source any more, even after a restart,
+// and every committed one is in its gtid_executed.
+func (s controlSession) fenceSource(ctx context.Context, current record) error {
+	if current.Fence.IsExternal {
 		if err := s.confirmExternalFence(ctx); err != nil {
 			return err
 		}
-	} else if err := s.setSuperReadOnly(ctx, config); source.IsAccessDenied(err) {
+	} else if err := s.setSuperReadOnly(ctx, current.Source); source.IsAccessDenied(err) {
 		return fmt.Errorf("%w; grant SYSTEM_VARIABLES_ADMIN to the source account, or stop all writes yourself and use --external-fence", err)
 	} else if err != nil {
 		return err
@@ -148,7 +158,13 @@ func (s controlSession) fenceSource(ctx context.Context, config source.Config, m
 	if err := refuseReplicationAppliers(ctx, s.Conn); err != nil {
 		return err
 	}
-	return s.drainXATransactions(ctx)
+	if err := s.drainXATransactions(ctx); err != nil || current.Fence.Schemas == nil {
+		return err
+	}
+	if err := s.setSchemaFence(ctx, current, true); err != nil {
+		return err
+	}
+	return s.ensureSuperReadOnly(ctx, current.Source)
 }
 
 // confirmExternalFence cannot prove that writes have stopped, but it catches a missing fence.
@@ -219,15 +235,40 @@ func (s controlSession) drainXATransactions(ctx context.Context) error {
 	}
 }
 
-// unfenceSource restores the source's settings from before the cutover. It is idempotent.
-func (s controlSession) unfenceSource(ctx context.Context, method fence) error {
-	if method.IsExternal || method.WasSuperReadOnly {
-		return nil
-	}
-	// An attempt that failed before the fence needs no privilege to be aborted.
-	if current, err := readFence(ctx, s.Conn); err != nil || current == method {
+// unfenceSource makes the source as writable as it was before the cutover, and then commits the next
+// phase through finish. It is retried until it succeeds, because neither side accepts writes.
+func (t *term) unfenceSource(ctx context.Context, current record, finish func(controlSession) error) error {
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
 		return err
 	}
+	defer session.Close()
+	if err := session.liftFence(ctx, current); err != nil {
+		return err
+	}
+	failpoint.Trigger("after-unfence")
+	return finish(session)
+}
+
+// liftFence is idempotent.
+func (s controlSession) liftFence(ctx context.Context, current record) error {
+	method := current.Fence
+	if method.IsExternal || (method.WasSuperReadOnly && method.Schemas == nil) {
+		return nil
+	}
+	if err := s.setSchemaFence(ctx, current, false); err != nil {
+		return err
+	}
+	if method.WasSuperReadOnly {
+		return s.ensureSuperReadOnly(ctx, current.Source)
+	}
+	// An attempt that failed before the fence needs no privilege to be aborted. After a restart that
+	// ignored the persisted value, the settings are unchanged too, and the value must still be removed.
+	found, err := readFence(ctx, s.Conn)
+	if err != nil {
+		return err
+	}
+	isUnchanged := found.WasReadOnly == method.WasReadOnly && !found.WasSuperReadOnly
 	failpoint.Trigger("before-unfence")
 	statements := []string{"RESET PERSIST IF EXISTS super_read_only", "SET GLOBAL super_read_only = OFF"}
 	if s.IsTransload() {
@@ -236,5 +277,8 @@ func (s controlSession) unfenceSource(ctx context.Context, method fence) error {
 	if !method.WasReadOnly {
 		statements = append(statements, "SET GLOBAL read_only = OFF")
 	}
-	return s.Execute(ctx, statements...)
+	if err := s.Execute(ctx, statements...); !isUnchanged || !source.IsAccessDenied(err) {
+		return err
+	}
+	return nil
 }

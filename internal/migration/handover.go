@@ -27,20 +27,14 @@ type sourceCounter struct {
 
 // readHandover needs a session with information_schema_stats_expiry = 0; otherwise counters are cached for a day.
 func (t *term) readHandover(ctx context.Context, conn *source.Conn, current record) (*handover, error) {
-	databases, err := conn.ListDatabases(ctx, nil)
+	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
-	var literals []string
-	for _, database := range databases {
-		if current.includesDatabase(database) {
-			literals = append(literals, catalog.QuoteString(database))
-		}
-	}
 	taken := &handover{}
-	if len(literals) > 0 {
+	if len(databases) > 0 {
 		rows, err := conn.Query(ctx, "SELECT table_schema, table_name, auto_increment FROM information_schema.tables "+
-			"WHERE table_schema IN ("+strings.Join(literals, ", ")+")")
+			"WHERE table_schema IN ("+formatStringList(databases)+")")
 		if err != nil {
 			return nil, err
 		}
@@ -56,6 +50,14 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 		}
 	}
 	return taken, load.AddAccountsAndSettings(ctx, conn, t.machine.State(), &taken.accountsAndSettings)
+}
+
+func formatStringList(values []string) string {
+	literals := make([]string, len(values))
+	for i, value := range values {
+		literals[i] = catalog.QuoteString(value)
+	}
+	return strings.Join(literals, ", ")
 }
 
 // addToTransaction needs the catalog at the source's final GTID set.

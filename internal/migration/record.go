@@ -66,6 +66,8 @@ type fence struct {
 	IsExternal       bool `json:"is_external,omitempty"`
 	WasReadOnly      bool `json:"was_read_only,omitempty"`
 	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
+	// Schemas is nil unless the migrated databases are made read-only too.
+	Schemas *schemaFence `json:"schemas,omitempty"`
 }
 
 // reverseStream is the old source's replication from the cluster.

@@ -135,23 +135,15 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 	}
 }
 
-// restoreSource is retried until it succeeds, because neither side accepts writes.
 func (t *term) restoreSource(ctx context.Context, current record) error {
-	session, err := t.openControlSession(ctx, current)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	// The cluster commits nothing any more, so the channel is idle and can be removed after the freeze.
-	if err := session.unfenceSource(ctx, current.Fence); err != nil {
-		return err
-	}
-	failpoint.Trigger("after-unfence")
-	if err := (channel{session.Conn, reverseChannel}).remove(ctx); err != nil {
-		return err
-	}
-	return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
-		updated.Phase, updated.Attempt, updated.Reverse = PhaseRolledBack, nil, nil
-		return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+	return t.unfenceSource(ctx, current, func(session controlSession) error {
+		// The cluster commits nothing any more, so the channel is idle and can be removed after the freeze.
+		if err := (channel{session.Conn, reverseChannel}).remove(ctx); err != nil {
+			return err
+		}
+		return t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
+			updated.Phase, updated.Attempt, updated.Reverse = PhaseRolledBack, nil, nil
+			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+		})
 	})
 }

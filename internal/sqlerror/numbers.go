@@ -32,4 +32,5 @@ const (
 	InvalidJSONText      = 3140
 	LockNoWait           = 3572
 	CheckViolated        = 3819
+	SchemaReadOnly       = 3989
 )

@@ -150,7 +150,7 @@ func ClassifyCommit(err error) Outcome {
 		return Acknowledged
 	}
 	switch sqlclient.GetErrorNumber(err) {
-	case sqlerror.LockWaitTimeout, sqlerror.Deadlock, sqlerror.OptionPrevents:
+	case sqlerror.LockWaitTimeout, sqlerror.Deadlock, sqlerror.OptionPrevents, sqlerror.SchemaReadOnly:
 		return Refused
 	}
 	return Unknown

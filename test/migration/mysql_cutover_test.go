@@ -310,12 +310,9 @@ func TestRowLockWaitDoesNotBlockTheFence(t *testing.T) {
 	k.requireSameData()
 }
 
-// The test server runs with --no-defaults, so it comes back without its fence.
+// The test server runs with --no-defaults, so it comes back without super_read_only.
 func TestRestartedSourceIsFencedAgain(t *testing.T) {
-	t.Parallel()
-	server := mysqltest.Start(t)
-	k := newTakeover(t, server.Endpoint, 1)
-	k.createLedger()
+	k, server := newRestartableTakeover(t, 1, mysqltest.NoDefaults)
 	k.follow()
 	k.RunCLI("migrate", "cutover")
 	require.NoError(t, server.Restart(t.Context()))

@@ -17,8 +17,8 @@ var grantPattern = regexp.MustCompile("^GRANT .*? ON (?:\\*|`(?:[^`]|``)*`)\\.\\
 
 // readOwnAccess returns the global and database privileges of the migration's account, with those
 // of its active roles, and the rows that restrict them.
-func (c *checker) readOwnAccess(ctx context.Context) (access *accounts.Access, revocations []string, err error) {
-	rows, err := c.conn.Query(ctx, "SHOW GRANTS")
+func readOwnAccess(ctx context.Context, conn *source.Conn) (access *accounts.Access, revocations []string, err error) {
+	rows, err := conn.Query(ctx, "SHOW GRANTS")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,7 +46,7 @@ func (c *checker) readOwnAccess(ctx context.Context) (access *accounts.Access, r
 
 // checkPrivileges reports whether the account can read the whole schema.
 func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
-	access, revocations, err := c.readOwnAccess(ctx)
+	access, revocations, err := readOwnAccess(ctx, c.conn)
 	if err != nil {
 		return false, err
 	}

@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	for _, check := range []func(context.Context) error{
 		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkTimeZone, c.checkUncarriedSettings,
-		c.checkAccounts, c.checkPrivilegesAndSchema, c.checkDump,
+		c.checkAccounts, c.checkPrivilegesAndSchema, c.checkFence, c.checkDump,
 	} {
 		if err := check(ctx); err != nil {
 			return nil, err

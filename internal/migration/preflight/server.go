@@ -16,10 +16,7 @@ import (
 // checkVersion reports whether the other checks can run.
 func (c *checker) checkVersion() bool {
 	version := c.report.SourceVersion
-	var major, minor, patch int
-	// A version that does not parse stays zero and is refused.
-	_, _ = fmt.Sscanf(version, "%d.%d.%d", &major, &minor, &patch)
-	if strings.Contains(version, "MariaDB") || slices.Compare([]int{major, minor, patch}, []int{8, 0, 17}) < 0 {
+	if strings.Contains(version, "MariaDB") || c.conn.VersionNumber() < 80017 {
 		c.addError("version", "the source is "+version, "upgrade it to MySQL 8.0.17 or later")
 		return false
 	}

@@ -72,11 +72,7 @@ func (s *BinlogStream) Next() (*binlog.Transaction, error) {
 }
 
 // ServerVersion returns the source's version as versioned comments write it, such as 80402.
-func (s *BinlogStream) ServerVersion() int {
-	var major, minor, patch int
-	_, _ = fmt.Sscanf(s.conn.ServerVersion(), "%d.%d.%d", &major, &minor, &patch) // A missing part stays zero.
-	return major*10000 + minor*100 + patch
-}
+func (s *BinlogStream) ServerVersion() int { return s.conn.VersionNumber() }
 
 // Close ends the stream. It may be called during Next.
 func (s *BinlogStream) Close() {

@@ -100,6 +100,16 @@ func (c *Conn) IsTransload() bool { return c.isTransload }
 // ServerVersion returns the version that the server announced.
 func (c *Conn) ServerVersion() string { return c.client.GetServerVersion() }
 
+// VersionNumber returns the server's version as versioned comments write it, such as 80402.
+func (c *Conn) VersionNumber() int {
+	var major, minor, patch int
+	_, _ = fmt.Sscanf(c.ServerVersion(), "%d.%d.%d", &major, &minor, &patch) // A missing part stays zero.
+	return major*10000 + minor*100 + patch
+}
+
+// ConnectionID returns the number by which KILL names this session.
+func (c *Conn) ConnectionID() uint32 { return c.client.GetConnectionID() }
+
 // Execute runs statements in order and discards their results.
 func (c *Conn) Execute(ctx context.Context, statements ...string) error {
 	for _, statement := range statements {

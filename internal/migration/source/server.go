@@ -38,6 +38,18 @@ func (c *Conn) readGTIDSet(ctx context.Context, variable string) (gtid.Set, erro
 	return gtid.Parse(text)
 }
 
+// ReadsOptionFile reports whether a variable was set by an option file. Only that rules out
+// --no-defaults, with which MySQL ignores persisted variables and still lists them as persisted.
+// A Transload server always keeps them.
+func (c *Conn) ReadsOptionFile(ctx context.Context) (bool, error) {
+	if c.isTransload {
+		return true, nil
+	}
+	rows, err := c.Query(ctx, "SELECT 1 FROM performance_schema.variables_info "+
+		"WHERE VARIABLE_SOURCE IN ('GLOBAL', 'SERVER', 'EXPLICIT', 'EXTRA', 'USER') LIMIT 1")
+	return len(rows) > 0, err
+}
+
 // ReadRetention returns the age at which the source purges its binlog, or 0 if it never does.
 func (c *Conn) ReadRetention(ctx context.Context) (time.Duration, error) {
 	text, err := c.ReadVariable(ctx, "binlog_expire_logs_seconds")

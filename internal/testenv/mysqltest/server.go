@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -19,6 +20,10 @@ import (
 
 // Password is the password of root on every server.
 const Password = "mysql-test-password"
+
+// NoDefaults is an option that makes the server read no option file, and ignore SET PERSIST when it
+// restarts. Without it the server has an option file, as a deployed one does.
+const NoDefaults = "--no-defaults"
 
 const startTimeout = 3 * time.Minute
 
@@ -68,6 +73,9 @@ func Launch(ctx context.Context, directory string, options ...string) (*Server, 
 
 // DataDirectory returns mysqld's datadir.
 func (s *Server) DataDirectory() string { return filepath.Join(s.Directory, "data") }
+
+// AddOptions adds mysqld arguments for the next Restart.
+func (s *Server) AddOptions(options ...string) { s.options = slices.Concat(s.options, options) }
 
 // Restart kills the server if it runs, starts it on the same port and waits until it accepts connections.
 func (s *Server) Restart(ctx context.Context) error {
@@ -149,9 +157,19 @@ func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd
 		return nil, err
 	}
 	prefix := os.Getenv("MYSQL_PREFIX")
+	// mysqld accepts either only as its first argument.
+	defaults := NoDefaults
+	if index := slices.Index(options, NoDefaults); index >= 0 {
+		options = slices.Delete(options, index, index+1)
+	} else {
+		path := filepath.Join(s.Directory, "my.cnf")
+		if err := os.WriteFile(path, []byte("[mysqld]\nreport_host = 127.0.0.1\n"), 0o600); err != nil {
+			return nil, err
+		}
+		defaults = "--defaults-file=" + path
+	}
 	command := exec.CommandContext(ctx, GetProgramPath("mysqld"), append([]string{
-		// Unlike --no-defaults, this leaves SET PERSIST in effect after a restart, as on a deployed server.
-		"--defaults-file=" + os.DevNull, "--user=" + account.Username, "--basedir=" + prefix, "--plugin-dir=" + filepath.Join(prefix, "lib", "plugin"),
+		defaults, "--user=" + account.Username, "--basedir=" + prefix, "--plugin-dir=" + filepath.Join(prefix, "lib", "plugin"),
 		"--datadir=" + s.DataDirectory(), "--log-error=" + s.getErrorLogPath(),
 	}, options...)...)
 	// A test that times out runs no cleanup.

@@ -1,0 +1,149 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/failpoint"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+)
+
+// A server that was started with --no-defaults ignores SET PERSIST, so a restart would lift
+// super_read_only. Such a source also gets ALTER SCHEMA ... READ ONLY, which is stored in its data
+// dictionary and binds every session but replication appliers. The statement needs exclusive metadata
+// locks, and super_read_only refuses it, so it runs inside the freeze, before the final GTID set is read.
+
+// schemaFence is recorded before any database is changed.
+type schemaFence struct {
+	// AlreadyReadOnly are the databases that stay read-only when the fence is lifted.
+	AlreadyReadOnly []string `json:"already_read_only,omitempty"`
+}
+
+const schemaFenceNote = "The source reads no option file, so a restart may lift super_read_only, and its migrated databases were also made read-only. " +
+	"A rollback undoes both; by hand, also run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+
+// planSchemaFence returns nil if super_read_only survives a restart of the source.
+func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*schemaFence, error) {
+	if isPersistent, err := conn.ReadsOptionFile(ctx); err != nil || isPersistent {
+		return nil, err
+	}
+	databases, err := listMigratedDatabases(ctx, conn, current)
+	if err != nil {
+		return nil, err
+	}
+	if finding, err := preflight.CheckSchemaFence(ctx, conn, databases); err != nil {
+		return nil, err
+	} else if finding != nil {
+		return nil, fmt.Errorf("%s. Remedy: %s", finding.Problem, finding.Remedy)
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, conn)
+	return &schemaFence{AlreadyReadOnly: readOnly}, err
+}
+
+func listMigratedDatabases(ctx context.Context, conn *source.Conn, current record) ([]string, error) {
+	databases, err := conn.ListDatabases(ctx, nil)
+	return slices.DeleteFunc(databases, func(name string) bool { return !current.includesDatabase(name) }), err
+}
+
+func listReadOnlyDatabases(ctx context.Context, conn *source.Conn) (names []string, err error) {
+	rows, err := conn.Query(ctx, "SELECT SCHEMA_NAME FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS LIKE '%READ ONLY=1%'")
+	for _, row := range rows {
+		names = append(names, row[0])
+	}
+	return names, err
+}
+
+// setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and
+// leaves read_only as it is. The caller must then turn it on again, if the source is to stay fenced.
+func (s controlSession) setSchemaFence(ctx context.Context, current record, isReadOnly bool) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	databases, err := listMigratedDatabases(ctx, s.Conn, current)
+	if err != nil {
+		return err
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, s.Conn)
+	if err != nil {
+		return err
+	}
+	databases = slices.DeleteFunc(databases, func(name string) bool {
+		return slices.Contains(readOnly, name) == isReadOnly || slices.Contains(current.Fence.Schemas.AlreadyReadOnly, name)
+	})
+	if len(databases) == 0 {
+		return nil
+	}
+	// Sessions that take a lock between here and the request for the exclusive one are ended meanwhile.
+	stop, err := runInBackground(ctx, current.Source, func(ctx context.Context, conn *source.Conn) error {
+		return endLockHolders(ctx, conn, databases, s.ConnectionID())
+	})
+	if err != nil {
+		return err
+	}
+	defer stop()
+	// Without a binlog event, the source's GTID set stays the one that the cluster has.
+	if err := s.Execute(ctx, "SET SESSION sql_log_bin = 0"); err != nil {
+		return err
+	}
+	// This keeps the time without super_read_only short.
+	if err := endLockHolders(ctx, s.Conn, databases, 0); err != nil {
+		return err
+	}
+	if err := s.Execute(ctx, "SET GLOBAL super_read_only = OFF"); err != nil {
+		return err
+	}
+	value := 0
+	if isReadOnly {
+		value = 1
+	}
+	for _, database := range databases {
+		if err := s.Execute(ctx, fmt.Sprintf("ALTER SCHEMA %s READ ONLY = %d", catalog.QuoteIdentifier(database), value)); err != nil {
+			return err
+		}
+		failpoint.Trigger("after-alter-schema")
+	}
+	return nil
+}
+
+// endLockHolders gives the client sessions that hold a metadata lock in databases a grace period to
+// release it, and kills those that keep it. A commit is never interrupted, because its client would not
+// learn the outcome. If waiterID is not zero, sessions are killed only while that one waits for a lock.
+func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, waiterID uint32) error {
+	const gracePeriod, pollInterval = 50 * time.Millisecond, 2 * time.Millisecond
+	const locksOfThreads = "performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID"
+	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
+		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
+		"AND t.THREAD_ID NOT IN (SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'COMMIT')",
+		locksOfThreads, formatStringList(databases), waiterID)
+	if waiterID != 0 {
+		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND t.PROCESSLIST_ID = %d)", locksOfThreads, waiterID)
+	}
+	held, err := conn.Query(ctx, query)
+	for deadline := time.Now().Add(gracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
+		if err := poll.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+		var latest [][]string
+		latest, err = conn.Query(ctx, query)
+		held = slices.DeleteFunc(held, func(lock []string) bool {
+			return !slices.ContainsFunc(latest, func(other []string) bool { return slices.Equal(lock, other) })
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for _, lock := range held {
+		if id, err := strconv.ParseUint(lock[0], 10, 64); err == nil {
+			if err := killSession(ctx, conn, id); err != nil {
+				return fmt.Errorf("connection %d holds a metadata lock that ALTER SCHEMA needs: %w", id, err)
+			}
+		}
+	}
+	return nil
+}
