@@ -26,6 +26,7 @@ func TestInProcess(t *testing.T) {
 		{"Pitfall18SnapshotsMatchTheirSet", testSnapshotsMatchTheirSet},
 		{"Pitfall19CommitInFlight", testCommitInFlight},
 		{"SnapshotOpensDespiteRowLockQueue", testSnapshotOpensDespiteRowLockQueue},
+		{"SnapshotsWithoutLockMatchTheirSet", testSnapshotsWithoutLockMatchTheirSet},
 		{"Pitfall20ReadErrorIsNotTheEndOfATable", testReadErrorIsNotTheEndOfATable},
 		{"Pitfall21OtherOrderingIsRefused", testOtherOrderingIsRefused},
 		{"LongStatementDefersTheLock", testLongStatementDefersTheLock},

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -208,7 +209,9 @@ func testOtherOrderingIsRefused(f *fixture) {
 
 // The row always has waiters, and its holder needs another statement, so the global read lock is never granted.
 func testSnapshotOpensDespiteRowLockQueue(f *fixture) {
-	f.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)", "CREATE TABLE counters (id INT PRIMARY KEY, n INT)", "INSERT INTO counters VALUES (1, 0)")
+	f.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)", "CREATE TABLE counters (id INT PRIMARY KEY, n INT)", "INSERT INTO counters VALUES (1, 0)",
+		"CREATE USER unprivileged IDENTIFIED BY 'password'", "GRANT SELECT, LOCK TABLES, REPLICATION SLAVE, PROCESS ON *.* TO unprivileged")
+	var failure atomic.Pointer[error]
 	base := f.openSnapshot(1)
 	ctx, stopWriters := context.WithCancel(f.ctx)
 	var writers sync.WaitGroup
@@ -217,17 +220,49 @@ func testSnapshotOpensDespiteRowLockQueue(f *fixture) {
 	for range 16 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
-				// A deadlock may roll a transaction back, which the comparison below allows for.
-				_, _ = workload.ExecuteTransaction(f.ctx, f.pool, "BEGIN", func(connection *sql.Conn) error {
+				_, err := workload.ExecuteTransaction(f.ctx, f.pool, "BEGIN", func(connection *sql.Conn) error {
 					if _, err := connection.ExecContext(f.ctx, "UPDATE "+f.database+".counters SET n = n + 1"); err != nil {
 						return err
 					}
 					_, err := connection.ExecContext(f.ctx, "INSERT INTO "+f.database+".t VALUES ()")
 					return err
 				})
+				if err != nil {
+					failure.Store(&err)
+				}
 			}
 		})
 	}
 	f.waitForStatement("UPDATE %counters%")
-	f.requireRowsMatchSet(f.openSnapshot(2), base)
+	for range 10 {
+		f.requireRowsMatchSet(f.openSnapshot(8), base)
+	}
+	// Without RELOAD the position is found between two commits, because LOCK TABLES is starved.
+	f.config.User, f.config.Password = "unprivileged", "password"
+	for range 5 {
+		f.requireRowsMatchSet(f.openSnapshot(2), base)
+	}
+	if err := failure.Load(); err != nil {
+		require.NoError(f.t, *err, "a transaction of the application failed")
+	}
+}
+
+// The open transaction keeps LOCK TABLES from being granted, so every position is found between commits.
+func testSnapshotsWithoutLockMatchTheirSet(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "CREATE USER unlocked IDENTIFIED BY 'password'",
+		"GRANT SELECT, LOCK TABLES, REPLICATION SLAVE, PROCESS ON *.* TO unlocked")
+	f.config.User, f.config.Password = "unlocked", "password"
+	open, err := f.pool.BeginTx(f.ctx, nil)
+	require.NoError(f.t, err)
+	defer func() { require.NoError(f.t, open.Rollback()) }()
+	_, err = open.Exec("INSERT INTO " + f.database + ".t VALUES (-1)")
+	require.NoError(f.t, err)
+	base := f.openSnapshot(1)
+	stopWriters := f.startWriters(func(sequence int64) string {
+		return fmt.Sprintf("INSERT INTO t VALUES (%d + SLEEP(%f))", sequence, float64(sequence%16)/1000)
+	})
+	defer stopWriters()
+	for range 100 {
+		f.requireRowsMatchSet(f.openSnapshot(4), base)
+	}
 }

@@ -168,6 +168,27 @@ func TestPreparedXARowsAreInvisibleUntilCommit(t *testing.T) {
 	require.Equal(t, "committed", queryValue(t, k.connect(k.Nodes[0]), "SELECT note FROM entries"))
 }
 
+func TestLargePreparedXATransactionIsReadAgainAtItsCommit(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE TABLE files (id INT PRIMARY KEY, content MEDIUMBLOB)")
+	k.follow()
+	for index, xid := range []string{"'committed'", "'rolled back'"} {
+		statements := []string{"XA START " + xid}
+		for id := range 20 {
+			statements = append(statements, fmt.Sprintf("INSERT INTO files VALUES (%d, REPEAT(CHAR(%d), 1000000))", index*100+id, 'a'+id))
+		}
+		k.execute(append(statements, "XA END "+xid, "XA PREPARE "+xid, "FLUSH BINARY LOGS")...)
+		k.writeEntries(k.source, 3)
+	}
+	k.requireCaughtUp()
+	clustertest.Restart(t, k.Nodes[0])
+	k.execute("XA ROLLBACK 'rolled back'", "XA COMMIT 'committed'", "DELETE FROM files WHERE id = 0")
+	k.requireCaughtUp()
+	require.Equal(t, "19", queryValue(t, k.connect(k.Nodes[0]), "SELECT COUNT(*) FROM files"))
+	k.RunCLI("migrate", "cutover")
+}
+
 func TestStreamStopsBeforeWhatItCannotApply(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	for _, test := range []struct {

@@ -156,13 +156,13 @@ func (r *resolver) finishTransaction(ctx context.Context, id gtid.GTID) (err err
 func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedTransaction) error {
 	switch {
 	case r.large != nil:
-		return r.continueLargeTransaction(ctx, transaction)
+		return r.continueLargeTransaction(ctx, transaction, nil)
 	case r.submitted.Contains(transaction.GTID) || r.pending.open.gtids.Contains(transaction.GTID):
 		return fmt.Errorf("%w: the source sent a transaction that is already applied", binlog.ErrCorrupt)
 	case transaction.Statement != nil && len(transaction.RowsEvents) == 0:
 		return r.resolveStatement(ctx, transaction.Transaction)
 	case transaction.HasMore:
-		return r.continueLargeTransaction(ctx, transaction)
+		return r.continueLargeTransaction(ctx, transaction, nil)
 	case transaction.Kind == binlog.KindXAPrepare:
 		return r.resolveXAPrepare(transaction.Transaction, transaction.RowsEvents)
 	case transaction.Kind == binlog.KindXACommit || transaction.Kind == binlog.KindXARollback:
@@ -209,8 +209,8 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []c
 	return nil
 }
 
-func (r *resolver) continueLargeTransaction(ctx context.Context, part *decodedTransaction) error {
-	err := r.resolveLargePart(ctx, part, nil)
+func (r *resolver) continueLargeTransaction(ctx context.Context, part *decodedTransaction, records []command.RecordWrite) error {
+	err := r.resolveLargePart(ctx, part, records)
 	if err == nil {
 		return nil
 	}
