@@ -51,7 +51,8 @@ was lost. A machine that loses power may well lose its clock too, so certificate
 **Endless DDL starves the load and the verification.** On slow machines most seeds stopped making progress: an index change every 2 s invalidated
 each snapshot of the table before it had been read. The first guess, a hung stream, was wrong; the lag was near zero. MySQL itself refuses to read
 a table whose definition is newer than the snapshot, and holding a metadata lock instead would stall the source's DDL and the writes behind it.
-The product is unchanged and the limit is documented. The suite's DDL now ends with the other faults of a phase, before progress is required.
+The suite's DDL was then made to end with the other faults of a phase, which hid the fault. That was reverted, and the diagnosis was half wrong: MySQL
+reads an old snapshot after an index change, and only our own check refused it. [resumable-load.md](resumable-load.md#recurring-ddl) has the fix.
 
 **Error 1317 on the source.** Two of 48 seeds with MySQL saw it. The fence interrupts statements that wait for a row lock, on purpose and as the
 manual says. The checker now accepts it from the source during the cutover only.

@@ -30,6 +30,26 @@ An InnoDB snapshot does not cover names. After `RENAME TABLE a TO x, b TO a`, it
 
 `TableSwapIsNotCopiedUnderTheOldName` is the test. The first version treated only DDL as a reason to renew; `OPTIMIZE TABLE` is not DDL and still gives error 1412, which is now retried.
 
+## Recurring DDL
+
+An index change every 2 s kept the load and the verification from finishing on slow machines. The watcher refused every read of a table that any DDL had named, the check ran only after the chunk had been replicated, and the verification started from nothing each time. So a chunk counted only if catching up, reading and replicating all fitted between two statements.
+
+| Option | Result |
+|---|---|
+| Hold the metadata lock from the snapshot to the first read | Guarantees a piece per round, but stalls the application behind the DDL for as long as our catch-up takes. Rejected |
+| Accept statements by their syntax | `MODIFY COLUMN` may be a comment, a longer VARCHAR or a new expression of a virtual column; only the old definition tells |
+| Plan each statement on the snapshot's catalog, and accept it if every column keeps its name and values | Chosen. If InnoDB rebuilds the table all the same, it answers with error 1412, also for partitioned tables. Partition changes are never accepted |
+
+A wrong guess: an instant `ADD COLUMN` seemed harmless too, but MySQL 8.4 answers an older snapshot with 1412 afterward. Such DDL still ends the round, so the other changes make a short round count:
+
+- A read is confirmed against the GTID set taken while it still holds its metadata lock. DDL that waited for it no longer voids it.
+- A rewrite of our rows that keeps the primary key carries the copied ranges over, in the commit of the schema change. Before, adding a virtual column discarded the table.
+- After a round without progress the first pieces are smaller. A piece that took over 2 s yielded to DDL, and the next round tried the same size.
+- The first snapshot confirms definitions 32 at a time, and reads first those that DDL changed in an earlier attempt.
+- The verification keeps its compared ranges. Its index check needs one view, so it sums the earlier ranges again locally.
+
+What remains, such as a table without a key whose one long read always meets DDL, stops with the cause.
+
 ## Invalidation
 
 The first plan was to invalidate a range when a cascade or a partial row image moves an unknown row into it. Deleting a range needs its index entries, and the same workload would invalidate it again. The load discards the table and copies it under one snapshot the next time, which always ends. The cost is a second copy of that table, and that its copy must fit the retention.

@@ -94,6 +94,9 @@ func printPreflightReport(output io.Writer, report *preflight.Report) {
 func printVerifyReport(output io.Writer, report *verify.Report) {
 	fmt.Fprintf(output, "Compared %s rows (%s) of %d tables in %.1f s, at %s.\n", humanize.Comma(report.ComparedRows),
 		progress.FormatBytes(report.ComparedBytes), len(report.Tables), report.Seconds, report.GTIDSet)
+	if report.SnapshotCount > 1 {
+		fmt.Fprintf(output, "The comparison needed %d snapshots, so some key ranges were compared at earlier GTID sets.\n", report.SnapshotCount)
+	}
 	for _, difference := range report.ListDifferences() {
 		fmt.Fprintln(output, difference)
 	}

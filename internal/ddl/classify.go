@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl/syntax"
@@ -45,6 +46,8 @@ type Classification struct {
 	Select string
 	// OrReplace is true for CREATE OR REPLACE VIEW, and RemovesRows for DROP and TRUNCATE PARTITION.
 	OrReplace, RemovesRows bool
+	// RenamesColumns is true for RENAME COLUMN, and for CHANGE COLUMN with a new name.
+	RenamesColumns bool
 	// DefinerUser and DefinerHost are set if HasDefiner.
 	HasDefiner               bool
 	DefinerUser, DefinerHost string
@@ -63,6 +66,8 @@ func Classify(session Session, sql string) (Classification, error) {
 	if s.Table.RenameTo != nil {
 		c.Targets = append(c.Targets, *s.Table.RenameTo)
 	}
+	c.RenamesColumns = slices.ContainsFunc(s.Table.ColumnEdits, func(edit syntax.ColumnEdit) bool { return edit.NewName != "" }) ||
+		slices.ContainsFunc(s.Table.Columns, func(column *syntax.Column) bool { return column.OldName != "" && column.OldName != column.Name })
 	if change := s.Table.PartitionChange; change != nil {
 		c.RemovesRows = change.Verb == "drop" || change.Verb == "truncate"
 	}

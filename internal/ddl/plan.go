@@ -24,8 +24,11 @@ type Result struct {
 	// value in the column.
 	RecountTable *catalog.Table
 	// Work is nil if the existing rows and index entries are valid as they are.
-	Work     *Work
-	Warnings []*sqlerror.Error
+	Work *Work
+	// KeepsColumnValues marks an ALTER TABLE or an index statement after which the table has the same name,
+	// primary key and rows, and each of its earlier columns the same name and values.
+	KeepsColumnValues bool
+	Warnings          []*sqlerror.Error
 	// BinlogSQL is the statement for a replica, in UTF-8. It names the definer of a stored program,
 	// and the columns of CREATE TABLE ... SELECT.
 	BinlogSQL string

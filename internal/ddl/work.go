@@ -82,6 +82,7 @@ func (b *tableBuilder) planStorage() {
 	work.KeepsPrimaryKeys = b.hasSameEntries(b.old.Primary, b.table.Primary) && !slices.ContainsFunc(b.table.Primary.Parts, func(part catalog.IndexPart) bool {
 		return work.Columns[part.Column].changesValue() || (work.NumbersRows && b.table.Columns[part.Column].AutoIncrement)
 	})
+	b.result.KeepsColumnValues = b.keepsColumnValues()
 	rewrites := work.DeleteCondition != "" || work.NumbersRows || !work.KeepsPrimaryKeys ||
 		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.changesValue() })
 	if rewrites || b.removesAllRows {
@@ -101,6 +102,19 @@ func (b *tableBuilder) planStorage() {
 			b.deferForClient(1845, "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.")
 		}
 	}
+}
+
+func (b *tableBuilder) keepsColumnValues() bool {
+	for oldPosition, old := range b.old.Columns {
+		position := b.findNewPosition(oldPosition)
+		if position < 0 || b.table.Columns[position].Name != old.Name || b.work.Columns[position].changesValue() {
+			return false
+		}
+	}
+	// MySQL moves rows between partitions in a transaction that older snapshots do not see.
+	changesPartitions := b.change.Partitioning != nil || b.change.PartitionChange != nil
+	return b.work.KeepsPrimaryKeys && b.table.Primary.Name == b.old.Primary.Name &&
+		!b.work.NumbersRows && !b.removesAllRows && !changesPartitions && b.change.RenameTo == nil
 }
 
 // selectStoredIndexes divides b.indexes among the fields of the table, and adds the hidden indexes.

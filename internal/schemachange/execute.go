@@ -55,6 +55,8 @@ type Request struct {
 	Locks Locks
 	// Validate, if set, may reject a plan. It runs at least once.
 	Validate func(*ddl.Result) error
+	// ListRecords, if set, returns further record writes that are committed with the given plan.
+	ListRecords func(*ddl.Result) []command.RecordWrite
 	// MemoryBudget bounds the sort buffers, and again the keys changed during an online build. Zero
 	// means DefaultMemoryBudget.
 	MemoryBudget int
@@ -277,6 +279,9 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 	transaction.Catalog, transaction.Counters = &change, slices.Clone(transaction.Counters)
 	for _, counter := range p.Counters {
 		transaction.Counters = append(transaction.Counters, command.CounterAdvance{ID: counter.ID, Value: counter.Value})
+	}
+	if e.ListRecords != nil {
+		transaction.Records = slices.Concat(transaction.Records, e.ListRecords(p.Result))
 	}
 	if transaction.Origin == command.OriginClient {
 		transaction.Statement = &command.Statement{

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/poll"
@@ -26,10 +25,6 @@ const (
 
 // schemaChanger creates and drops an index under traffic: on the source, and after the cutover on the cluster.
 type schemaChanger struct {
-	// isEnabled is set while faults are injected. DDL makes the load and the verification read a table again, so
-	// like any other fault it must end before they are required to finish.
-	isEnabled atomic.Bool
-
 	changeCount int
 	violation   error
 }
@@ -38,9 +33,6 @@ type schemaChanger struct {
 func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint) {
 	hasIndex, isCertain, isOnCluster := false, true, false
 	for endpointIndex := 0; c.violation == nil && poll.Sleep(ctx, schemaChangePause) == nil; {
-		if !c.isEnabled.Load() {
-			continue
-		}
 		statement := createIndexStatement
 		if hasIndex {
 			statement = dropIndexStatement

@@ -147,14 +147,8 @@ func (r *run) start(ctx context.Context) error {
 	return poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) })
 }
 
-func (r *run) injectFaults(ctx context.Context, phase migration.Phase) error {
-	r.schemaChanger.isEnabled.Store(true)
-	defer r.schemaChanger.isEnabled.Store(false)
-	return r.Injector.InjectFaults(ctx, phase)
-}
-
 func (r *run) load(ctx context.Context) error {
-	if err := r.injectFaults(ctx, migration.PhaseLoading); err != nil {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseLoading); err != nil {
 		return err
 	}
 	if _, err := admin.ThrottleMigration.Call(ctx, r.client, migration.ThrottleRequest{}); err != nil {
@@ -169,7 +163,7 @@ func (r *run) load(ctx context.Context) error {
 }
 
 func (r *run) follow(ctx context.Context) error {
-	if err := r.injectFaults(ctx, migration.PhaseFollowing); err != nil {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseFollowing); err != nil {
 		return err
 	}
 	if _, err := r.client.WaitForCatchUp(ctx, func(migration.Status) {}); err != nil {
@@ -191,8 +185,6 @@ func (r *run) follow(ctx context.Context) error {
 func (r *run) cutOver(ctx context.Context) error {
 	r.cutoverStart = time.Now()
 	defer func() { r.cutoverEnd = time.Now() }()
-	r.schemaChanger.isEnabled.Store(true)
-	defer time.AfterFunc(2*schemaChangePause, func() { r.schemaChanger.isEnabled.Store(false) }).Stop()
 	return r.Injector.DisturbCutover(ctx, func() error {
 		return poll.WaitUntil(ctx, func() error {
 			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{NoReverseStream: !r.RollBack})
@@ -202,7 +194,7 @@ func (r *run) cutOver(ctx context.Context) error {
 }
 
 func (r *run) serve(ctx context.Context) error {
-	if err := r.injectFaults(ctx, migration.PhaseCompleted); err != nil {
+	if err := r.Injector.InjectFaults(ctx, migration.PhaseCompleted); err != nil {
 		return err
 	}
 	countBefore := r.ledger.AcknowledgedCount()

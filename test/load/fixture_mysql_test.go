@@ -25,23 +25,29 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/statemachine"
 	"github.com/transload/transload/internal/testenv/mysqltest"
+	"github.com/transload/transload/internal/txn"
 )
 
 const fixtureTimeout = 150 * time.Second
 
 // fixture is one new database on a MySQL server, and a node in this process that loads it.
 type fixture struct {
-	t        *testing.T
-	ctx      context.Context
-	server   *mysqltest.Server
-	database string
-	pool     *sql.DB
-	config   source.Config
-	node     *committest.Node
+	t         *testing.T
+	ctx       context.Context
+	server    *mysqltest.Server
+	database  string
+	pool      *sql.DB
+	config    source.Config
+	node      *committest.Node
+	evaluator schemachange.Evaluator
 	// renewalCount counts the calls of the load for the stream.
 	renewalCount atomic.Int64
+	// beforeRenewal, if set, runs at each of those calls.
+	beforeRenewal func()
 }
 
 var databaseCount atomic.Int64
@@ -62,6 +68,7 @@ func newFixture(t *testing.T, server *mysqltest.Server) *fixture {
 // resetNode replaces the node with an empty one that is ready to load.
 func (f *fixture) resetNode() {
 	f.node = committest.Start(f.t)
+	f.evaluator = sqlengine.New(sqlengine.Config{Pipeline: f.node.Pipeline, Transactions: txn.NewManager(f.node.Pipeline)}).NewEvaluator()
 	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Gate: &command.Gate{Mode: command.GateLoading, Databases: []string{f.database}}}))
 	f.createClientTable()
 }
@@ -98,7 +105,7 @@ func (f *fixture) insertSeries(table, selectList string, rowCount int) {
 
 func (f *fixture) followUntil(ctx context.Context, epoch *commit.Epoch, until gtid.Set, filter follow.Filter) error {
 	return follow.New(epoch, follow.Options{
-		Source: f.config, Databases: []string{f.database}, Until: &until, Filter: filter,
+		Source: f.config, Databases: []string{f.database}, Until: &until, Filter: filter, Evaluator: f.evaluator,
 		Progress: &follow.Progress{}, Logger: slog.New(slog.DiscardHandler),
 	}).Run(ctx)
 }
@@ -109,6 +116,9 @@ func (f *fixture) tryLoad(ctx context.Context, options load.Options) error {
 	options.Logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	options.CatchUp = func(ctx context.Context, until gtid.Set, filter follow.Filter) error {
 		f.renewalCount.Add(1)
+		if f.beforeRenewal != nil {
+			f.beforeRenewal()
+		}
 		return f.followUntil(ctx, epoch, until, filter)
 	}
 	return load.Run(ctx, epoch, options)
@@ -155,21 +165,26 @@ func (f *fixture) waitUntilCopied(rowCount int64) {
 // verify follows the source to its present state and compares.
 func (f *fixture) verify() *verify.Report {
 	f.t.Helper()
-	report, err := verify.Run(f.ctx, verify.Options{
-		Source: f.config, Databases: []string{f.database},
-		ViewAt: func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
-			set, err := openSnapshot(ctx)
-			if err == nil {
-				err = f.followUntil(ctx, f.getEpoch(), set, nil)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return f.node.Machine.View(), nil
-		},
-	})
+	report, err := f.tryVerify(verify.Options{}, func() {})
 	require.NoError(f.t, err)
 	return report
+}
+
+// tryVerify calls afterSnapshot each time that the verification has opened a snapshot.
+func (f *fixture) tryVerify(options verify.Options, afterSnapshot func()) (*verify.Report, error) {
+	options.Source, options.Databases = f.config, []string{f.database}
+	options.ViewAt = func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+		set, err := openSnapshot(ctx)
+		if err == nil {
+			afterSnapshot()
+			err = f.followUntil(ctx, f.getEpoch(), set, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return f.node.Machine.View(), nil
+	}
+	return verify.Run(f.ctx, options)
 }
 
 // requireEqual also requires that verification saw as many rows as the source counts.

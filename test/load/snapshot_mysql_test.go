@@ -164,7 +164,7 @@ func testTLS(f *fixture) {
 }
 
 func (f *fixture) planTable(snapshot *source.Snapshot, name string) *catalog.Table {
-	schema, err := snapshot.ReadSchema(f.ctx, []string{f.database})
+	schema, err := snapshot.ReadSchema(f.ctx, []string{f.database}, nil)
 	require.NoError(f.t, err)
 	return load.PlanSchema(catalog.New(), schema).Catalog.Table(f.database, name)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/ddl"
 )
 
 // Coverage says how much of a table a running load has copied.
@@ -29,4 +31,8 @@ type Filter interface {
 	// Invalidate deletes the rows and index entries of table and durably marks it as not copied.
 	// The stream has no uncommitted change in flight during the call.
 	Invalidate(ctx context.Context, table *catalog.Table) error
+	// CanTransferRanges reports whether the copied ranges of work.Old are still valid after work has rewritten its rows.
+	CanTransferRanges(work *ddl.Work) bool
+	// TransferRanges returns the writes that record those ranges for work.New. They commit with the schema change.
+	TransferRanges(work *ddl.Work) []command.RecordWrite
 }

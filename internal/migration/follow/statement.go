@@ -10,8 +10,10 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/ddl"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/schemachange"
+	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
 
@@ -116,16 +118,9 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 
 // newSession returns the settings of statement, except for its time zone.
 func (r *resolver) newSession(statement *binlog.Statement) ddl.Session {
-	return ddl.Session{
-		Origin: ddl.OriginStream, IncludesDatabase: r.options.includesDatabase,
-		Database: statement.Database, SQLMode: binlog.FormatSQLMode(statement.SQLMode),
-		ClientCollation: catalog.Collation(statement.ClientCollation), Collation: catalog.Collation(statement.ConnectionCollation),
-		ServerCollation:         catalog.Collation(statement.ServerCollation),
-		DisableForeignKeyChecks: !statement.ForeignKeyChecks, LegacyTimestampDefaults: !statement.ExplicitDefaultsForTimestamp,
-		UTF8MB4Collation: catalog.Collation(statement.UTF8MB4Collation), ServerVersion: r.serverVersion,
-		AutoIncrementIncrement: uint64(statement.AutoIncrementIncrement), AutoIncrementOffset: uint64(statement.AutoIncrementOffset),
-		Time: statement.Time, User: statement.InvokerUser, Host: statement.InvokerHost,
-	}
+	session := source.NewDDLSession(statement, r.serverVersion)
+	session.IncludesDatabase = r.options.includesDatabase
+	return session
 }
 
 // classifyDDL reports whether the statement changes a migrated database.
@@ -168,16 +163,27 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err != nil {
 		return err
 	}
-	// New keys make the load's ranges meaningless, and a foreign key cannot be checked against a partial parent.
-	if work := plan.Work; r.options.Filter != nil && work != nil && (work.RewritesRows() || len(work.ForeignKeys) > 0) {
-		if err := r.options.Filter.Invalidate(ctx, work.Old); err != nil {
+	request := schemachange.Request{Session: session, SQL: transaction.Statement.SQL, Evaluator: r.options.Evaluator}
+	execute := func(base *command.Transaction) error {
+		request.Base = *base
+		_, err := schemachange.Execute(ctx, r.epoch, request)
+		return err
+	}
+	filter := r.options.Filter
+	if filter == nil || plan.Work == nil || !plan.Work.RewritesRows() {
+		return r.commitAlone(ctx, transaction, nil, execute)
+	}
+	if filter.CanTransferRanges(plan.Work) {
+		request.ListRecords = func(result *ddl.Result) []command.RecordWrite { return filter.TransferRanges(result.Work) }
+		// A conversion that is refused has changed nothing, and the load can read its result from the source.
+		err := r.commitAlone(ctx, transaction, nil, execute)
+		if _, isRefused := sqlerror.As(err); !isRefused || IsTransient(err) {
 			return err
 		}
+		request.ListRecords = nil
 	}
-	return r.commitAlone(ctx, transaction, nil, func(base *command.Transaction) error {
-		_, err := schemachange.Execute(ctx, r.epoch, schemachange.Request{
-			Session: session, SQL: transaction.Statement.SQL, Base: *base, Evaluator: r.options.Evaluator,
-		})
+	if err := filter.Invalidate(ctx, plan.Work.Old); err != nil {
 		return err
-	})
+	}
+	return r.commitAlone(ctx, transaction, nil, execute)
 }

@@ -18,9 +18,6 @@ func (l *loader) copyPiece(ctx context.Context, snapshot *source.Snapshot, piece
 	table, isOrdered := piece.Table, scan.IsOrdered(piece.Table)
 	current, lower := newChunk(l.epoch, table, isOrdered), piece.Range.Lower
 	defer func() { current.close() }()
-	commitCurrent := func(covered *scan.Range) error {
-		return l.commitChunk(ctx, current, covered, &snapshot.GTIDSet, func() error { return snapshot.ConfirmUnchanged(ctx, table) })
-	}
 	err := piece.Read(ctx, func(key []byte, row rowcodec.Row) error {
 		if current.byteCount >= maximumChunkBytes {
 			// The rows of a table that is not ordered cover no range before all are read.
@@ -29,7 +26,10 @@ func (l *loader) copyPiece(ctx context.Context, snapshot *source.Snapshot, piece
 				covered = &scan.Range{Lower: lower, Upper: scan.NewBound(table, row)}
 				lower = covered.Upper
 			}
-			if err := commitCurrent(covered); err != nil {
+			if err := snapshot.ConfirmUnchanged(ctx, table); err != nil {
+				return err
+			}
+			if err := l.commitChunk(ctx, current, covered, &snapshot.GTIDSet); err != nil {
 				return err
 			}
 			current.close()
@@ -40,28 +40,23 @@ func (l *loader) copyPiece(ctx context.Context, snapshot *source.Snapshot, piece
 	if err != nil {
 		return err
 	}
-	return commitCurrent(&scan.Range{Lower: lower, Upper: piece.Range.Upper})
+	return l.commitChunk(ctx, current, &scan.Range{Lower: lower, Upper: piece.Range.Upper}, &snapshot.GTIDSet)
 }
 
 // commitChunk commits the rows of c together with the progress that they make. Apply refuses them
-// unless the load position is position. confirm runs last before the submission; it may be nil.
-func (l *loader) commitChunk(ctx context.Context, c *chunk, covered *scan.Range, position *gtid.Set, confirm func() error) error {
+// unless the load position is position.
+func (l *loader) commitChunk(ctx context.Context, c *chunk, covered *scan.Range, position *gtid.Set) error {
 	transaction, err := c.replicate(ctx)
 	if err != nil {
 		return err
 	}
 	defer l.epoch.DiscardFiles(transaction.Files...)
-	if confirm != nil {
-		if err := confirm(); err != nil {
-			return err
-		}
-	}
 	transaction.Conditions.UpstreamGTIDs = position
 	ticket, err := l.submitWithProgress(ctx, transaction, c.table, func(record *tableRecord) {
 		record.CopiedRows += c.rowCount
 		record.CopiedBytes += c.byteCount
 		if covered != nil {
-			record.addRange(c.table, *covered)
+			record.Copied = record.Copied.Add(c.table, *covered)
 		}
 	})
 	if err != nil {
@@ -69,6 +64,9 @@ func (l *loader) commitChunk(ctx context.Context, c *chunk, covered *scan.Range,
 	}
 	if err := ticket.Wait(ctx); err != nil {
 		return err
+	}
+	if covered != nil {
+		l.hasCopiedRange.Store(true)
 	}
 	failpoint.Trigger("load-after-chunk")
 	return nil

@@ -65,7 +65,7 @@ func (l *loader) loadBatch(ctx context.Context, table *catalog.Table, batch *dum
 		}
 		previousKey, key = key, rowcodec.AppendPrimaryKey(previousKey[:0], table, row)
 		if isSorted && bytes.Compare(key, previousKey) <= 0 {
-			if err := l.commitChunk(ctx, c, nil, nil, nil); err != nil {
+			if err := l.commitChunk(ctx, c, nil, nil); err != nil {
 				return err
 			}
 			c.close()
@@ -77,7 +77,7 @@ func (l *loader) loadBatch(ctx context.Context, table *catalog.Table, batch *dum
 	if err != nil {
 		return err
 	}
-	return l.commitChunk(ctx, c, nil, nil, nil)
+	return l.commitChunk(ctx, c, nil, nil)
 }
 
 // findBatchColumns returns the position of each named column; names must be empty or list every column once.

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/migration/follow"
 	"github.com/transload/transload/internal/rowcodec"
 )
@@ -15,41 +16,57 @@ import (
 // filter tells the stream which keys are copied. It implements follow.Filter.
 type filter struct {
 	epoch *commit.Epoch
-	// tables has the tables with copied ranges, by the ID of their primary index.
-	tables map[uint32]copiedKeys
+	// tables has the progress by catalog.Table.ID.
+	tables map[uint32]*copiedKeys
 }
 
 type copiedKeys struct {
-	isComplete bool
-	// spans are sorted and disjoint.
+	primaryIndexID uint32
+	record         tableRecord
+	// spans are the keys of record.Copied in the primary index.
 	spans []command.Span
 }
 
 func newFilter(epoch *commit.Epoch) (*filter, error) {
 	state := epoch.State()
-	f := &filter{epoch: epoch, tables: map[uint32]copiedKeys{}}
+	f := &filter{epoch: epoch, tables: map[uint32]*copiedKeys{}}
 	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {
 			return nil, err
 		}
-		copied := copiedKeys{isComplete: record.isComplete()}
-		for _, copiedRange := range record.Copied {
-			start, end := copiedRange.EncodeKeys(table)
-			copied.spans = append(copied.spans, command.Span{Start: start, End: end})
-		}
-		if len(copied.spans) > 0 {
-			f.tables[table.Primary.ID] = copied
-		}
+		f.setRecord(table, record)
 	}
 	return f, nil
 }
 
+func (f *filter) setRecord(table *catalog.Table, record tableRecord) *copiedKeys {
+	copied := &copiedKeys{primaryIndexID: table.Primary.ID, record: record}
+	for _, copiedRange := range record.Copied {
+		start, end := copiedRange.EncodeKeys(table)
+		copied.spans = append(copied.spans, command.Span{Start: start, End: end})
+	}
+	f.tables[table.ID] = copied
+	return copied
+}
+
+// getCopiedKeys notices a new primary index, which has a record only if TransferRanges supplied it.
+func (f *filter) getCopiedKeys(table *catalog.Table) *copiedKeys {
+	switch copied := f.tables[table.ID]; {
+	case copied != nil && copied.primaryIndexID == table.Primary.ID:
+		return copied
+	case copied != nil && f.epoch.State().Record(getTableRecordName(table)) != nil:
+		return f.setRecord(table, copied.record)
+	default:
+		return f.setRecord(table, tableRecord{})
+	}
+}
+
 func (f *filter) Coverage(table *catalog.Table) follow.Coverage {
-	switch copied, found := f.tables[table.Primary.ID]; {
-	case !found:
+	switch copied := f.getCopiedKeys(table); {
+	case len(copied.spans) == 0:
 		return follow.CoverageNone
-	case copied.isComplete:
+	case copied.record.isComplete():
 		return follow.CoverageComplete
 	default:
 		return follow.CoveragePartial
@@ -57,26 +74,35 @@ func (f *filter) Coverage(table *catalog.Table) follow.Coverage {
 }
 
 func (f *filter) Contains(table *catalog.Table, key []byte) bool {
-	spans := f.tables[table.Primary.ID].spans
+	spans := f.getCopiedKeys(table).spans
 	index := sort.Search(len(spans), func(i int) bool { return bytes.Compare(key, spans[i].End) < 0 })
 	return index < len(spans) && bytes.Compare(key, spans[index].Start) >= 0
+}
+
+// CanTransferRanges refuses to number the rows of a partial table, since each number depends on all earlier rows.
+func (f *filter) CanTransferRanges(work *ddl.Work) bool {
+	return f.Coverage(work.Old) != follow.CoveragePartial || (work.KeepsPrimaryKeys && !work.NumbersRows)
+}
+
+func (f *filter) TransferRanges(work *ddl.Work) []command.RecordWrite {
+	return []command.RecordWrite{{Name: getTableRecordName(work.Old)}, f.getCopiedKeys(work.Old).record.encode(work.New)}
 }
 
 // Invalidate discards the table. What the stream cannot resolve in a partial
 // table tends to recur, so the next copy runs under one snapshot, which guarantees progress.
 func (f *filter) Invalidate(ctx context.Context, table *catalog.Table) error {
-	if err := discardTable(ctx, f.epoch, table, f.Coverage(table) == follow.CoveragePartial); err != nil {
-		return err
+	record, err := discardTable(ctx, f.epoch, table, f.Coverage(table) == follow.CoveragePartial)
+	if err == nil {
+		f.setRecord(table, record)
 	}
-	delete(f.tables, table.Primary.ID)
-	return nil
+	return err
 }
 
-// discardTable deletes the rows and index entries of table together with its progress.
-func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table, needsSingleSnapshot bool) error {
+// discardTable deletes the rows and index entries of table together with its progress, and returns the new record.
+func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table, needsSingleSnapshot bool) (tableRecord, error) {
 	record, err := readTableRecord(epoch.State(), table)
 	if err != nil {
-		return err
+		return record, err
 	}
 	record.Copied, record.CopiedRows, record.CopiedBytes = nil, 0, 0
 	record.NeedsSingleSnapshot = record.NeedsSingleSnapshot || needsSingleSnapshot
@@ -85,5 +111,5 @@ func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table
 		start, end := rowcodec.IndexBounds(index.ID)
 		transaction.DeleteSpans = append(transaction.DeleteSpans, command.Span{Start: start, End: end})
 	}
-	return epoch.Commit(ctx, transaction)
+	return record, epoch.Commit(ctx, transaction)
 }

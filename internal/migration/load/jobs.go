@@ -38,7 +38,7 @@ func planJobs(state *statemachine.State) ([]*scan.Job, error) {
 		}
 		jobByTable[table] = job
 		job.IsAtomic = job.IsAtomic || record.NeedsSingleSnapshot || NeedsSingleSnapshot(state.Catalog, table)
-		target := &scan.Target{Table: table, Ranges: record.listMissingRanges(), EstimatedRows: record.EstimatedRows, EstimatedBytes: record.EstimatedBytes}
+		target := &scan.Target{Table: table, Ranges: record.Copied.Complement(), EstimatedRows: record.EstimatedRows, EstimatedBytes: record.EstimatedBytes}
 		if record.CopiedRows > 0 {
 			target.RowBytes = float64(record.CopiedBytes) / float64(record.CopiedRows)
 		}

@@ -7,16 +7,19 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/failpoint"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/follow"
@@ -53,6 +56,8 @@ type Options struct {
 	ConnectionCount int
 	SnapshotAge     time.Duration
 	PieceBytes      int64
+	// StallTimeout is how long DDL on the source may prevent progress before the load stops.
+	StallTimeout time.Duration
 }
 
 type loader struct {
@@ -60,6 +65,11 @@ type loader struct {
 	options Options
 	// progressMutex makes reading a table's record and submitting its successor one step.
 	progressMutex sync.Mutex
+	// hasCopiedRange is set once the current round has extended the copied ranges.
+	hasCopiedRange atomic.Bool
+	stalls         stallDetector
+	// redefinedObjects were changed by DDL while an earlier round read the definitions.
+	redefinedObjects map[ddl.Name]bool
 }
 
 // Run starts or resumes the load, and returns nil once the tables are published, which changes the
@@ -75,7 +85,10 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
-	l := &loader{epoch: epoch, options: options}
+	l := &loader{
+		epoch: epoch, options: options, redefinedObjects: map[ddl.Name]bool{},
+		stalls: stallDetector{timeout: cmp.Or(options.StallTimeout, defaultStallTimeout), tables: map[string]tableRestarts{}},
+	}
 	for delay := minimumRetryDelay; ; {
 		// Transactions of a failed round or of an earlier call may still be in flight.
 		if err := epoch.Barrier(ctx); err != nil {
@@ -92,7 +105,11 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 		if err != nil && !source.IsTransient(err) {
 			return err
 		}
-		if err == nil || time.Since(startTime) > maximumRetryDelay {
+		hasProgressed := l.hasCopiedRange.Swap(false)
+		if err := cmp.Or(l.stalls.observeRound(err, hasProgressed), l.stalls.observeTables(epoch.State())); err != nil {
+			return err
+		}
+		if err == nil || hasProgressed || time.Since(startTime) > maximumRetryDelay {
 			delay = minimumRetryDelay
 		}
 		if err != nil {
@@ -149,13 +166,16 @@ func (l *loader) runRound(ctx context.Context) error {
 			return err
 		}
 	}
+	snapshot.SetCatalog(l.epoch.State().Catalog)
 	l.options.ReportRetry(nil)
 
 	jobs, err := planJobs(l.epoch.State())
 	if err != nil {
 		return err
 	}
-	scanOptions := scan.Options{Limiter: l.options.Throttle, MaximumAge: snapshotAge, PieceBytes: l.options.PieceBytes}
+	scanOptions := scan.Options{
+		Limiter: l.options.Throttle, MaximumAge: snapshotAge, PieceBytes: l.options.PieceBytes, StalledRunCount: l.stalls.stalledRoundCount,
+	}
 	err = scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
 		return l.copyPiece(ctx, snapshot, piece)
 	})
@@ -183,7 +203,7 @@ func (l *loader) prepareRenewal(ctx context.Context, conn *source.Conn, snapshot
 	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err == nil && record.CopiedRows > 0 && len(record.Copied) == 0 {
-			err = discardTable(ctx, l.epoch, table, false)
+			_, err = discardTable(ctx, l.epoch, table, false)
 		}
 		if err != nil {
 			return err

@@ -48,12 +48,12 @@ func TestCopiedAndMissingRangesPartitionTheKeys(t *testing.T) {
 		order := rapid.Permutation([]int{0, 1, 2, 3, 4, 5, 6, 7}).Draw(t, "order")
 		for step, position := range order {
 			require.False(t, record.isComplete())
-			record.addRange(table, scan.Range{Lower: getBound(position), Upper: getBound(position + 1)})
+			record.Copied = record.Copied.Add(table, scan.Range{Lower: getBound(position), Upper: getBound(position + 1)})
 			var complement tableRecord
 			for _, missing := range order[step+1:] {
-				complement.addRange(table, scan.Range{Lower: getBound(missing), Upper: getBound(missing + 1)})
+				complement.Copied = complement.Copied.Add(table, scan.Range{Lower: getBound(missing), Upper: getBound(missing + 1)})
 			}
-			require.Equal(t, complement.Copied, record.listMissingRanges())
+			require.Equal(t, complement.Copied, record.Copied.Complement())
 		}
 		require.True(t, record.isComplete())
 	})
@@ -88,7 +88,7 @@ func TestChunkOfAnotherPositionIsRefused(t *testing.T) {
 		defer c.close()
 		row := rowcodec.Row{make([]byte, 4)}
 		require.NoError(t, c.addRow(rowcodec.AppendPrimaryKey(nil, table, row), row))
-		return l.commitChunk(t.Context(), c, &scan.Range{}, &position, nil)
+		return l.commitChunk(t.Context(), c, &scan.Range{}, &position)
 	}
 	require.ErrorIs(t, commitAt(gtid.NewSet(gtid.GTID{Number: 1})), statemachine.ErrConditionFailed)
 	require.NoError(t, commitAt(gtid.Set{}))

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -40,12 +39,10 @@ type stageRecord struct {
 }
 
 // tableRecord is the progress of one table. It is named after the ID of the primary index, so a
-// table that the stream creates, truncates or rebuilds has none and counts as not copied.
+// table that the stream creates or truncates has none and counts as not copied.
 type tableRecord struct {
-	Version int `json:"version"`
-	// Copied is sorted, and no range touches the next. A table is complete only when this is the one
-	// unbounded range, which no read error can produce.
-	Copied []scan.Range `json:"copied,omitempty"`
+	Version int           `json:"version"`
+	Copied  scan.RangeSet `json:"copied,omitempty"`
 	// NeedsSingleSnapshot is set once the stream has failed to maintain a part of the table.
 	NeedsSingleSnapshot bool `json:"needs_single_snapshot,omitempty"`
 
@@ -117,48 +114,7 @@ func (r tableRecord) encode(table *catalog.Table) command.RecordWrite {
 	return encodeRecord(getTableRecordName(table), r)
 }
 
-func (r tableRecord) isComplete() bool {
-	return len(r.Copied) == 1 && r.Copied[0].Lower == nil && r.Copied[0].Upper == nil
-}
-
-// addRange records a range that overlaps no copied one.
-func (r *tableRecord) addRange(table *catalog.Table, added scan.Range) {
-	ranges := append(r.Copied, added)
-	slices.SortFunc(ranges, func(a, b scan.Range) int {
-		lowerA, _ := a.EncodeKeys(table)
-		lowerB, _ := b.EncodeKeys(table)
-		return bytes.Compare(lowerA, lowerB)
-	})
-	r.Copied = nil
-	var previousUpper []byte
-	for _, next := range ranges {
-		lower, upper := next.EncodeKeys(table)
-		if bytes.Equal(lower, upper) {
-			continue
-		}
-		if bytes.Equal(lower, previousUpper) {
-			r.Copied[len(r.Copied)-1].Upper = next.Upper
-		} else {
-			r.Copied = append(r.Copied, next)
-		}
-		previousUpper = upper
-	}
-}
-
-// listMissingRanges returns the complement of Copied.
-func (r tableRecord) listMissingRanges() []scan.Range {
-	var missing []scan.Range
-	var lower scan.Bound
-	for _, copied := range r.Copied {
-		if copied.Lower != nil {
-			missing = append(missing, scan.Range{Lower: lower, Upper: copied.Lower})
-		}
-		if lower = copied.Upper; lower == nil {
-			return missing
-		}
-	}
-	return append(missing, scan.Range{Lower: lower})
-}
+func (r tableRecord) isComplete() bool { return r.Copied.IsComplete() }
 
 // TableProgress is the committed progress of one table's copy.
 type TableProgress struct {

@@ -39,7 +39,7 @@ type Piece struct {
 // row IDs. Both arguments are valid only during the call. Rows of an ordered table are checked to
 // ascend within Range, so a source that orders keys differently causes an error, not a gap.
 //
-// The rows are those of the snapshot only if source.Snapshot.ConfirmUnchanged succeeds afterward.
+// The rows are those of the snapshot only if Read returns nil.
 func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Row) error) error {
 	table, isOrdered := p.Table, IsOrdered(p.Table)
 	columns := make([]int, len(table.Columns))
@@ -58,9 +58,9 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 	previousKey, upperKey := p.Range.EncodeKeys(table)
 	var key []byte
 	startTime := time.Now()
-	ctx, stopYielding := p.snapshot.YieldToDDL(ctx, table)
+	readContext, stopYielding := p.snapshot.YieldToDDL(ctx, table)
 	defer stopYielding()
-	err = p.conn.VisitRows(ctx, decoder.selectList+clauses, func(cells [][]byte) error {
+	err = p.conn.VisitRows(readContext, decoder.selectList+clauses, func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
 		if err != nil {
 			return err
@@ -87,7 +87,7 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 		}
 		// A piece is throttled after it is read, when it holds no metadata lock, unless it is a large table.
 		if !isOrdered && p.byteCount > DefaultPieceBytes && p.byteCount-p.throttledByteCount >= throttleStepBytes {
-			if err := p.throttle(ctx); err != nil {
+			if err := p.throttle(readContext); err != nil {
 				return err
 			}
 		}
@@ -97,7 +97,8 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 	if err != nil {
 		return err
 	}
-	return p.conn.ReleaseMetadataLocks(ctx)
+	stopYielding()
+	return p.snapshot.FinishRead(ctx, p.conn, table)
 }
 
 // throttle waits until the limiter has granted the bytes read so far.

@@ -23,9 +23,12 @@ const (
 	minimumPieceBytes = 2 << 20
 	// maximumPieceKeys bounds the rows and index entries of a piece, so that a chunk sorts in memory.
 	maximumPieceKeys = 400_000
-	// maximumPieceDuration bounds how long DDL on the source waits for a piece.
-	maximumPieceDuration = 2 * time.Second
+	// maximumPieceDuration bounds how long DDL on the source waits for a piece. It leaves a margin
+	// to the 2 s after which a read yields to DDL.
+	maximumPieceDuration = time.Second
 	defaultRowBytes      = 1024
+	// maximumPieceShift limits the effect of Options.StalledRunCount to a 256th.
+	maximumPieceShift = 8
 )
 
 // GetDefaultConnectionCount returns the number of connections that read the source in parallel.
@@ -74,6 +77,9 @@ type Options struct {
 	MaximumAge time.Duration
 	// PieceBytes is the size that pieces aim for. Zero is DefaultPieceBytes.
 	PieceBytes int64
+	// StalledRunCount is the number of runs in a row that DDL ended before any piece. Each makes the first pieces smaller,
+	// since a long read yields to DDL.
+	StalledRunCount int
 }
 
 type scheduler struct {
@@ -87,14 +93,16 @@ type scheduler struct {
 	changed     *sync.Cond
 	jobs        []*Job
 	activeCount int
+	// pieceShift divides the size of pieces by a power of two. It falls with each piece that succeeds.
+	pieceShift int
 }
 
 // Run calls process concurrently, once per connection at a time, with pieces that together cover
 // the jobs; earlier jobs have priority. process must call Piece.Read once. Run returns nil when all
 // pieces are processed or the snapshot has reached MaximumAge.
 //
-// If the source's definition of a table changed after the snapshot, Run lets the running pieces and
-// atomic jobs end and returns an error that wraps source.ErrDefinitionChanged.
+// If DDL after the snapshot invalidates a read, Run lets the running pieces and atomic jobs end, and
+// returns an error that source.IsCausedByDDL.
 func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Options, process func(context.Context, *Piece) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &scheduler{options: options, workerCount: len(snapshot.Connections), jobs: slices.Clone(jobs)}
@@ -105,12 +113,13 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 		defer time.AfterFunc(options.MaximumAge, s.stop).Stop()
 	}
 	s.options.PieceBytes = choosePieceBytes(jobs, options.PieceBytes, s.workerCount)
+	s.pieceShift = min(2*options.StalledRunCount, maximumPieceShift)
 
 	changeErrors := make([]error, s.workerCount)
 	for i, conn := range snapshot.Connections {
 		group.Go(func() error {
 			err := s.runWorker(ctx, snapshot, conn, process)
-			if errors.Is(err, source.ErrDefinitionChanged) {
+			if source.IsCausedByDDL(err) {
 				changeErrors[i] = err
 				return nil
 			}
@@ -233,7 +242,7 @@ func (s *scheduler) chooseRowLimit(target *Target) int {
 	if s.options.MaximumAge > 0 {
 		duration = min(duration, s.options.MaximumAge/2)
 	}
-	pieceBytes := float64(s.options.PieceBytes)
+	pieceBytes := float64(s.options.PieceBytes >> s.pieceShift)
 	if s.options.Limiter != nil {
 		pieceBytes = min(pieceBytes, float64(s.options.Limiter.Limit())/float64(s.workerCount)*duration.Seconds()/2)
 	}
@@ -271,6 +280,7 @@ func (s *scheduler) finishPiece(job *Job, target *Target, piece *Piece) {
 		target.Ranges = append(target.Ranges, *piece.remainder)
 	}
 	if piece.rowCount == int64(piece.rowLimit) {
+		s.pieceShift = max(0, s.pieceShift-1)
 		target.RowBytes = float64(piece.byteCount) / float64(piece.rowCount)
 		target.rowsPerSecond = float64(piece.rowCount) / piece.readDuration.Seconds()
 	}

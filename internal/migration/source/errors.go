@@ -32,6 +32,11 @@ func IsAccessDenied(err error) bool {
 	}
 }
 
+// IsCausedByDDL reports whether a read of a snapshot failed because of later DDL.
+func IsCausedByDDL(err error) bool {
+	return errors.Is(err, ErrDefinitionChanged) || GetErrorNumber(err) == sqlerror.TableDefinitionStale
+}
+
 // IsTransient reports whether the operation that returned err may succeed on a new connection
 // without an operator's action.
 func IsTransient(err error) bool {

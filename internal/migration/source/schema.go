@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 )
 
 // The kinds of a Definition besides those of catalog.ObjectKind.
@@ -33,6 +34,13 @@ func (d Definition) Describe() string {
 		return d.Kind + " " + catalog.QuoteIdentifier(d.Name)
 	}
 	return d.Kind + " " + catalog.QuoteQualifiedName(d.Database, d.Name)
+}
+
+func (d Definition) getName() ddl.Name {
+	if d.Kind == KindDatabase {
+		return ddl.Name{Database: d.Database}
+	}
+	return ddl.Name{Database: d.Database, Name: d.Name}
 }
 
 // ExistsIn reports whether schema has an object of this kind and name.
@@ -70,6 +78,19 @@ var showCreateColumns = map[string]struct{ sql, sqlMode, collation int }{
 // databases if selected is empty. Definitions are not transactional: the caller must rule out
 // concurrent DDL. c must not be in a transaction, which would keep a lock on every table.
 func (c *Conn) ReadSchema(ctx context.Context, selected []string) (*Schema, error) {
+	schema, err := c.listSchema(ctx, selected)
+	if err != nil {
+		return nil, err
+	}
+	definitions := make([]*Definition, len(schema.Definitions))
+	for i := range definitions {
+		definitions[i] = &schema.Definitions[i]
+	}
+	return schema, c.readDefinitions(ctx, definitions)
+}
+
+// listSchema returns definitions that have only a kind and a name.
+func (c *Conn) listSchema(ctx context.Context, selected []string) (*Schema, error) {
 	schema := &Schema{}
 	var err error
 	if schema.Databases, err = c.ListDatabases(ctx, selected); err != nil {
@@ -78,25 +99,27 @@ func (c *Conn) ReadSchema(ctx context.Context, selected []string) (*Schema, erro
 	if schema.Tables, err = c.ListTables(ctx, schema.Databases); err != nil {
 		return nil, err
 	}
-	if schema.Definitions, err = c.listObjects(ctx, schema); err != nil {
-		return nil, err
-	}
+	schema.Definitions, err = c.listObjects(ctx, schema)
+	return schema, err
+}
+
+// readDefinitions fills in definitions, which are in the order of Schema.Definitions.
+func (c *Conn) readDefinitions(ctx context.Context, definitions []*Definition) error {
 	// A table's text is exact only without conversion, which replaces 4-byte characters. The text
 	// of the other objects, which follow, is stored in the character set of the client that wrote it.
 	isConverting := false
-	for i := range schema.Definitions {
-		definition := &schema.Definitions[i]
+	for _, definition := range definitions {
 		if !isConverting && definition.Kind != KindDatabase && definition.Kind != KindTable {
 			isConverting = true
 			if err := c.Execute(ctx, "SET SESSION character_set_results = 'utf8mb4'"); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if err := c.readDefinition(ctx, definition); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return schema, c.Execute(ctx, "SET SESSION character_set_results = 'binary'")
+	return c.Execute(ctx, "SET SESSION character_set_results = 'binary'")
 }
 
 func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, error) {

@@ -2,14 +2,11 @@ package source
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/transload/transload/internal/binlog"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/gtid"
 )
 
@@ -22,8 +19,9 @@ var ErrDefinitionChanged = fmt.Errorf("DDL ran on the source after the snapshot;
 // silently returns the other table's rows. Locking the tables for the life of the snapshot would
 // stall the application behind any waiting DDL. So readers take no lasting lock, and ask afterward.
 type definitionWatcher struct {
-	cancel context.CancelFunc
-	done   chan struct{}
+	cancel        context.CancelFunc
+	done          chan struct{}
+	serverVersion int
 
 	controlMutex sync.Mutex
 	control      *Conn
@@ -32,11 +30,7 @@ type definitionWatcher struct {
 	advanced *sync.Cond
 	seen     gtid.Set
 	err      error
-	// changedTables has an empty Name.Name for a dropped database.
-	changedTables map[ddl.Name]bool
-	// redefinedDatabases have an object whose CREATE statement changed.
-	redefinedDatabases map[string]bool
-	hasUnknownChange   bool
+	history  *ddlHistory
 }
 
 func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set) (*definitionWatcher, error) {
@@ -53,7 +47,7 @@ func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Se
 	}
 	w := &definitionWatcher{
 		cancel: cancel, done: make(chan struct{}), control: control, seen: position.Clone(),
-		changedTables: map[ddl.Name]bool{}, redefinedDatabases: map[string]bool{},
+		history: newDDLHistory(), serverVersion: stream.ServerVersion(),
 	}
 	w.advanced = sync.NewCond(&w.mutex)
 	go func() {
@@ -82,44 +76,33 @@ func (w *definitionWatcher) observe(transaction *binlog.Transaction, err error) 
 	if transaction.Kind == binlog.KindHeartbeat {
 		return true
 	}
-	if transaction.Statement != nil {
-		w.observeStatement(transaction.Statement)
+	if statement := transaction.Statement; statement != nil {
+		w.history.addStatement(transaction.GTID, NewDDLSession(statement, w.serverVersion), statement.SQL)
 	}
 	// The first part of a transaction has its statement.
 	w.seen.Add(transaction.GTID)
 	return true
 }
 
-func (w *definitionWatcher) observeStatement(statement *binlog.Statement) {
-	session := ddl.Session{Database: statement.Database, SQLMode: binlog.FormatSQLMode(statement.SQLMode), Origin: ddl.OriginStream}
-	classification, err := ddl.Classify(session, statement.SQL)
-	if err != nil {
-		w.hasUnknownChange = true
-		return
-	}
-	if classification.Action == ddl.ActionNone {
-		return
-	}
-	for _, name := range classification.Targets {
-		if classification.Action != ddl.ActionTruncate {
-			w.redefinedDatabases[name.Database] = true
-		}
-		isTable := classification.Object == ddl.ObjectTable || classification.Object == ddl.ObjectIndex
-		if isTable || (classification.Object == ddl.ObjectDatabase && classification.Action == ddl.ActionDrop) {
-			w.changedTables[name] = true
-		}
-	}
+// useControl runs a function on the watcher's connection, which is outside the snapshot.
+func (w *definitionWatcher) useControl(run func(*Conn) error) error {
+	w.controlMutex.Lock()
+	defer w.controlMutex.Unlock()
+	return run(w.control)
 }
 
-// check waits until the watcher has seen every transaction that committed before the call, and then
-// returns ErrDefinitionChanged if isChanged. DDL enters gtid_executed before it releases its locks.
-func (w *definitionWatcher) check(ctx context.Context, subject string, isChanged func() bool) error {
-	w.controlMutex.Lock()
-	executed, err := w.control.ReadExecutedGTIDSet(ctx)
-	w.controlMutex.Unlock()
-	if err != nil {
+// readExecuted returns a set that has all DDL whose effect was visible before the call, because DDL
+// enters gtid_executed before it releases its locks.
+func (w *definitionWatcher) readExecuted(ctx context.Context) (executed gtid.Set, err error) {
+	err = w.useControl(func(control *Conn) (err error) {
+		executed, err = control.ReadExecutedGTIDSet(ctx)
 		return err
-	}
+	})
+	return executed, err
+}
+
+// check waits until the history has the DDL of executed, and then returns ErrDefinitionChanged if isChanged.
+func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subject string, isChanged func(*ddlHistory) bool) error {
 	defer context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -140,37 +123,45 @@ func (w *definitionWatcher) check(ctx context.Context, subject string, isChanged
 		}
 		w.advanced.Wait()
 	}
-	if w.hasUnknownChange || isChanged() {
+	if w.history.hasUnknownChange || isChanged(w.history) {
 		return fmt.Errorf("%s: %w", subject, ErrDefinitionChanged)
 	}
 	return nil
 }
 
+// SetCatalog supplies the definitions that the tables have at the snapshot. From then on, DDL that keeps a
+// table's rows and columns does not invalidate reads of it.
+func (s *Snapshot) SetCatalog(definitions *catalog.Catalog) {
+	s.watcher.mutex.Lock()
+	defer s.watcher.mutex.Unlock()
+	s.watcher.history.setCatalog(definitions)
+}
+
 // ConfirmUnchanged returns nil only if everything read from table before the call belongs to the
 // snapshot. It may be called concurrently.
 func (s *Snapshot) ConfirmUnchanged(ctx context.Context, table *catalog.Table) error {
-	w := s.watcher
-	return w.check(ctx, "table "+table.QualifiedName(), func() bool {
-		return w.changedTables[ddl.Name{Database: table.Database, Name: table.Name}] || w.changedTables[ddl.Name{Database: table.Database}]
-	})
+	executed, err := s.watcher.readExecuted(ctx)
+	if err != nil {
+		return err
+	}
+	return s.confirmUnchangedAt(ctx, table, executed)
 }
 
-// ReadSchema returns the definitions as they were at the snapshot, or ErrDefinitionChanged.
-func (s *Snapshot) ReadSchema(ctx context.Context, selected []string) (*Schema, error) {
-	w := s.watcher
-	w.controlMutex.Lock()
-	schema, readError := w.control.ReadSchema(ctx, selected)
-	w.controlMutex.Unlock()
-	err := w.check(ctx, "schema", func() bool {
-		for database := range w.redefinedDatabases {
-			if slices.Contains(selected, database) || (len(selected) == 0 && !catalog.IsSystemDatabase(database)) {
-				return true
-			}
-		}
-		return false
-	})
-	if readError != nil && !errors.Is(err, ErrDefinitionChanged) {
-		return nil, readError
+// FinishRead is ConfirmUnchanged for a read on conn, whose metadata locks it releases. DDL that waited
+// for those locks does not invalidate the read.
+func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Table) error {
+	executed, err := s.watcher.readExecuted(ctx)
+	if err != nil {
+		return err
 	}
-	return schema, err
+	if err := conn.ReleaseMetadataLocks(ctx); err != nil {
+		return err
+	}
+	return s.confirmUnchangedAt(ctx, table, executed)
+}
+
+func (s *Snapshot) confirmUnchangedAt(ctx context.Context, table *catalog.Table, executed gtid.Set) error {
+	return s.watcher.check(ctx, executed, "table "+table.QualifiedName(), func(history *ddlHistory) bool {
+		return history.hasChangedTable(table, executed)
+	})
 }

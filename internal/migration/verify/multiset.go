@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/transload/transload/internal/migration/scan"
@@ -14,7 +13,7 @@ const bucketCount = 1 << 16
 // compareMultisets compares a table that the source returns in no order, in bounded memory. The
 // first pass adds the source's row hashes to buckets and subtracts the cluster's. If a bucket is not
 // zero, a second pass counts the rows of some such buckets, to name the ones that differ.
-func (c *tableComparison) compareMultisets(ctx context.Context, piece *scan.Piece) error {
+func (c *pieceComparison) compareMultisets(ctx context.Context, piece *scan.Piece) error {
 	sums := make([]uint64, bucketCount)
 	sourceRowCount, local, err := c.visitBothSides(ctx, piece, func(hash uint64, sign int64, _ rowcodec.Row) {
 		sums[hash%bucketCount] += hash * uint64(sign)
@@ -22,7 +21,7 @@ func (c *tableComparison) compareMultisets(ctx context.Context, piece *scan.Piec
 	if err != nil {
 		return err
 	}
-	c.addTotals(sourceRowCount, local)
+	c.setTotals(sourceRowCount, local)
 
 	selected := map[uint64]bool{}
 	var unselectedCount int64
@@ -62,14 +61,12 @@ func (c *tableComparison) compareMultisets(ctx context.Context, piece *scan.Piec
 			c.addDifference(func() Difference { return Difference{Kind: kind, Key: balance.key} })
 		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.result.DifferenceCount += unselectedCount
 	return nil
 }
 
 // visitBothSides passes the source's rows with sign 1, and then the cluster's with sign -1.
-func (c *tableComparison) visitBothSides(ctx context.Context, piece *scan.Piece, visit func(hash uint64, sign int64, row rowcodec.Row)) (int64, *localRows, error) {
+func (c *pieceComparison) visitBothSides(ctx context.Context, piece *scan.Piece, visit func(hash uint64, sign int64, row rowcodec.Row)) (int64, *localRows, error) {
 	var sourceRowCount int64
 	err := piece.Read(ctx, func(_ []byte, row rowcodec.Row) error {
 		sourceRowCount++
@@ -84,8 +81,5 @@ func (c *tableComparison) visitBothSides(ctx context.Context, piece *scan.Piece,
 		return 0, nil, err
 	}
 	defer local.close()
-	for local.hasRow && err == nil && ctx.Err() == nil {
-		err = local.consume(func(row rowcodec.Row) { visit(hashRow(c.table, row), -1, row) })
-	}
-	return sourceRowCount, local, cmp.Or(err, local.iterator.Err(), context.Cause(ctx))
+	return sourceRowCount, local, local.consumeAll(ctx, func(row rowcodec.Row) { visit(hashRow(c.table, row), -1, row) })
 }

@@ -1,12 +1,11 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
@@ -14,93 +13,60 @@ import (
 	"github.com/transload/transload/internal/storage"
 )
 
-// tableComparison collects the results of one table's pieces, which are compared concurrently.
+// tableComparison collects the findings of one table's pieces, across snapshots.
 type tableComparison struct {
+	// reader and table belong to the current snapshot.
 	reader storage.Reader
 	table  *catalog.Table
 
-	mutex     sync.Mutex
-	result    TableResult
-	byteCount int64
-	// indexSums has, for each secondary index, the sum of the hashes of the entries that the rows imply.
-	indexSums []uint64
+	mutex sync.Mutex
+	// findings.indexSums covers pieceRanges[earlierPieceCount:], the pieces of the current snapshot.
+	findings
+	compared          scan.RangeSet
+	pieceRanges       []scan.Range
+	earlierPieceCount int
+	areIndexesChecked bool
 }
 
-func newTableComparison(reader storage.Reader, table *catalog.Table) *tableComparison {
-	return &tableComparison{
-		reader: reader, table: table, indexSums: make([]uint64, len(table.Indexes)),
-		result: TableResult{Database: table.Database, Name: table.Name},
-	}
-}
-
-// addDifference calls describe only if the difference is listed.
-func (c *tableComparison) addDifference(describe func() Difference) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.result.DifferenceCount++; len(c.result.Differences) < MaxListedDifferences {
-		c.result.Differences = append(c.result.Differences, describe())
-	}
-}
-
-func (c *tableComparison) addRowDifference(kind DifferenceKind, row rowcodec.Row, columns []string) {
-	c.addDifference(func() Difference {
-		return Difference{Kind: kind, Key: scan.DescribeKey(c.table, row), Columns: columns}
-	})
-}
-
-func (c *tableComparison) addTotals(sourceRowCount int64, local *localRows) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.result.SourceRows += sourceRowCount
-	c.result.ClusterRows += local.rowCount
-	c.byteCount += local.byteCount
-	for i, sum := range local.indexSums {
-		c.indexSums[i] += sum
-	}
+// beginSnapshot continues the comparison in a later view, in which table has the same primary index.
+func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Table) {
+	c.reader, c.table = reader, table
+	c.result.Database, c.result.Name = table.Database, table.Name
+	c.indexSums, c.earlierPieceCount = make([]uint64, len(table.Indexes)), len(c.pieceRanges)
 }
 
 func (c *tableComparison) comparePiece(ctx context.Context, piece *scan.Piece) error {
-	if !scan.IsOrdered(c.table) {
-		return c.compareMultisets(ctx, piece)
+	comparison := pieceComparison{reader: c.reader, table: c.table}
+	if err := comparison.compare(ctx, piece); err != nil {
+		return err
 	}
-	local, err := openLocalRows(c.reader, c.table, piece.Range)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, difference := range comparison.result.Differences {
+		c.addDifference(func() Difference { return difference })
+	}
+	c.result.DifferenceCount += comparison.result.DifferenceCount - int64(len(comparison.result.Differences))
+	c.result.SourceRows += comparison.result.SourceRows
+	c.result.ClusterRows += comparison.result.ClusterRows
+	c.byteCount += comparison.byteCount
+	c.addIndexSums(comparison.indexSums)
+	c.compared, c.pieceRanges = c.compared.Add(c.table, piece.Range), append(c.pieceRanges, piece.Range)
+	return nil
+}
+
+// sumIndexEntries adds the index entries of keys, which an earlier snapshot compared, as they are in the current view.
+func (c *tableComparison) sumIndexEntries(ctx context.Context, keys scan.Range) error {
+	local, err := openLocalRows(c.reader, c.table, keys)
 	if err != nil {
 		return err
 	}
 	defer local.close()
-	reportExtraRowsBefore := func(key []byte) error {
-		for local.hasRow && bytes.Compare(local.iterator.Key(), key) < 0 {
-			err := local.consume(func(row rowcodec.Row) { c.addRowDifference(RowExtra, row, nil) })
-			if err != nil {
-				return err
-			}
-		}
-		return local.iterator.Err()
-	}
-	var sourceRowCount int64
-	err = piece.Read(ctx, func(key []byte, sourceRow rowcodec.Row) error {
-		sourceRowCount++
-		if err := reportExtraRowsBefore(key); err != nil {
-			return err
-		}
-		if !local.hasRow || !bytes.Equal(local.iterator.Key(), key) {
-			c.addRowDifference(RowMissing, sourceRow, nil)
-			return nil
-		}
-		return local.consume(func(row rowcodec.Row) {
-			if columns := listDifferingColumns(c.table, sourceRow, row); len(columns) > 0 {
-				c.addRowDifference(RowChanged, sourceRow, columns)
-			}
-		})
-	})
-	if err != nil {
+	if err := local.consumeAll(ctx, func(rowcodec.Row) {}); err != nil {
 		return err
 	}
-	_, upper := piece.Range.EncodeKeys(c.table)
-	if err := reportExtraRowsBefore(upper); err != nil {
-		return err
-	}
-	c.addTotals(sourceRowCount, local)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addIndexSums(local.indexSums)
 	return nil
 }
 
@@ -118,52 +84,45 @@ func (c *tableComparison) checkIndex(ctx context.Context, position int) error {
 	if err := iterator.Close(); err != nil || ctx.Err() != nil {
 		return cmp.Or(err, context.Cause(ctx))
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if sum != c.indexSums[position] {
 		c.addDifference(func() Difference { return Difference{Kind: IndexMismatch, Key: catalog.QuoteIdentifier(index.Name)} })
 	}
 	return nil
 }
 
-func hashIndexEntry(key, value []byte) uint64 { return xxhash.Sum64(key) ^ xxhash.Sum64(value) }
-
-// localRows iterates over the cluster's rows and sums up those that it has passed.
-type localRows struct {
-	table    *catalog.Table
-	iterator storage.Iterator
-	hasRow   bool
-
-	rowCount, byteCount int64
-	indexSums           []uint64
-
-	row        rowcodec.Row
-	indexEntry []byte
-}
-
-func openLocalRows(reader storage.Reader, table *catalog.Table, keys scan.Range) (*localRows, error) {
-	iterator, err := reader.NewIterator(keys.EncodeKeys(table))
-	if err != nil {
-		return nil, err
+// checkIndexes checks the secondary indexes of the tables whose rows are all compared, in the current view.
+func checkIndexes(ctx context.Context, comparisons []*tableComparison, workerCount int) error {
+	var sumTasks, checkTasks []func(context.Context) error
+	for _, c := range comparisons {
+		if c.areIndexesChecked || !c.compared.IsComplete() || len(c.table.Indexes) == 0 {
+			continue
+		}
+		for _, keys := range c.pieceRanges[:c.earlierPieceCount] {
+			sumTasks = append(sumTasks, func(ctx context.Context) error { return c.sumIndexEntries(ctx, keys) })
+		}
+		for position := range c.table.Indexes {
+			checkTasks = append(checkTasks, func(ctx context.Context) error { return c.checkIndex(ctx, position) })
+		}
 	}
-	return &localRows{table: table, iterator: iterator, hasRow: iterator.Next(), indexSums: make([]uint64, len(table.Indexes))}, nil
-}
-
-// consume passes the current row to visit and moves to the next.
-func (l *localRows) consume(visit func(rowcodec.Row)) (err error) {
-	encoded := l.iterator.Value()
-	if l.row, err = rowcodec.DecodeRow(l.row, l.table, encoded); err != nil {
-		return cmp.Or(l.iterator.Err(), err)
+	if err := runTasks(ctx, sumTasks, workerCount); err != nil {
+		return err
 	}
-	l.rowCount++
-	l.byteCount += int64(len(encoded))
-	for i, index := range l.table.Indexes {
-		var value []byte
-		l.indexEntry, value = rowcodec.AppendIndexEntry(l.indexEntry[:0], l.table, index, l.row, l.iterator.Key())
-		l.indexSums[i] += hashIndexEntry(l.indexEntry, value)
+	if err := runTasks(ctx, checkTasks, workerCount); err != nil {
+		return err
 	}
-	visit(l.row)
-	l.hasRow = l.iterator.Next()
+	for _, c := range comparisons {
+		c.areIndexesChecked = c.compared.IsComplete()
+	}
 	return nil
 }
 
-// close releases the iterator, whose error the callers have already checked.
-func (l *localRows) close() { _ = l.iterator.Close() }
+func runTasks(ctx context.Context, tasks []func(context.Context) error, workerCount int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	for _, task := range tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	return group.Wait()
+}

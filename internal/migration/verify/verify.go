@@ -9,24 +9,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
-	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/statemachine"
 )
 
 const (
 	// MaxListedDifferences is the number of differences per table that a Report names.
 	MaxListedDifferences = 20
-	maximumAttemptCount  = 5
-	retryDelay           = 200 * time.Millisecond
 )
 
 // Options configures Run. Source and ViewAt are required.
@@ -78,11 +72,13 @@ type TableResult struct {
 	Differences     []Difference `json:"differences,omitempty"`
 }
 
-// Report is the comparison at one GTID set.
+// Report is the result of a comparison.
 type Report struct {
-	IsEqual bool          `json:"equal"`
-	GTIDSet string        `json:"gtid_set"`
-	Tables  []TableResult `json:"tables"`
+	IsEqual bool `json:"equal"`
+	// GTIDSet is that of the last snapshot. If SnapshotCount exceeds 1, some key ranges were compared at earlier sets.
+	GTIDSet       string        `json:"gtid_set"`
+	SnapshotCount int           `json:"snapshot_count"`
+	Tables        []TableResult `json:"tables"`
 	// SchemaDifferences are sentences about objects that only one side has.
 	SchemaDifferences []string `json:"schema_differences,omitempty"`
 	ComparedRows      int64    `json:"compared_rows"`
@@ -109,98 +105,6 @@ func (r *Report) ListDifferences() []string {
 		}
 	}
 	return lines
-}
-
-// Run compares the cluster with the source. A difference is a Report, not an error. It starts over
-// a few times if the snapshot is lost or DDL runs on a table that it has yet to read.
-func Run(ctx context.Context, options Options) (*Report, error) {
-	if options.ConnectionCount == 0 {
-		options.ConnectionCount = scan.GetDefaultConnectionCount()
-	}
-	for attempt := 1; ; attempt++ {
-		result, err := runAttempt(ctx, options)
-		if err == nil || !source.IsTransient(err) || attempt == maximumAttemptCount {
-			return result, err
-		}
-		if err := poll.Sleep(ctx, time.Duration(attempt)*retryDelay); err != nil {
-			return nil, err
-		}
-	}
-}
-
-func runAttempt(ctx context.Context, options Options) (*Report, error) {
-	startTime := time.Now()
-	// The snapshot ends with ctx even if ViewAt returns while it is being opened.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var snapshot *source.Snapshot
-	view, err := options.ViewAt(ctx, func(context.Context) (gtid.Set, error) {
-		opened, err := source.OpenSnapshot(ctx, options.Source, source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases})
-		if err != nil {
-			return gtid.Set{}, err
-		}
-		context.AfterFunc(ctx, opened.Close)
-		snapshot = opened
-		return opened.GTIDSet, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	if applied := view.AppliedGTIDSet(); !applied.Equal(snapshot.GTIDSet) {
-		return nil, fmt.Errorf("the cluster's view has GTID set %s, expected the snapshot's %s", applied, snapshot.GTIDSet)
-	}
-	schema, err := snapshot.ReadSchema(ctx, options.Databases)
-	if err != nil {
-		return nil, err
-	}
-	result := &Report{GTIDSet: snapshot.GTIDSet.String(), SchemaDifferences: compareSchemas(schema, view.Catalog, options.Databases)}
-	comparisons, err := compareTables(ctx, snapshot, schema, view, options)
-	if err != nil {
-		return nil, err
-	}
-	result.IsEqual = len(result.SchemaDifferences) == 0
-	for _, comparison := range comparisons {
-		slices.SortFunc(comparison.result.Differences, func(a, b Difference) int { return strings.Compare(a.Key, b.Key) })
-		result.Tables = append(result.Tables, comparison.result)
-		result.IsEqual = result.IsEqual && comparison.result.DifferenceCount == 0
-		result.ComparedRows += comparison.result.SourceRows
-		result.ComparedBytes += comparison.byteCount
-	}
-	result.Seconds = time.Since(startTime).Seconds()
-	return result, nil
-}
-
-func compareTables(ctx context.Context, snapshot *source.Snapshot, schema *source.Schema, view *statemachine.View, options Options) ([]*tableComparison, error) {
-	var jobs []*scan.Job
-	var comparisons []*tableComparison
-	comparisonByTable := map[*catalog.Table]*tableComparison{}
-	for _, summary := range schema.Tables {
-		if table := view.Catalog.Table(summary.Database, summary.Name); table != nil && !summary.IsView {
-			comparisonByTable[table] = newTableComparison(view, table)
-			comparisons = append(comparisons, comparisonByTable[table])
-			jobs = append(jobs, &scan.Job{Targets: []*scan.Target{
-				{Table: table, Ranges: []scan.Range{{}}, EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes},
-			}})
-		}
-	}
-	err := scan.Run(ctx, snapshot, jobs, scan.Options{Limiter: options.Throttle}, func(ctx context.Context, piece *scan.Piece) error {
-		if err := comparisonByTable[piece.Table].comparePiece(ctx, piece); err != nil {
-			return err
-		}
-		return snapshot.ConfirmUnchanged(ctx, piece.Table)
-	})
-	if err != nil {
-		return nil, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(options.ConnectionCount)
-	for _, comparison := range comparisons {
-		for position := range comparison.table.Indexes {
-			group.Go(func() error { return comparison.checkIndex(ctx, position) })
-		}
-	}
-	return comparisons, group.Wait()
 }
 
 // compareSchemas names the objects that only one side has. A column that only one side has fails

@@ -1,0 +1,150 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/storage"
+)
+
+// findings are the differences and totals of some rows.
+type findings struct {
+	result    TableResult
+	byteCount int64
+	// indexSums has, for each secondary index, the sum of the hashes of the entries that the rows imply.
+	indexSums []uint64
+}
+
+// addDifference calls describe only if the difference is listed.
+func (f *findings) addDifference(describe func() Difference) {
+	if f.result.DifferenceCount++; len(f.result.Differences) < MaxListedDifferences {
+		f.result.Differences = append(f.result.Differences, describe())
+	}
+}
+
+func (f *findings) addIndexSums(sums []uint64) {
+	for i, sum := range sums {
+		f.indexSums[i] += sum
+	}
+}
+
+// pieceComparison compares one piece. Its findings count only if the piece is read without an error.
+type pieceComparison struct {
+	findings
+	reader storage.Reader
+	table  *catalog.Table
+}
+
+func (c *pieceComparison) addRowDifference(kind DifferenceKind, row rowcodec.Row, columns []string) {
+	c.addDifference(func() Difference {
+		return Difference{Kind: kind, Key: scan.DescribeKey(c.table, row), Columns: columns}
+	})
+}
+
+func (c *pieceComparison) setTotals(sourceRowCount int64, local *localRows) {
+	c.result.SourceRows, c.result.ClusterRows = sourceRowCount, local.rowCount
+	c.byteCount, c.indexSums = local.byteCount, local.indexSums
+}
+
+func (c *pieceComparison) compare(ctx context.Context, piece *scan.Piece) error {
+	if !scan.IsOrdered(c.table) {
+		return c.compareMultisets(ctx, piece)
+	}
+	local, err := openLocalRows(c.reader, c.table, piece.Range)
+	if err != nil {
+		return err
+	}
+	defer local.close()
+	reportExtraRowsBefore := func(key []byte) error {
+		for local.hasRow && bytes.Compare(local.iterator.Key(), key) < 0 {
+			err := local.consume(func(row rowcodec.Row) { c.addRowDifference(RowExtra, row, nil) })
+			if err != nil {
+				return err
+			}
+		}
+		return local.iterator.Err()
+	}
+	var sourceRowCount int64
+	err = piece.Read(ctx, func(key []byte, sourceRow rowcodec.Row) error {
+		sourceRowCount++
+		if err := reportExtraRowsBefore(key); err != nil {
+			return err
+		}
+		if !local.hasRow || !bytes.Equal(local.iterator.Key(), key) {
+			c.addRowDifference(RowMissing, sourceRow, nil)
+			return nil
+		}
+		return local.consume(func(row rowcodec.Row) {
+			if columns := listDifferingColumns(c.table, sourceRow, row); len(columns) > 0 {
+				c.addRowDifference(RowChanged, sourceRow, columns)
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	_, upper := piece.Range.EncodeKeys(c.table)
+	if err := reportExtraRowsBefore(upper); err != nil {
+		return err
+	}
+	c.setTotals(sourceRowCount, local)
+	return nil
+}
+
+func hashIndexEntry(key, value []byte) uint64 { return xxhash.Sum64(key) ^ xxhash.Sum64(value) }
+
+// localRows iterates over the cluster's rows and sums up those that it has passed.
+type localRows struct {
+	table    *catalog.Table
+	iterator storage.Iterator
+	hasRow   bool
+
+	rowCount, byteCount int64
+	indexSums           []uint64
+
+	row        rowcodec.Row
+	indexEntry []byte
+}
+
+func openLocalRows(reader storage.Reader, table *catalog.Table, keys scan.Range) (*localRows, error) {
+	iterator, err := reader.NewIterator(keys.EncodeKeys(table))
+	if err != nil {
+		return nil, err
+	}
+	return &localRows{table: table, iterator: iterator, hasRow: iterator.Next(), indexSums: make([]uint64, len(table.Indexes))}, nil
+}
+
+// consume passes the current row to visit and moves to the next.
+func (l *localRows) consume(visit func(rowcodec.Row)) (err error) {
+	encoded := l.iterator.Value()
+	if l.row, err = rowcodec.DecodeRow(l.row, l.table, encoded); err != nil {
+		return cmp.Or(l.iterator.Err(), err)
+	}
+	l.rowCount++
+	l.byteCount += int64(len(encoded))
+	for i, index := range l.table.Indexes {
+		var value []byte
+		l.indexEntry, value = rowcodec.AppendIndexEntry(l.indexEntry[:0], l.table, index, l.row, l.iterator.Key())
+		l.indexSums[i] += hashIndexEntry(l.indexEntry, value)
+	}
+	visit(l.row)
+	l.hasRow = l.iterator.Next()
+	return nil
+}
+
+// consumeAll passes the remaining rows to visit.
+func (l *localRows) consumeAll(ctx context.Context, visit func(rowcodec.Row)) (err error) {
+	for l.hasRow && err == nil && ctx.Err() == nil {
+		err = l.consume(visit)
+	}
+	return cmp.Or(err, l.iterator.Err(), context.Cause(ctx))
+}
+
+// close releases the iterator, whose error the callers have already checked.
+func (l *localRows) close() { _ = l.iterator.Close() }

@@ -1,0 +1,156 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/poll"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+const (
+	// maximumStalledAttemptCount bounds the attempts in a row that get no further than an earlier one.
+	maximumStalledAttemptCount = 10
+	retryDelay                 = 100 * time.Millisecond
+)
+
+// verifier is one call of Run.
+type verifier struct {
+	options Options
+	report  Report
+	// comparisons are those of the tables at the last snapshot.
+	comparisons         []*tableComparison
+	stalledAttemptCount int
+}
+
+// Run compares the cluster with the source. A difference is a Report, not an error. If the snapshot is lost
+// or DDL invalidates it, Run compares the remaining key ranges at a new one.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.ConnectionCount == 0 {
+		options.ConnectionCount = scan.GetDefaultConnectionCount()
+	}
+	v := &verifier{options: options}
+	startTime := time.Now()
+	var maximumProgress int64
+	for {
+		err := v.runAttempt(ctx)
+		if err == nil {
+			return v.finishReport(time.Since(startTime)), nil
+		}
+		if !source.IsTransient(err) {
+			return nil, err
+		}
+		if progress := v.measureProgress(); progress > maximumProgress {
+			maximumProgress, v.stalledAttemptCount = progress, 0
+		} else if v.stalledAttemptCount++; v.stalledAttemptCount == maximumStalledAttemptCount {
+			if source.IsCausedByDDL(err) {
+				err = fmt.Errorf("DDL on the source prevented progress in %d attempts in a row; suspend it during the verification: %w",
+					v.stalledAttemptCount, err)
+			}
+			return nil, err
+		}
+		if err := poll.Sleep(ctx, time.Duration(v.stalledAttemptCount)*retryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// measureProgress returns a number that grows with the compared rows and tables.
+func (v *verifier) measureProgress() (progress int64) {
+	for _, comparison := range v.comparisons {
+		progress += comparison.result.SourceRows
+		if comparison.compared.IsComplete() {
+			progress++
+		}
+	}
+	return progress
+}
+
+func (v *verifier) runAttempt(ctx context.Context) error {
+	// The snapshot ends with ctx even if ViewAt returns while it is being opened.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options := &v.options
+	var snapshot *source.Snapshot
+	view, err := options.ViewAt(ctx, func(context.Context) (gtid.Set, error) {
+		opened, err := source.OpenSnapshot(ctx, options.Source, source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases})
+		if err != nil {
+			return gtid.Set{}, err
+		}
+		context.AfterFunc(ctx, opened.Close)
+		snapshot = opened
+		return opened.GTIDSet, nil
+	})
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if applied := view.AppliedGTIDSet(); !applied.Equal(snapshot.GTIDSet) {
+		return fmt.Errorf("the cluster's view has GTID set %s, expected the snapshot's %s", applied, snapshot.GTIDSet)
+	}
+	snapshot.SetCatalog(view.Catalog)
+	schema, err := snapshot.ListSchema(ctx, options.Databases)
+	if err != nil {
+		return err
+	}
+	v.report.SnapshotCount++
+	v.report.GTIDSet, v.report.SchemaDifferences = snapshot.GTIDSet.String(), compareSchemas(schema, view.Catalog, options.Databases)
+	return v.compareTables(ctx, snapshot, schema, view)
+}
+
+// compareTables keeps what earlier snapshots have compared of each primary index that still exists.
+func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot, schema *source.Schema, view *statemachine.View) error {
+	comparisonByIndexID := map[uint32]*tableComparison{}
+	for _, comparison := range v.comparisons {
+		comparisonByIndexID[comparison.table.Primary.ID] = comparison
+	}
+	v.comparisons = nil
+	var jobs []*scan.Job
+	for _, summary := range schema.Tables {
+		table := view.Catalog.Table(summary.Database, summary.Name)
+		if table == nil || summary.IsView {
+			continue
+		}
+		if comparisonByIndexID[table.Primary.ID] == nil {
+			comparisonByIndexID[table.Primary.ID] = &tableComparison{}
+		}
+		comparison := comparisonByIndexID[table.Primary.ID]
+		comparison.beginSnapshot(view, table)
+		v.comparisons = append(v.comparisons, comparison)
+		if !comparison.compared.IsComplete() {
+			jobs = append(jobs, &scan.Job{Targets: []*scan.Target{
+				{Table: table, Ranges: comparison.compared.Complement(), EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes},
+			}})
+		}
+	}
+	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount}
+	scanError := scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
+		return comparisonByIndexID[piece.Table.Primary.ID].comparePiece(ctx, piece)
+	})
+	if scanError != nil && !source.IsTransient(scanError) {
+		return scanError
+	}
+	if err := checkIndexes(ctx, v.comparisons, v.options.ConnectionCount); err != nil {
+		return err
+	}
+	return scanError
+}
+
+func (v *verifier) finishReport(duration time.Duration) *Report {
+	report := &v.report
+	report.IsEqual, report.Seconds = len(report.SchemaDifferences) == 0, duration.Seconds()
+	for _, comparison := range v.comparisons {
+		slices.SortFunc(comparison.result.Differences, func(a, b Difference) int { return strings.Compare(a.Key, b.Key) })
+		report.Tables = append(report.Tables, comparison.result)
+		report.IsEqual = report.IsEqual && comparison.result.DifferenceCount == 0
+		report.ComparedRows += comparison.result.SourceRows
+		report.ComparedBytes += comparison.byteCount
+	}
+	return report
+}
