@@ -120,7 +120,10 @@ func (p *parser) parsePartitionOptions() (comment string) {
 			keyword := p.Previous.Text
 			p.Accept("=")
 			value := p.ExpectKind(sqllexer.Word, sqllexer.QuotedIdentifier, sqllexer.String, sqllexer.Integer)
-			if !strings.EqualFold(keyword+value, "engineInnoDB") {
+			// Without the table's ENGINE, MySQL requires it of all partitions or none.
+			hasTableEngine := p.statement.Action != ActionCreate ||
+				slices.ContainsFunc(p.statement.Table.Options, func(option catalog.TableOption) bool { return option.Name == "ENGINE" })
+			if !strings.EqualFold(keyword+value, "engineInnoDB") || !hasTableEngine {
 				p.statement.ServerOptions = append(p.statement.ServerOptions, strings.ToUpper(keyword)+" of a partition")
 			}
 		default:
