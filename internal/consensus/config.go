@@ -83,6 +83,8 @@ type Config struct {
 	// LogRetentionBytes bounds the log and bulk files retained for a member that
 	// is behind. The default is a quarter of the state's size, at least 2 GiB.
 	LogRetentionBytes int64
+	// LogCacheBytes bounds the memory of the newest entries. The default and the maximum is 32 MiB.
+	LogCacheBytes int64
 	// SnapshotBytesPerSecond limits the rate at which this node receives a
 	// snapshot. The default is 400 MiB/s.
 	SnapshotBytesPerSecond int64

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ const (
 	incomingDirectoryName = "snapshot-in"
 
 	identityFormatVersion = 1
-	logCacheSize          = 32 << 20
+	maximumLogCacheSize   = 32 << 20
 )
 
 // identity says which member a directory belongs to.
@@ -79,7 +80,7 @@ func openStore(config Config) (*store, error) {
 	if opened.isNew = errors.Is(err, fs.ErrNotExist); opened.isNew || err == nil {
 		opened.log, err = logstore.Open(logstore.Options{
 			FS: config.FS, Directory: opened.formatPath(logDirectoryName),
-			SegmentSize: config.segmentSize, CacheSize: logCacheSize, Annotate: annotateEntry,
+			SegmentSize: config.segmentSize, CacheSize: min(cmp.Or(config.LogCacheBytes, maximumLogCacheSize), maximumLogCacheSize), Annotate: annotateEntry,
 		})
 	}
 	if errors.Is(err, logstore.ErrCorrupt) {

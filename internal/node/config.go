@@ -16,7 +16,7 @@ type Config struct {
 	SQLListenAddress string
 	// HTTPListenAddress is empty for no health checks, metrics and status page.
 	HTTPListenAddress string
-	// Consensus lacks Directory and Logger, which Run sets.
+	// Consensus lacks Directory, LogCacheBytes and Logger, which Run sets.
 	Consensus consensus.Config
 	// ClientTLS is offered to SQL clients. It may be nil.
 	ClientTLS *tls.Config

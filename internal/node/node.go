@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,13 +30,11 @@ import (
 const (
 	lockFileName      = "LOCK"
 	httpHeaderTimeout = 10 * time.Second
-	// The block cache and the memtables are on the Go heap, so the budget is also the heap's limit,
-	// and collections need not start before that nears.
-	garbageCollectionPercent = 400
 )
 
 type node struct {
 	Config
+	memory    memoryShares
 	binlog    *binlogserver.Log
 	machine   *statemachine.Machine
 	consensus *consensus.Node
@@ -46,11 +43,14 @@ type node struct {
 	migration *migration.Manager
 }
 
+func newNode(config Config) *node {
+	return &node{Config: config, memory: divideMemory(config.MemoryBudget)}
+}
+
 // Run serves until ctx ends, and then hands leadership over. It returns an error if a fault stops the node.
 func Run(ctx context.Context, config Config) error {
-	debug.SetMemoryLimit(config.MemoryBudget)
-	debug.SetGCPercent(garbageCollectionPercent)
-	n := &node{Config: config}
+	n := newNode(config)
+	n.memory.limitRuntime()
 	if _, err := os.Stat(n.getPath(restoreDirectory)); err == nil {
 		return fmt.Errorf("data directory %s holds an interrupted restore; empty it and restore again", n.DataDirectory)
 	}
@@ -85,7 +85,7 @@ func (n *node) runWithStorage(use func() error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.binlog.Close()) }()
-	options := statemachine.Options{MemoryBudget: n.MemoryBudget / 2, Observer: n.binlog, Logger: n.Logger}
+	options := statemachine.Options{MemoryBudget: n.memory.storage, Observer: n.binlog, Logger: n.Logger}
 	if n.machine, err = statemachine.Open(n.getPath(stateDirectory), options); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (n *node) getPath(name string) string { return filepath.Join(n.DataDirector
 
 func (n *node) getConsensusConfig() consensus.Config {
 	config := n.Consensus
-	config.Directory, config.Logger = n.getPath(consensusDirectory), n.Logger
+	config.Directory, config.LogCacheBytes, config.Logger = n.getPath(consensusDirectory), n.memory.logCache, n.Logger
 	return config
 }
 
@@ -165,8 +165,8 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 	binlog := binlogserver.NewServer(n.binlog, n.machine.State, n.consensus.ReadIndex)
 	registry := accounts.NewRegistry(n.machine)
 	n.engine = sqlengine.New(sqlengine.Config{
-		Pipeline: n.pipeline, Transactions: txn.NewManagerWithBudget(n.pipeline, n.MemoryBudget/16), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
-		BinlogRetention: n.BinlogRetention, MemoryLimit: n.MemoryBudget / 4, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
+		Pipeline: n.pipeline, Transactions: txn.NewManagerWithBudget(n.pipeline, n.memory.uncommittedChanges), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
+		BinlogRetention: n.BinlogRetention, MemoryLimit: n.memory.statements, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{
 		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,

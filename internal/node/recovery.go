@@ -15,7 +15,7 @@ func Restore(ctx context.Context, config Config, backupDirectory string) (recove
 	if err := backup.CreateEmptyDirectory(config.DataDirectory); err != nil {
 		return recovery, err
 	}
-	n := &node{Config: config}
+	n := newNode(config)
 	checkpointDirectory := n.getPath(restoreDirectory)
 	if _, err := backup.Extract(ctx, backupDirectory, checkpointDirectory); err != nil {
 		return recovery, errors.Join(err, os.RemoveAll(checkpointDirectory))
@@ -34,7 +34,7 @@ func Restore(ctx context.Context, config Config, backupDirectory string) (recove
 
 // Recover makes a stopped survivor of a cluster that lost its majority the first member of a new cluster.
 func Recover(config Config) (recovery consensus.Recovery, err error) {
-	n := &node{Config: config}
+	n := newNode(config)
 	if _, err := os.Stat(n.getPath(consensusDirectory)); err != nil {
 		return recovery, fmt.Errorf("%s is not the data directory of a node: %w", n.DataDirectory, err)
 	}

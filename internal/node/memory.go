@@ -1,0 +1,27 @@
+package node
+
+import "runtime/debug"
+
+const (
+	// executableMemory covers the resident pages of the program's file, about 45 MiB, which Go's limit does not count.
+	executableMemory = 64 << 20
+	// The block cache and the memtables are on the Go heap, so collections need not start before its limit nears.
+	garbageCollectionPercent = 400
+)
+
+// memoryShares divides Config.MemoryBudget, in bytes. What the other shares leave of runtime is for connections,
+// transactions in transit, and garbage.
+type memoryShares struct {
+	runtime, storage, logCache, statements, uncommittedChanges int64
+}
+
+func divideMemory(budget int64) memoryShares {
+	// The heap passes its limit briefly while a collection runs.
+	runtime := budget - executableMemory - budget/64
+	return memoryShares{runtime: runtime, storage: runtime / 2, logCache: runtime / 32, statements: budget / 4, uncommittedChanges: budget / 16}
+}
+
+func (s memoryShares) limitRuntime() {
+	debug.SetMemoryLimit(s.runtime)
+	debug.SetGCPercent(garbageCollectionPercent)
+}
