@@ -97,12 +97,18 @@ func (c *Catalog) AllObjects() []*Object {
 
 // Triggers returns the triggers of table in firing order. The caller must not modify the slice.
 func (c *Catalog) Triggers(table *Table) []*Object {
+	if table.IsTemporary() {
+		return nil
+	}
 	return c.triggers[tableName{table.Database, table.Name}]
 }
 
 // ReferencingForeignKeys returns the foreign keys whose parent is table, in the order in which
 // InnoDB executes them: by database and constraint name. The caller must not modify the slice.
 func (c *Catalog) ReferencingForeignKeys(table *Table) []Reference {
+	if table.IsTemporary() {
+		return nil
+	}
 	return c.references[tableName{table.Database, table.Name}]
 }
 

@@ -215,6 +215,12 @@ func (t *Table) QualifiedName() string {
 	return QuoteQualifiedName(t.Database, t.Name)
 }
 
+// FirstTemporaryID is above the IDs of the cluster's catalog. The IDs from it on are unique only within a session.
+const FirstTemporaryID = 0xFF00_0000
+
+// IsTemporary reports whether the table belongs to one session.
+func (t *Table) IsTemporary() bool { return t.ID >= FirstTemporaryID }
+
 // HasRowID reports whether rows are keyed by a hidden row ID instead of by their columns.
 func (t *Table) HasRowID() bool { return t.Primary.Kind == IndexRowID }
 

@@ -34,9 +34,10 @@ const (
 
 // Classification tells what a statement does, without reference to a catalog.
 type Classification struct {
-	Action      Action
-	Object      catalog.ObjectKind
-	IsTemporary bool
+	Action Action
+	Object catalog.ObjectKind
+	// IsConditional is IF EXISTS or IF NOT EXISTS, and IsLike is true for CREATE TABLE ... LIKE.
+	IsTemporary, IsConditional, IsLike bool
 	// Targets are the objects that change. For a rename, in ALTER TABLE too, they are pairs of an old
 	// and a new name.
 	Targets []Name
@@ -61,6 +62,7 @@ func Classify(session Session, sql string) (Classification, error) {
 	}
 	c := Classification{
 		Action: s.Action, Object: s.Object, IsTemporary: s.IsTemporary, Targets: s.Names, Select: s.Select, OrReplace: s.Program.OrReplace,
+		IsConditional: s.IsConditional, IsLike: s.Like != nil,
 		HasDefiner: s.Program.HasDefiner, DefinerUser: s.Program.DefinerUser, DefinerHost: s.Program.DefinerHost,
 	}
 	if s.Table.RenameTo != nil {

@@ -16,7 +16,11 @@ import (
 // FormatCreateTableIn returns the text of SHOW CREATE TABLE in a session whose time zone is zone.
 // nextAutoIncrement is the table's counter plus one.
 func FormatCreateTableIn(table *catalog.Table, nextAutoIncrement uint64, zone *time.Location) string {
-	return "CREATE TABLE " + catalog.QuoteIdentifier(table.Name) + formatDefinition(table, nextAutoIncrement, zone)
+	kind := "TABLE"
+	if table.IsTemporary() {
+		kind = "TEMPORARY TABLE"
+	}
+	return "CREATE " + kind + " " + catalog.QuoteIdentifier(table.Name) + formatDefinition(table, nextAutoIncrement, zone)
 }
 
 func formatDefinition(table *catalog.Table, nextAutoIncrement uint64, zone *time.Location) string {

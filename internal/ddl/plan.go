@@ -97,10 +97,10 @@ func (p *planner) planStatement() {
 	case s.Action == ActionNone:
 		p.refuse("the statement %.40q as DDL", p.result.BinlogSQL)
 	case !slices.ContainsFunc(s.Names, p.session.includes) && (s.Table.RenameTo == nil || !p.session.includes(*s.Table.RenameTo)):
-	case s.IsTemporary && (!p.session.isClient() || (s.Action == ActionDrop && s.IsConditional)):
-		// The rows of a temporary table are not in the binlog, and clients have no such tables.
-	case s.IsTemporary:
-		p.refuse("temporary tables")
+	case s.IsTemporary && !p.session.isClient():
+		// The rows of a temporary table are not in the binlog.
+	case s.IsTemporary && !p.session.IsTemporary:
+		p.refuse("a temporary table in the cluster's catalog")
 	case s.Unsupported != "":
 		p.refuse("%s", s.Unsupported)
 	case s.Object == ObjectDatabase:

@@ -58,6 +58,10 @@ type Session struct {
 	// IsReplayed tells that the old source executes the statement too, and would stop following at an error. Whatever
 	// that server may reject or execute differently is then refused.
 	IsReplayed bool
+	// IsTemporary tells that the catalog is that of the session's temporary tables.
+	IsTemporary bool
+	// Template, if set, is the source of CREATE TABLE ... LIKE, which is then not looked up.
+	Template *catalog.Table
 	// SelectColumns are the result columns of the query of CREATE TABLE ... SELECT. Plan creates the
 	// empty table, and the caller inserts the rows.
 	SelectColumns []catalog.Column

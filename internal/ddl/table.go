@@ -32,17 +32,34 @@ func (p *planner) planCreateTable() {
 	if p.err != nil {
 		return
 	}
+	p.checkTemporaryTable(table)
 	p.putTables(table)
 	p.checkConstraintNames(table)
 	p.checkForeignKeys(nil, table)
-	if s.Select != "" {
+	if s.Select != "" || p.session.Template != nil {
 		p.result.BinlogSQL = "CREATE TABLE " + table.QualifiedName() + formatDefinition(table, 0, p.session.GetConversionMode().TimeZone)
+	}
+}
+
+// checkTemporaryTable rejects what a temporary table cannot have.
+func (p *planner) checkTemporaryTable(table *catalog.Table) {
+	switch {
+	case !p.session.IsTemporary:
+	case len(table.ForeignKeys) > 0:
+		p.fail(1215, "Cannot add foreign key constraint")
+	case table.Partitioning != nil:
+		p.fail(1562, "Cannot create temporary table with partitions")
+	case table.Engine == innoDB && slices.ContainsFunc(table.DeclaredIndexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFullText }):
+		p.fail(1796, "Cannot create FULLTEXT index on temporary InnoDB table")
 	}
 }
 
 // copyDefinition implements CREATE TABLE ... LIKE, which omits foreign keys and renames checks.
 func (p *planner) copyDefinition(name, sourceName Name) *catalog.Table {
-	source := p.findTable(sourceName)
+	source := p.session.Template
+	if source == nil {
+		source = p.findTable(sourceName)
+	}
 	if source == nil {
 		return nil
 	}
@@ -91,6 +108,7 @@ func (p *planner) planAlterTable() {
 	if p.err != nil {
 		return
 	}
+	p.checkTemporaryTable(table)
 	p.putTables(table)
 	if change.RenameTo != nil && *change.RenameTo != getTableName(old) {
 		p.renameTableOrView(getTableName(old), *change.RenameTo)

@@ -67,7 +67,9 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 	}
 	t.deleteCondition = compile(work.DeleteCondition, conditionColumn)
 	if work.NumbersRows && err == nil {
-		t.lastAutoIncrement, err = e.epoch.Counter(work.New.AutoIncrementCounterID)
+		if !work.New.IsTemporary() {
+			t.lastAutoIncrement, err = e.epoch.Counter(work.New.AutoIncrementCounterID)
+		}
 		for _, counter := range p.Counters {
 			t.lastAutoIncrement = max(t.lastAutoIncrement, counter.Value)
 		}

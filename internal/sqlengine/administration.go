@@ -31,7 +31,11 @@ func (s *Session) findTables(ctx *sql.Context, required accounts.Privilege, name
 		schema, err := s.getCatalog(ctx)
 		for i := 0; i < len(names) && err == nil; i++ {
 			var name syntax.Name
-			if name, err = s.qualify(names[i]); err == nil {
+			if name, err = s.qualify(names[i]); s.findTemporaryTable(name.Database, name.Name) != nil {
+				found = append(found, name)
+				continue
+			}
+			if err == nil {
 				err = s.checkTableAccess(required, name.Database, name.Name)
 			}
 			if err == nil && schema.Table(name.Database, name.Name) == nil && schema.Object(catalog.ObjectView, name.Database, name.Name) == nil {
@@ -48,13 +52,15 @@ func (s *Session) executeLockTables(ctx *sql.Context, command *syntax.LockTables
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
-	locks := make([]txn.TableLock, len(command.Locks))
-	for i, lock := range command.Locks {
+	locks := []txn.TableLock{}
+	for _, lock := range command.Locks {
 		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
 		if err != nil {
 			return err
 		}
-		locks[i] = txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write}
+		if s.findTemporaryTable(names[0].Database, names[0].Name) == nil {
+			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
+		}
 	}
 	s.lockedTables = nil
 	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
@@ -68,7 +74,7 @@ func (s *Session) executeLockTables(ctx *sql.Context, command *syntax.LockTables
 func (s *Session) checkTableLock(table *catalog.Table) error {
 	lock := txn.TableLock{Database: table.Database, Name: table.Name}
 	switch {
-	case s.lockedTables == nil || len(s.running) > 0 || slices.Contains(s.lockedTables, txn.TableLock{Database: lock.Database, Name: lock.Name, Exclusive: true}):
+	case s.lockedTables == nil || table.IsTemporary() || len(s.running) > 0 || slices.Contains(s.lockedTables, txn.TableLock{Database: lock.Database, Name: lock.Name, Exclusive: true}):
 		return nil
 	case slices.Contains(s.lockedTables, lock):
 		return sqlerror.New(1099, "Table '%s' was locked with a READ lock and can't be updated", table.Name)

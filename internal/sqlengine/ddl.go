@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -37,8 +38,14 @@ func (s *Session) executeDDL(ctx *sql.Context, f *frame, statement *syntax.DDL) 
 		return Result{}, err
 	case classification.Action == ddl.ActionNone:
 		return Result{}, sqlerror.NewUnsupported("%.24s", statement.Text)
-	case classification.IsTemporary:
-		return Result{}, sqlerror.NewUnsupported("temporary tables")
+	case classification.Object == catalog.ObjectTrigger && slices.ContainsFunc(classification.References, s.isTemporaryTable):
+		return Result{}, sqlerror.New(1361, "Trigger's '%s' is view or temporary table", classification.References[0].Name)
+	case classification.IsLike && s.isTemporaryTable(classification.References[0]):
+		session.Template = s.findTemporaryTable(classification.References[0].Database, classification.References[0].Name)
+		classification.References = nil
+	}
+	if s.changesTemporaryTables(&classification) {
+		return s.executeTemporaryDDL(ctx, f, session, statement.Text, &classification)
 	}
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return Result{}, err
@@ -99,8 +106,8 @@ func (s *Session) changeSchema(ctx *sql.Context, session ddl.Session, text strin
 
 func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, targets []ddl.Name) error {
 	for _, target := range targets {
-		if systemTables[strings.ToLower(target.Database)] != nil {
-			return sqlerror.New(1044, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, target.Database)
+		if err := s.refuseSystemDatabase(target.Database); err != nil {
+			return err
 		}
 		mode, err := txn.WaitWhileFrozen(ctx, epoch, target.Database, s.settings.rowLockTimeout)
 		if err != nil {
@@ -109,6 +116,13 @@ func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, ta
 		if mode != command.GateOpen {
 			return sqlerror.New(sqlerror.OptionPrevents, "The MySQL server is running with the --super-read-only option so it cannot execute this statement")
 		}
+	}
+	return nil
+}
+
+func (s *Session) refuseSystemDatabase(name string) error {
+	if systemTables[strings.ToLower(name)] != nil {
+		return sqlerror.New(1044, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
 	}
 	return nil
 }
@@ -151,9 +165,13 @@ func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColum
 // validateViews binds each new view with the privileges of the session.
 func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error {
 	for _, view := range change.PutObjects {
+		s.temporaryTableUsed = ""
 		columns, err := s.planQuery(ctx, view.Body)
 		if err != nil {
 			return err
+		}
+		if s.temporaryTableUsed != "" {
+			return sqlerror.New(1352, "View's SELECT refers to a temporary table '%s'", s.temporaryTableUsed)
 		}
 		isUsed := map[string]bool{}
 		for _, field := range columns.fields {
@@ -171,23 +189,19 @@ func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error 
 
 // createTableFromQuery runs CREATE TABLE ... SELECT as two transactions, and drops the table if the second one fails.
 func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (Result, error) {
-	columns, err := s.planQuery(ctx, classification.Select)
-	if err != nil {
-		return Result{}, err
+	if s.isTemporaryTable(classification.Targets[0]) {
+		return Result{}, sqlerror.NewUnsupported("CREATE TABLE ... SELECT with the name of a temporary table")
 	}
-	if session.SelectColumns, err = s.defineColumns(columns.schema, columns.origins); err != nil {
+	var err error
+	if session.SelectColumns, err = s.defineSelectColumns(ctx, classification.Select); err != nil {
 		return Result{}, err
-	}
-	names := make([]string, len(columns.fields))
-	for i, field := range columns.fields {
-		names[i], session.SelectColumns[i].Name = field.Name, field.Name
 	}
 	created, err := s.changeSchema(ctx, session, text, classification)
 	if err != nil || len(created.Change.PutTables) == 0 {
 		return Result{}, err
 	}
 	target := catalog.QuoteQualifiedName(classification.Targets[0].Database, classification.Targets[0].Name)
-	result, err := s.executeText(ctx, f, fmt.Sprintf("INSERT INTO %s (%s) %s", target, catalog.JoinIdentifiers(names, ", "), classification.Select))
+	result, err := s.insertSelectedRows(ctx, f, created.Change.PutTables[0], session.SelectColumns, classification.Select)
 	if err == nil {
 		err = s.ImplicitCommit(ctx)
 	}
@@ -199,6 +213,27 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.S
 		}
 	}
 	return result, err
+}
+
+// defineSelectColumns returns the columns that a table gets from a query.
+func (s *Session) defineSelectColumns(ctx *sql.Context, query string) ([]catalog.Column, error) {
+	result, err := s.planQuery(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := s.defineColumns(result.schema, result.origins)
+	for i := range columns {
+		columns[i].Name = result.fields[i].Name
+	}
+	return columns, err
+}
+
+func (s *Session) insertSelectedRows(ctx *sql.Context, f *frame, table *catalog.Table, columns []catalog.Column, query string) (Result, error) {
+	names := make([]string, len(columns))
+	for i := range columns {
+		names[i] = columns[i].Name
+	}
+	return s.executeText(ctx, f, fmt.Sprintf("INSERT INTO %s (%s) %s", table.QualifiedName(), catalog.JoinIdentifiers(names, ", "), query))
 }
 
 // executeText runs a statement that the engine has composed.

@@ -117,9 +117,6 @@ func (b definitionBinder) checkObject(object *catalog.Object) error {
 		return err
 	}
 	for c := sqllexer.NewCursor(program.BodyText, mode.Mode); c.Token.Kind != sqllexer.End; c.Advance() {
-		if c.IsAt("temporary") && c.Peek().Is("table") && c.Previous.Is("create") {
-			return sqlerror.NewUnsupported("temporary tables")
-		}
 		isCall := c.Token.Kind == sqllexer.Word && c.Peek().Is("(") && !slices.ContainsFunc([]string{".", "into", "call"}, c.Previous.Is)
 		if name := strings.ToLower(c.Token.Text); isCall && !slices.Contains(syntaxNames, name) && b.session.engine.functions[name] == nil && isNativeFunction(name) {
 			return sqlerror.NewUnsupported("the function %s", name)

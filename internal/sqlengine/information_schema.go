@@ -107,6 +107,10 @@ func listRelations(describeTable func(*listing, *catalog.Table), describeView fu
 		if err != nil {
 			return nil, err
 		}
+		if table := s.findTemporaryTable(s.listed.Database, s.listed.Name); table != nil && describeTable != nil {
+			describeTable(l, table)
+			return l.rows, nil
+		}
 		for _, table := range l.schema.AllTables() {
 			if describeTable != nil && l.isListed(table.Database, table.Name) {
 				describeTable(l, table)

@@ -21,7 +21,9 @@ import (
 // getNextAutoIncrement prefers the leader's counter, which includes the values of open and rolled-back transactions.
 func (s *Session) getNextAutoIncrement(table *catalog.Table) (last uint64, err error) {
 	pipeline := s.engine.config.Pipeline
-	if epoch, notLeader := pipeline.Epoch(); notLeader == nil {
+	if table.IsTemporary() {
+		last = s.locks.FindTemporaryTable(table).AutoIncrement
+	} else if epoch, notLeader := pipeline.Epoch(); notLeader == nil {
 		last, err = epoch.Counter(table.AutoIncrementCounterID)
 	} else {
 		view := pipeline.Machine().View()

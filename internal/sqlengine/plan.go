@@ -39,7 +39,7 @@ type binding struct {
 // planKey holds everything other than parameter types that a plan depends on.
 type planKey struct {
 	// catalog is nil for a plan without tables or stored functions.
-	catalog                *catalog.Catalog
+	catalog, temporary     *catalog.Catalog
 	access                 *accounts.Access
 	database               string
 	sqlMode                string
@@ -124,6 +124,7 @@ func (s *Session) getPlanKey(ctx *sql.Context, usesCatalog bool) (key planKey, e
 	key = planKey{database: s.database, sqlMode: s.settings.sqlMode, collation: s.values.Collation, results: s.values.ResultCollation,
 		divisionScaleIncrement: s.values.DivisionScaleIncrement}
 	if usesCatalog {
+		key.temporary = s.locks.TemporaryCatalog()
 		if key.catalog, err = s.getCatalog(ctx); err == nil {
 			key.access, err = s.getAccess()
 		}

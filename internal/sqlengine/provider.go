@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -112,7 +113,10 @@ func (d database) getTable(ctx *sql.Context, name string, options mysqlcompat.Ta
 		if err != nil {
 			return nil, false, err
 		}
-		if definition = schema.Table(d.Name(), name); definition == nil {
+		if len(session.binding.openViews) == 0 {
+			definition = session.resolveTemporaryTable(d.Name(), name)
+		}
+		if definition = cmp.Or(definition, schema.Table(d.Name(), name)); definition == nil {
 			if _, err := session.findDatabase(ctx, d.Name()); err != nil {
 				return nil, false, err
 			}
@@ -151,7 +155,7 @@ func (database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) { return 
 
 func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
 	session, name := getSession(ctx), strings.TrimSuffix(name, mysqlcompat.StoredTableSuffix)
-	if session.binding.table != nil {
+	if session.binding.table != nil || len(session.binding.openViews) == 0 && session.findTemporaryTable(d.Name(), name) != nil {
 		return sql.ViewDefinition{}, false, nil
 	}
 	schema, err := session.getCatalog(ctx)

@@ -45,6 +45,9 @@ func (s *Session) recordReference(databaseName, name string, view *catalog.Objec
 
 // recordTable completes the reference that the binder has just looked up as a view, or adds one.
 func (s *Session) recordTable(table *catalog.Table, options mysqlcompat.TableOptions) (err error) {
+	if table.IsTemporary() {
+		return nil
+	}
 	b := &s.binding
 	if last := len(b.references) - 1; last < 0 || b.references[last].table != nil || b.references[last].database != table.Database || b.references[last].name != table.Name {
 		err = s.recordReference(table.Database, table.Name, nil)

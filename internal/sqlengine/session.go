@@ -67,6 +67,8 @@ type Session struct {
 	writtenTables []*catalog.Table
 	privileges    privileges
 	output        rowBuffer
+	// temporaryTableUsed is the name of the last temporary table that the binder resolved.
+	temporaryTableUsed string
 	// listed restricts the system tables to the database or table of the running SHOW statement.
 	listed syntax.Name
 }

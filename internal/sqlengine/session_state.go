@@ -60,10 +60,10 @@ func (s *Session) SetCounters(counters Counters) {
 	s.lastQuery.FoundRows.Store(counters.FoundRows)
 }
 
-// IsPinned reports whether the session holds state that ExportState cannot carry: a transaction or any lock.
+// IsPinned reports whether the session holds state that ExportState cannot carry: a transaction, a lock or a temporary table.
 func (s *Session) IsPinned() bool { return s.InTransaction() || s.HoldsLocks() }
 
-// HoldsLocks reports whether the session holds a lock that outlives its transactions.
+// HoldsLocks reports whether the session holds a lock that outlives its transactions, or a temporary table.
 func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
 
 // ExportState encodes the default database, variables, PREPARE statements and warnings.

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,6 +96,9 @@ func (s *Session) findListed(ctx *sql.Context, name syntax.Name) (_ syntax.Name,
 	if name, err = s.qualify(name); err != nil {
 		return name, err
 	}
+	if s.findTemporaryTable(name.Database, name.Name) != nil {
+		return name, nil
+	}
 	if _, err = s.findDatabase(ctx, name.Database); err == nil {
 		err = s.checkAccess(func(access *accounts.Access) error {
 			if name.Name != "" && !access.CanSeeTable(name.Database, name.Name) {
@@ -170,7 +174,7 @@ func (s *Session) describeDefinition(ctx *sql.Context, show *syntax.ShowCreate) 
 	if err != nil {
 		return "", nil, err
 	}
-	if table := l.schema.Table(name.Database, name.Name); table != nil {
+	if table := cmp.Or(s.findTemporaryTable(name.Database, name.Name), l.schema.Table(name.Database, name.Name)); table != nil {
 		if kind == catalog.ObjectView {
 			return "", nil, sqlerror.New(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
 		}

@@ -64,6 +64,8 @@ func (s *Statement) MayCommit() bool {
 		return false
 	case *syntax.EndTransaction:
 		return command.Commit
+	case *syntax.DDL:
+		return !command.IsTemporary()
 	case *syntax.Set:
 		return slices.ContainsFunc(command.Assignments, func(a syntax.Assignment) bool { return a.Name == "autocommit" || a.Scope == syntax.ScopeGlobal })
 	}

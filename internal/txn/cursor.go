@@ -49,6 +49,9 @@ type Cursor struct {
 // Scan opens a cursor on index, which is table.Primary or one of table.Indexes. The caller must
 // Close it before EndStatement.
 func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *catalog.Index, options ScanOptions) (*Cursor, error) {
+	if table.IsTemporary() {
+		return t.scanTemporaryTable(table, index, options)
+	}
 	if options.Lock = t.getLockMode(options.ReadOptions); options.Lock != LockNone {
 		state, err := t.openTable(ctx, table, options.Lock)
 		if err == nil {
@@ -114,7 +117,10 @@ func (c *Cursor) Next(ctx context.Context) bool {
 			err = c.transaction.confirmReads(ctx)
 		}
 	default:
-		c.row = nil
+		if c.row = nil; c.options.Lock != LockNone {
+			// A locking read of a temporary table promises keys that stay valid.
+			c.keyBuffer = nil
+		}
 		found, err = c.skipHiddenEntries(ctx, c.iterator.Next())
 	}
 	err = c.transaction.handleError(cmp.Or(c.transaction.changes.getError(), err))

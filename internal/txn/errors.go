@@ -27,7 +27,7 @@ var (
 	// ErrNamedLockDeadlock leaves the transaction open.
 	ErrNamedLockDeadlock = sqlerror.New(3058, "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition.")
 	// ErrSessionLocksLost is the error of Session.Err.
-	ErrSessionLocksLost = sqlerror.New(sqlerror.Deadlock, "The leader changed and the session lost its named, table and global locks; acquire them again")
+	ErrSessionLocksLost = sqlerror.New(sqlerror.Deadlock, "The leader changed and the session lost its named, table and global locks and its temporary tables")
 	// ErrOutcomeUnknown is the error of a Commit that may or may not take effect.
 	ErrOutcomeUnknown = &sqlerror.Error{Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
 		Message: "The outcome of the commit is unknown because the leader changed or lost its quorum; check before retrying"}

@@ -22,6 +22,9 @@ type Manager struct {
 	pipeline *commit.Pipeline
 	locks    atomic.Pointer[lockTable]
 	memory   changeMemory
+	// temporarySize is the bytes of all temporary tables.
+	temporarySize  atomic.Int64
+	temporaryLimit int64
 }
 
 // NewManager returns the Manager of pipeline. A pipeline must have only one.
@@ -30,8 +33,9 @@ func NewManager(pipeline *commit.Pipeline) *Manager {
 }
 
 // NewManagerWithBudget is NewManager with the bytes of uncommitted changes beyond which transactions move to disk.
+// Temporary tables may take twice as many.
 func NewManagerWithBudget(pipeline *commit.Pipeline, memoryBudget int64) *Manager {
-	return &Manager{pipeline: pipeline, memory: changeMemory{budget: memoryBudget, reloads: semaphore.NewWeighted(1)}}
+	return &Manager{pipeline: pipeline, memory: changeMemory{budget: memoryBudget, reloads: semaphore.NewWeighted(1)}, temporaryLimit: 2 * memoryBudget}
 }
 
 // getLockTable returns the lock table of the current epoch, or commit.ErrNotLeader.

@@ -21,6 +21,10 @@ type memoryChanges struct {
 	tree *btree.BTreeG[change]
 }
 
+func newChangeTree() *btree.BTreeG[change] {
+	return btree.NewBTreeGOptions(func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 }, btree.Options{Degree: 8, NoLocks: true})
+}
+
 func (m *memoryChanges) findChange(key []byte) (value []byte, isChanged bool) {
 	found, isChanged := m.tree.Get(change{key: key})
 	return found.value, isChanged
@@ -28,8 +32,7 @@ func (m *memoryChanges) findChange(key []byte) (value []byte, isChanged bool) {
 
 func (m *memoryChanges) setChange(key, value []byte) (previous []byte, wasChanged bool) {
 	if m.tree == nil {
-		m.tree = btree.NewBTreeGOptions(func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 },
-			btree.Options{Degree: 8, NoLocks: true})
+		m.tree = newChangeTree()
 	}
 	replaced, wasChanged := m.tree.Set(change{key, value})
 	return replaced.value, wasChanged

@@ -310,7 +310,7 @@ func TestLimitsOfOneTransaction(t *testing.T) {
 	}
 	require.NoError(t, insertLargeRow(1))
 	require.ErrorIs(t, insertLargeRow(2), txn.ErrTooLarge)
-	c.RollbackTo(0)
+	c.RollbackTo(txn.Mark{})
 	require.NoError(t, insertLargeRow(2))
 	c.Rollback()
 

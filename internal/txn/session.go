@@ -23,6 +23,7 @@ type Session struct {
 	// named, tables and global are nil until they are first used in an epoch.
 	named, tables, global *lockScope
 	namedLocks            map[string]*namedLock
+	temporary             temporaryTables
 }
 
 type namedLock struct {
@@ -33,21 +34,24 @@ type namedLock struct {
 // NewSession returns a session without locks. FindNamedLockOwner reports id.
 func (m *Manager) NewSession(id uint64) *Session { return &Session{manager: m, id: id} }
 
-// Close releases the session's named, table and global locks.
+// Close releases the session's named, table and global locks, and drops its temporary tables.
 func (s *Session) Close() {
+	s.dropTemporaryTables()
 	s.ReleaseNamedLocks()
 	s.UnlockTables()
 }
 
-// HasLocks reports whether the session holds a named, table or global lock.
-func (s *Session) HasLocks() bool { return len(s.namedLocks) > 0 || s.tables != nil || s.global != nil }
+// HasLocks reports whether the session holds a named, table or global lock, or a temporary table.
+func (s *Session) HasLocks() bool {
+	return len(s.namedLocks) > 0 || s.tables != nil || s.global != nil || s.temporary.scope != nil
+}
 
 // Err returns ErrSessionLocksLost, once, if the session held locks when the leader changed.
 func (s *Session) Err() error {
 	if len(s.namedLocks) == 0 {
 		s.named = nil
 	}
-	for _, scope := range [...]*lockScope{s.named, s.tables, s.global} {
+	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
 		if scope != nil && scope.table.epoch.Context().Err() != nil {
 			s.Close()
 			return ErrSessionLocksLost

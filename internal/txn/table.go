@@ -316,6 +316,9 @@ func (t *Transaction) unlockRow(state *tableState, granted grant) {
 // result of advance, unless that is smaller, and returns the new value. A rollback does not undo it.
 // Insert and Update raise the counter to the values of their rows by themselves.
 func (t *Transaction) UpdateAutoIncrement(ctx context.Context, table *catalog.Table, advance func(last uint64) (uint64, error)) (uint64, error) {
+	if table.IsTemporary() {
+		return t.updateTemporaryCounter(table, advance)
+	}
 	if _, err := t.openTable(ctx, table, LockExclusive); err != nil {
 		return 0, t.handleError(err)
 	}

@@ -59,9 +59,10 @@ type Transaction struct {
 	// snapshot is nil until the first snapshot read of the transaction or statement.
 	snapshot *statemachine.View
 	// scope is nil until the first write or locking read.
-	scope   *lockScope
-	tables  []*tableState
-	changes changeSet
+	scope            *lockScope
+	tables           []*tableState
+	changes          changeSet
+	temporaryChanges []temporaryChange
 	// lastRead is the last row that a read locked exclusively, which spares its writer a second read.
 	lastRead struct{ key, row []byte }
 	// dependency is the last pending transaction whose rows were read.
@@ -145,7 +146,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	switch {
 	case statementErr != nil && (ctx.Err() != nil || errors.Is(statementErr, ErrSchemaChanged) || errors.Is(statementErr, commit.ErrNoQuorum)):
 		// Such an error tells nothing about the rows.
-	case t.Mark() == t.statement.start:
+	case t.changes.count == t.statement.start.count:
 		err = t.confirmReads(ctx)
 	case !t.options.Autocommit:
 		err = t.waitForDependency(ctx)
@@ -153,6 +154,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	if err != nil {
 		t.RollbackTo(t.statement.start)
 	}
+	t.endTemporaryStatement()
 	if t.options.Isolation == ReadCommitted {
 		t.closeSnapshot()
 	}
@@ -201,8 +203,12 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return t.err
 	}
 	defer t.finish(ErrFinished)
-	if err := t.changes.getError(); err != nil || t.changes.count == 0 {
+	if err := t.changes.getError(); err != nil {
 		return err
+	}
+	if t.changes.count == 0 {
+		t.commitTemporaryChanges()
+		return nil
 	}
 	if err := t.lockGlobally(ctx, true); err != nil {
 		return t.handleError(err)
@@ -215,6 +221,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return ConvertError(err)
 	}
 	t.scope.ticket = ticket
+	t.commitTemporaryChanges()
 	for _, table := range t.tables {
 		if table.hasChanges {
 			table.locks.commitCount.Add(1)
@@ -233,6 +240,7 @@ func (t *Transaction) finish(reason error) {
 		return
 	}
 	t.err = reason
+	t.undoTemporaryChanges(0)
 	t.closeSnapshot()
 	if t.scope != nil {
 		t.scope.release()
@@ -245,17 +253,21 @@ func (t *Transaction) finish(reason error) {
 }
 
 // Mark is a position in the changes of a transaction.
-type Mark int
+type Mark struct{ count, temporaryCount int }
 
 // Mark returns the current position.
-func (t *Transaction) Mark() Mark { return Mark(t.changes.count) }
+func (t *Transaction) Mark() Mark { return Mark{t.changes.count, len(t.temporaryChanges)} }
 
 // RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
 func (t *Transaction) RollbackTo(mark Mark) {
-	if mark < t.Mark() && t.trial == nil {
-		t.changes.truncate(int(mark))
-		t.scope.changeCount.Store(int64(mark))
-		t.statement.start = min(t.statement.start, mark)
+	if t.trial != nil {
+		return
+	}
+	t.undoTemporaryChanges(mark.temporaryCount)
+	t.statement.start = Mark{min(t.statement.start.count, mark.count), min(t.statement.start.temporaryCount, mark.temporaryCount)}
+	if mark.count < t.changes.count {
+		t.changes.truncate(mark.count)
+		t.scope.changeCount.Store(int64(mark.count))
 		t.lastRead.key = nil
 		t.restoreDependency()
 	}

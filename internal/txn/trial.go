@@ -29,8 +29,8 @@ type trialRow struct{ key, row []byte }
 func (t *Transaction) TryCommittedVersion(repeat func() bool) {
 	statement := &t.statement
 	memory, isInMemory := t.changes.store.(*memoryChanges)
-	if t.err != nil || t.options.Autocommit || t.dependency.IsCommitted() || statement.hasOtherRead || t.Mark() != statement.start+1 ||
-		!isInMemory || !bytes.Equal(statement.firstReadKey, memory.log[statement.start].Key) {
+	if t.err != nil || t.options.Autocommit || t.dependency.IsCommitted() || statement.hasOtherRead || t.Mark() != (Mark{statement.start.count + 1, statement.start.temporaryCount}) ||
+		!isInMemory || !bytes.Equal(statement.firstReadKey, memory.log[statement.start.count].Key) {
 		return
 	}
 	view := t.manager.pipeline.Machine().View()

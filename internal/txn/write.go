@@ -17,6 +17,9 @@ const changeOverhead = 16
 // Insert adds row, or returns a *DuplicateKeyError. duplicateLock is the lock that it then keeps on
 // the existing row: LockExclusive for REPLACE and ON DUPLICATE KEY UPDATE, else LockShared.
 func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode) (primaryKey []byte, err error) {
+	if table.IsTemporary() {
+		return t.writeTemporaryRow(table, nil, row)
+	}
 	state, err := t.openTable(ctx, table, LockExclusive)
 	if err != nil {
 		return nil, t.handleError(err)
@@ -38,6 +41,10 @@ func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowc
 // *DuplicateKeyError. The caller has read the row with LockExclusive. If no byte differs, it
 // changes nothing.
 func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryKey []byte, after rowcodec.Row) error {
+	if table.IsTemporary() {
+		_, err := t.writeTemporaryRow(table, primaryKey, after)
+		return err
+	}
 	if t.trial != nil {
 		return t.trial.checkUpdate(table, primaryKey, after)
 	}
@@ -61,6 +68,10 @@ func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryK
 
 // Delete removes the row at primaryKey. The caller has read the row with LockExclusive.
 func (t *Transaction) Delete(ctx context.Context, table *catalog.Table, primaryKey []byte) error {
+	if table.IsTemporary() {
+		_, err := t.writeTemporaryRow(table, primaryKey, nil)
+		return err
+	}
 	if t.trial != nil {
 		_, err := t.trial.getRow(primaryKey)
 		return err

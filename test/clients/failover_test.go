@@ -165,3 +165,22 @@ func TestLoginOnAStaleNodeIsCheckedAgainWhenItHasCaughtUp(t *testing.T) {
 	require.NoError(t, stale.WaitUntilServing(clustertest.NewContext(t)))
 	c.requireError(1045, "SHOW DATABASES")
 }
+
+func TestTemporaryTableIsLostWithItsConnectionWhenTheLeaderChanges(t *testing.T) {
+	cluster := clustertest.Start(t, 3)
+	leader, follower := cluster.Leader(), cluster.Followers()[0]
+	endpoint := follower.Endpoint
+	database := createDatabase(t, endpoint, "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+	holder, dropper := connect(t, endpoint, database), connect(t, endpoint, database)
+	for _, c := range []client{holder, dropper} {
+		c.execute("CREATE TEMPORARY TABLE t SELECT id + 1 AS id FROM t", "INSERT INTO t VALUES (3)")
+		c.requireRows("2;3", "SELECT * FROM t")
+	}
+	dropper.execute("DROP TABLE t")
+
+	require.NoError(t, leader.Kill(t.Context()))
+	require.NoError(t, follower.WaitUntilServing(clustertest.NewContext(t)))
+	dropper.requireRows("1", "SELECT * FROM t")
+	holder.requireError(1152, "SELECT * FROM t")
+	require.Error(t, holder.try("DELETE FROM t"), "the hidden table must not take the place of the lost one")
+}

@@ -17,6 +17,8 @@ const (
 	sampleKeyCount = 5000
 	// maxCountedKeys bounds counting when the keys are still in memory and so have no size on disk.
 	maxCountedKeys = 200_000
+	// temporaryRowCount is the guess for a temporary table. It is large enough to rule out nested scans.
+	temporaryRowCount = 1000
 	// estimateLifetimeFactor keeps an estimate for this multiple of the time that it took, which bounds the CPU share.
 	estimateLifetimeFactor = 500
 	maxEstimateLifetime    = time.Minute
@@ -57,6 +59,9 @@ func (p *Planner) EstimateIndexSize(index *catalog.Index) (uint64, error) {
 
 // EstimateRowCount is exact for a small table. For a large one it extrapolates the density of the first keys.
 func (p *Planner) EstimateRowCount(table *catalog.Table) (uint64, error) {
+	if table.IsTemporary() {
+		return temporaryRowCount, nil
+	}
 	rowCount, err := p.getEstimate(estimateKey{indexID: table.Primary.ID}, func(view *statemachine.View) (float64, error) {
 		lower, upper := rowcodec.IndexBounds(table.Primary.ID)
 		count, lastKey, err := countKeys(view, lower, upper, sampleKeyCount)

@@ -181,7 +181,7 @@ func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 	mark := w.Transaction.Mark()
 	err := write()
 	if duplicate, ok := errors.AsType[*txn.DuplicateKeyError](err); ok {
-		err = describeDuplicate(ctx, duplicate)
+		err = DescribeDuplicate(ctx, duplicate)
 	}
 	if err == nil || !w.ignoresErrors {
 		return err == nil, err
@@ -197,7 +197,8 @@ func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 
 var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, noPartition}
 
-func describeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
+// DescribeDuplicate returns error 1062.
+func DescribeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
 	state := mysqlcompat.State{ResultCollation: catalog.CollationDefault}
 	state.TimeZone = mysqlcompat.GetState(ctx).TimeZone
 	values := make([]string, len(duplicate.Index.Parts))
