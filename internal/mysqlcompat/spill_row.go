@@ -3,6 +3,7 @@ package mysqlcompat
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"vitess.io/vitess/go/mysql/decimal"
@@ -24,6 +25,8 @@ const (
 	tagScale
 	// tagPinned has an index into rowCodec.pinned.
 	tagPinned
+	// tagDecoder has an index into rowCodec.decoders, and precedes the tagString of a SpillableValue.
+	tagDecoder
 	tagString
 	tagDecimal
 	tagJSON
@@ -31,11 +34,23 @@ const (
 
 var jsonColumnType = catalog.Type{Kind: catalog.KindJSON}
 
+// SpillableValue is a value of another package that can move to disk.
+type SpillableValue interface {
+	// EncodeForSpill returns the value's bytes, and a comparable decoder of them that many values share.
+	EncodeForSpill() ([]byte, SpillDecoder)
+}
+
+// SpillDecoder restores a SpillableValue, which may alias encoded.
+type SpillDecoder interface {
+	DecodeSpilled(encoded []byte) (SpillableValue, error)
+}
+
 // rowCodec converts rows to and from the records of an externalSort.
 type rowCodec struct {
-	// pinned holds the values that have no encoding, such as the locked rows of an UPDATE.
-	pinned []any
-	memory reservation
+	// pinned holds the values that have no encoding.
+	pinned   []any
+	decoders []SpillDecoder
+	memory   reservation
 }
 
 func appendTagged(dst []byte, tag byte, number uint64) []byte {
@@ -75,6 +90,12 @@ func (c *rowCodec) appendRow(ctx *sql.Context, dst []byte, row sql.Row) ([]byte,
 			dst = appendTaggedDecimal(appendTagged(dst, tagScale, uint64(datum.Scale)), datum.Exact)
 		case *sqlvalue.JSON:
 			dst = appendTaggedText(dst, tagJSON, sqlvalue.ViewString(datum.AppendBinary(&state.Context, nil)))
+		case SpillableValue:
+			encoded, decoder := datum.EncodeForSpill()
+			if !slices.Contains(c.decoders, decoder) {
+				c.decoders = append(c.decoders, decoder)
+			}
+			dst = appendTaggedText(appendTagged(dst, tagDecoder, uint64(slices.Index(c.decoders, decoder))), tagString, sqlvalue.ViewString(encoded))
 		default:
 			dst, c.pinned = appendTagged(dst, tagPinned, uint64(len(c.pinned))), append(c.pinned, datum)
 			state.FailWith(c.memory.grow(ctx, valueOverhead+estimateContentSize(datum)))
@@ -113,6 +134,11 @@ func (c *rowCodec) decodeValue(state *State, record []byte) (value any, remainde
 		return sqlvalue.ScaledDecimal{Exact: value.(sqlvalue.Decimal), Scale: int(number)}, remainder
 	case tagPinned:
 		return c.pinned[number], remainder
+	case tagDecoder:
+		value, remainder = c.decodeValue(state, remainder)
+		value, err := c.decoders[number].DecodeSpilled([]byte(value.(string)))
+		state.FailWith(err)
+		return value, remainder
 	case tagString:
 		return string(remainder[:number]), remainder[number:]
 	case tagDecimal:

@@ -80,6 +80,30 @@ func (o *spillObserver) WriteRow(row []sqltypes.Value) error {
 	return o.Result.WriteRow(row)
 }
 
+func TestWritesOfMoreRowsThanFitInMemory(t *testing.T) {
+	directory := t.TempDir()
+	spilling := sqlenginetest.Start(t, func(config *sqlengine.Config) {
+		config.MemoryLimit, config.SpillDirectory = smallMemoryLimit, directory
+	}).Connect(t)
+	inMemory := sqlenginetest.Start(t).Connect(t)
+	createSequence(spilling)
+	createSequence(inMemory)
+	for _, statement := range []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, k INT, d DECIMAL(9, 3), s TEXT, e CHAR(1), KEY (k))",
+		"INSERT INTO t SELECT a.i * 10 + b.i, NULLIF(a.i, b.i), a.i / 7, REPEAT(a.i, 200), '' FROM n a, n b WHERE b.i <= 10",
+		"UPDATE t SET id = id + 1, k = k + 1, d = -d ORDER BY id DESC",
+		"UPDATE n LEFT JOIN t ON t.k = n.i + 100 SET t.s = CONCAT(n.i, t.s)",
+		"DELETE FROM t WHERE id % 7 > 0",
+	} {
+		spilling.MustExecute(statement)
+		inMemory.MustExecute(statement)
+		require.True(t, inMemory.MustExecute("SELECT * FROM t").String() == spilling.MustExecute("SELECT * FROM t").String(), statement)
+	}
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
 func TestSpilledResultsEqualThoseInMemory(t *testing.T) {
 	directory := t.TempDir()
 	spilling := sqlenginetest.Start(t, func(config *sqlengine.Config) {

@@ -3,6 +3,7 @@
 package access
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -37,6 +38,20 @@ func (r *StoredRow) Size() int {
 		size += sliceHeaderSize + len(cell)
 	}
 	return size
+}
+
+// EncodeForSpill implements mysqlcompat.SpillableValue.
+func (r *StoredRow) EncodeForSpill() ([]byte, mysqlcompat.SpillDecoder) {
+	encoded := append(binary.AppendUvarint(nil, uint64(len(r.PrimaryKey))), r.PrimaryKey...)
+	return rowcodec.AppendRow(encoded, r.Table, r.Cells), storedRowDecoder{r.Table}
+}
+
+type storedRowDecoder struct{ table *catalog.Table }
+
+func (d storedRowDecoder) DecodeSpilled(encoded []byte) (mysqlcompat.SpillableValue, error) {
+	keyLength, size := binary.Uvarint(encoded)
+	cells, err := rowcodec.DecodeRow(nil, d.table, encoded[size:][keyLength:])
+	return &StoredRow{Table: d.table, PrimaryKey: encoded[size:][:keyLength:keyLength], Cells: cells}, err
 }
 
 // State is what the scans of one statement share.

@@ -262,26 +262,10 @@ func (*querySource) GetRowCount() int { return 0 }
 func (s *querySource) VisitRows(ctx *sql.Context, builder sql.NodeExecBuilder, visit func(row []Input) error) error {
 	schema := s.query.Schema(ctx)
 	inputs := make([]Input, len(schema))
-	return visitBufferedRows(ctx, builder, s.query, func(row sql.Row) error {
+	return mysqlcompat.VisitBufferedRows(ctx, builder, s.query, func(row sql.Row) error {
 		for i, column := range schema {
 			inputs[i] = Input{Value: row[i], Type: column.Type}
 		}
 		return visit(inputs)
 	})
-}
-
-// visitBufferedRows reads all rows before the first visit, so that a statement never reads its own writes.
-func visitBufferedRows(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, visit func(row sql.Row) error) error {
-	var rows []sql.Row
-	memory, byteCount := &mysqlcompat.GetState(ctx).Memory, 0
-	defer func() { memory.Release(byteCount) }()
-	err := mysqlcompat.VisitNode(ctx, builder, node, nil, func(row sql.Row) error {
-		size := mysqlcompat.EstimateRowSize(row)
-		rows, byteCount = append(rows, row), byteCount+size
-		return memory.Reserve(size)
-	})
-	for i := 0; i < len(rows) && err == nil; i++ {
-		err = visit(rows[i])
-	}
-	return err
 }

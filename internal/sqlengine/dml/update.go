@@ -92,7 +92,7 @@ func (c *rowChange) changeRows(ctx *sql.Context, writer *Writer) (Outcome, error
 	if c.mayRepeat {
 		visited = map[string]bool{}
 	}
-	err := visitBufferedRows(ctx, writer.Builder, c.input, func(values sql.Row) error {
+	err := mysqlcompat.VisitBufferedRows(ctx, writer.Builder, c.input, func(values sql.Row) error {
 		writer.rowNumber++
 		for _, current := range c.targets {
 			row, _ := values[current.index].(*access.StoredRow)
