@@ -82,7 +82,8 @@ average of 50 to 110, where the clients reached only 1,000 to 2,750 of the 6,000
 Short tries were not enough. With 244 clients the hot rows always had waiters, no try succeeded in over four minutes, and the load never began.
 `LOCK TABLES ... READ` as a last resort let that run pass once, by luck: a test with one permanently contended row showed that writers starve it.
 `FLUSH TABLES names WITH READ LOCK` blocks new writers and waits on metadata locks only, whose deadlocks MySQL detects, so it is the last resort. It
-may roll back application transactions with error 1213, which they must handle anyway. An account without `RELOAD` can still be starved.
+may roll back application transactions with error 1213, which they must handle anyway. An account without `RELOAD` could still be starved.
+[snapshot-position.md](snapshot-position.md) replaced this last resort.
 
 ## What the sets do not prove
 
@@ -100,10 +101,30 @@ reverse stream still lost data:
 |---|---|
 | The control session takes no lock | `TestPausedLeaderCannotUnfenceAfterCutover`: the source accepted a write after the cutover |
 | No XA drain | `TestXATransactionsCannotCommitAfterCutover` |
+| No schema fence | `TestFenceSurvivesRestartAfterFinish` |
 | No cascades | `TestDifferentialMigration` |
 
 ## A fence that does not survive a restart
 
 An independent check restarted the old source after a cutover, and it accepted writes. A `mysqld` started with `--no-defaults` ignores
-`SET PERSIST` and still reports `persisted_globals_load=1`. Until `finish`, each new control session now fences the source again, and
-transactions that only the source has are recorded and shown. This shortens the window to the time of a reconnect; it does not close it.
+`SET PERSIST` and still reports `persisted_globals_load=1`. The first repair fenced again on each new control session, which shortens the
+window to a reconnect and does nothing after `finish`. A writer that retried without a pause had 200 of 200 writes accepted.
+
+The fence must be in the source's data. Measured on 8.0.33, 8.4.2 and 9.6.0, `ALTER SCHEMA ... READ ONLY = 1` takes about 3 ms, binds `root`, survives
+`kill -9`, adds no GTID with `sql_log_bin = 0`, and lets the reverse stream execute DML and DDL, including `ALTER DATABASE` and `DROP DATABASE`. It has two costs:
+
+- It needs an exclusive metadata lock on every table, so a long query or an idle open transaction blocks it.
+- `super_read_only` refuses it, so it cannot be added behind that fence at leisure.
+
+| Option | Decision |
+|---|---|
+| On every source | Rejected: it kills readers and needs `ALTER`, for no gain where `SET PERSIST` works. |
+| Only where no variable comes from an option file (chosen) | `variables_info` shows that to any account. `--no-defaults` itself is invisible, so a server with an empty option file gets the fence too. |
+| After the cluster is writable, outside the freeze | Rejected: turning `super_read_only` off then lets `root` write on both sides. |
+| Through the reverse stream, whose applier is exempt | Rejected: there may be no reverse stream, and the statement needs a GTID. |
+| Before `super_read_only` | Rejected: every waiting writer gets error 3989, on which no client fails over, and sessions would be killed while they commit. |
+| Between two `super_read_only = ON` (chosen) | Open transactions fail with 1290 and release their locks by themselves. `read_only` stays on, so only privileged accounts see the gap, and what they commit in it precedes the final set. |
+| Triggers that signal after a restart | Rejected: they miss DDL and `TRUNCATE`, and change the user's schema. |
+
+A cutover by the earlier release has no such fence. Adding it would mean turning `super_read_only` off, so it is added only when that is found off anyway.
+A database that the cluster creates after the cutover has only `super_read_only` on the source.

@@ -42,7 +42,7 @@ so no test had seen the fence survive a restart. The status showed nothing, and 
 | Fence again on each new session, and report GTIDs that only the source has | Done. A window remains between the restart and the leader's reconnect. |
 
 Test servers now start with `--defaults-file=/dev/null`, which reads persisted settings as a deployed server does. So the passing seeds say
-nothing about `--no-defaults`, which stays a stated limit. With normal options, the fence survived a real power loss of the source ten seconds after the cutover.
+nothing about `--no-defaults`, which [fencing.md](fencing.md) closes with a second fence. With normal options, the fence survived a real power loss of the source ten seconds after the cutover.
 
 **Clock skew stopped the cluster.** Generated certificates were valid from one day before their creation. With two clocks set back by 28 and 56
 hours and a power loss on all nodes, those two refused every peer. The other three could not poll three voters each, so there was no leader. No data

@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -124,22 +125,29 @@ func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, 
 	if waiterID != 0 {
 		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND t.PROCESSLIST_ID = %d)", locksOfThreads, waiterID)
 	}
-	held, err := conn.Query(ctx, query)
+	// A lock is its session, its address and the statement that took it. The value is the session.
+	listLocks := func() (map[[3]string]string, error) {
+		rows, err := conn.Query(ctx, query)
+		locks := make(map[[3]string]string, len(rows))
+		for _, row := range rows {
+			locks[[3]string(row)] = row[0]
+		}
+		return locks, err
+	}
+	held, err := listLocks()
 	for deadline := time.Now().Add(gracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
 		if err := poll.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
-		var latest [][]string
-		latest, err = conn.Query(ctx, query)
-		held = slices.DeleteFunc(held, func(lock []string) bool {
-			return !slices.ContainsFunc(latest, func(other []string) bool { return slices.Equal(lock, other) })
-		})
+		var latest map[[3]string]string
+		latest, err = listLocks()
+		maps.DeleteFunc(held, func(lock [3]string, _ string) bool { return latest[lock] == "" })
 	}
 	if err != nil {
 		return err
 	}
-	for _, lock := range held {
-		if id, err := strconv.ParseUint(lock[0], 10, 64); err == nil {
+	for _, session := range slices.Compact(slices.Sorted(maps.Values(held))) {
+		if id, err := strconv.ParseUint(session, 10, 64); err == nil {
 			if err := killSession(ctx, conn, id); err != nil {
 				return fmt.Errorf("connection %d holds a metadata lock that ALTER SCHEMA needs: %w", id, err)
 			}

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"path/filepath"
 
 	"github.com/transload/transload/internal/binlog"
 	"github.com/transload/transload/internal/catalog"
@@ -73,7 +72,7 @@ func (r *resolver) startLargeTransaction(ctx context.Context, statement *binlog.
 		}
 		r.rows.catalog = created
 	}
-	rows, err := openSpilledRows(filepath.Dir(r.epoch.NewFilePath()), r.options.Logger)
+	rows, err := openSpilledRows(r.epoch.NewFilePath())
 	if err != nil {
 		return err
 	}

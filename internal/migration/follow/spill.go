@@ -1,12 +1,6 @@
 package follow
 
 import (
-	"errors"
-	"log/slog"
-	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
@@ -18,32 +12,17 @@ const spillMemoryBudget = 128 << 20
 // spilledRows is the writeSet of a large transaction: a temporary database with its rows and index
 // entries. An empty value is a delete, because no row or index entry has one.
 type spilledRows struct {
-	directory string
-	db        *storage.DB
-	indexes   commit.RowResolver
+	db      *storage.Scratch
+	indexes commit.RowResolver
 }
 
-func openSpilledRows(parentDirectory string, logger *slog.Logger) (*spilledRows, error) {
-	directory, err := os.MkdirTemp(parentDirectory, "transaction-")
-	if err != nil {
-		return nil, err
-	}
-	db, err := storage.Open(directory, storage.Options{
-		FS: vfs.Default, MemoryBudget: spillMemoryBudget, Logger: logger,
-		BeforeFlush: func() error { return nil },
-		OnFailure:   func(err error) { logger.Error("temporary storage of a large transaction failed", "error", err) },
-	})
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
-	}
-	return &spilledRows{directory: directory, db: db}, nil
+func openSpilledRows(directory string) (*spilledRows, error) {
+	db, err := storage.OpenScratch(directory, spillMemoryBudget)
+	return &spilledRows{db: db}, err
 }
 
 // close discards the data, so errors do not matter.
-func (s *spilledRows) close() {
-	_ = s.db.Close()
-	_ = os.RemoveAll(s.directory)
-}
+func (s *spilledRows) close() { _ = s.db.Close() }
 
 func (s *spilledRows) find(key []byte) ([]byte, bool, error) {
 	row, isPending, err := s.db.Get(nil, key)
@@ -54,17 +33,15 @@ func (s *spilledRows) find(key []byte) ([]byte, bool, error) {
 }
 
 // markerWriter stores a delete as an empty value.
-type markerWriter struct{ storage.Batch }
+type markerWriter struct{ *storage.Scratch }
 
 func (w markerWriter) Delete(key []byte) error { return w.Set(key, nil) }
 
 func (s *spilledRows) put(table *catalog.Table, key, before, after []byte) error {
-	writer := markerWriter{s.db.NewBatch(0)}
-	change := command.RowChange{TableID: table.ID, Key: key, Before: before, After: after}
-	if err := errors.Join(writer.Set(key, after), s.indexes.WriteIndexChanges(writer, table, &change)); err != nil {
+	if err := s.db.Set(key, after); err != nil {
 		return err
 	}
-	return s.db.Commit(writer.Batch)
+	return s.indexes.WriteIndexChanges(markerWriter{s.db}, table, &command.RowChange{TableID: table.ID, Key: key, Before: before, After: after})
 }
 
 func (s *spilledRows) visitCandidates(searched indexRange, visit func(key []byte) error) error {
