@@ -20,6 +20,7 @@ const (
 	errorUnknownKey      = 1176
 	errorNotWritable     = 1290
 	errorInterrupted     = 1317
+	errorSchemaReadOnly  = 3989
 )
 
 // check compares the records with the final state. All clients and faults have ended.
@@ -62,6 +63,11 @@ func (r *run) isCausedByMigration(record workload.Record) bool {
 	}
 	// The fence interrupts statements on MySQL that wait for a row lock.
 	return sqlclient.GetErrorNumber(record.Err) == errorInterrupted && record.End.After(r.cutoverStart) && record.Start.Before(r.cutoverEnd)
+}
+
+func isFenceError(err error) bool {
+	number := sqlclient.GetErrorNumber(err)
+	return number == errorNotWritable || number == errorSchemaReadOnly
 }
 
 func isMissingObjectError(err error) bool {
@@ -118,7 +124,7 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 func checkIsFenced(ctx context.Context, endpoint sqlclient.Endpoint) error {
 	pool := endpoint.Open(workload.Database)
 	defer pool.Close()
-	if _, err := pool.ExecContext(ctx, "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"); sqlclient.GetErrorNumber(err) != errorNotWritable {
+	if _, err := pool.ExecContext(ctx, "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"); !isFenceError(err) {
 		return errors.Join(fmt.Errorf("%s is not fenced", endpoint.Address), err)
 	}
 	return nil

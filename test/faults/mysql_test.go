@@ -13,11 +13,16 @@ import (
 )
 
 // The source follows the cluster during the faults after the cutover, and must have every write after the rollback.
-func TestMySQLTakeoverAndRollbackUnderFaults(t *testing.T) {
+func TestMySQLTakeoverAndRollbackUnderFaults(t *testing.T) { runMySQLTakeovers(t) }
+
+// This source forgets SET PERSIST when it restarts, so its fence also makes the databases read-only.
+func TestMySQLWithoutOptionFilesUnderFaults(t *testing.T) { runMySQLTakeovers(t, mysqltest.NoDefaults) }
+
+func runMySQLTakeovers(t *testing.T, options ...string) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			server := mysqltest.Start(t)
+			server := mysqltest.Start(t, options...)
 			kill := func(context.Context) error {
 				server.Kill()
 				return nil

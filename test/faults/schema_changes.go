@@ -47,7 +47,7 @@ func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint)
 			if hasIndex = !hasIndex; isCertain {
 				c.violation = fmt.Errorf("%s lost an acknowledged schema change or executed a refused one: %w", endpoint.Address, err)
 			}
-		case endpointIndex == 0 && number != errorNotWritable:
+		case endpointIndex == 0 && !isFenceError(err):
 			// The source is down. The cluster lags behind it, so its answers would say nothing about the index.
 			isCertain = isCertain && sqlclient.IsDialError(err)
 		default:

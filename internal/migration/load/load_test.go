@@ -97,3 +97,19 @@ func TestChunkOfAnotherPositionIsRefused(t *testing.T) {
 	require.True(t, progress[0].IsComplete)
 	require.EqualValues(t, 1, progress[0].CopiedRows)
 }
+
+func TestOnlyConsecutiveStalledRoundsStopTheLoad(t *testing.T) {
+	for _, cause := range []error{source.ErrDefinitionChanged, source.ErrNoPosition} {
+		var detector stallDetector
+		for range 2 {
+			require.NoError(t, detector.observeRound(cause, true))
+			for range maximumStallCount {
+				require.NoError(t, detector.observeRound(cause, false))
+				require.NoError(t, detector.observeRound(source.ErrRetry, false))
+			}
+		}
+		err := detector.observeRound(cause, false)
+		require.ErrorContains(t, err, cause.Error())
+		require.False(t, source.IsTransient(err))
+	}
+}

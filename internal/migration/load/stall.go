@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,10 +17,10 @@ const (
 	stallRemedy       = "suspend that DDL until the load has finished, then run `transload migrate resume`"
 )
 
-// stallDetector stops a load that recurring DDL would keep running forever.
+// stallDetector stops a load that recurring DDL, or a source that yields no snapshot, would keep running forever.
 type stallDetector struct {
 	timeout time.Duration
-	// stalledRoundCount counts the rounds that DDL has ended since the last copied range. The first ended at stallTime.
+	// stalledRoundCount counts the rounds that such a cause has ended since the last copied range. The first ended at stallTime.
 	stalledRoundCount int
 	stallTime         time.Time
 	// tables has the partially copied tables by qualified name, which survives a table swap.
@@ -34,12 +35,13 @@ type tableRestarts struct {
 	firstRestartTime time.Time
 }
 
-// observeRound returns an error if DDL has ended every round before its first range for too long.
+// observeRound returns an error if every round has ended before its first range for too long.
 func (d *stallDetector) observeRound(roundError error, hasProgressed bool) error {
 	if hasProgressed {
 		d.stalledRoundCount = 0
 	}
-	if hasProgressed || !source.IsCausedByDDL(roundError) {
+	hasNoPosition := errors.Is(roundError, source.ErrNoPosition)
+	if hasProgressed || (!hasNoPosition && !source.IsCausedByDDL(roundError)) {
 		return nil
 	}
 	if d.stalledRoundCount++; d.stalledRoundCount == 1 {
@@ -49,6 +51,10 @@ func (d *stallDetector) observeRound(roundError error, hasProgressed bool) error
 		return nil
 	}
 	// The cause is not wrapped, because it is transient.
+	if hasNoPosition {
+		return fmt.Errorf("%d attempts in a row failed: %s; reduce the source's write traffic for a moment, then run `transload migrate resume`",
+			d.stalledRoundCount, roundError.Error())
+	}
 	return fmt.Errorf("DDL on the source invalidated %d snapshots in a row before a key range was copied (last: %s); %s",
 		d.stalledRoundCount, roundError.Error(), stallRemedy)
 }
