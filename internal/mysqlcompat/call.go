@@ -130,6 +130,8 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 		switch operand := operand.(type) {
 		case *constant:
 			argument.Known = &operand.value
+		case *expression.UserVar:
+			argument.IsUserVariable = true
 		case *Parameter, *expression.BindVar:
 			argument.IsParameter = GetState(ctx).ParameterContexts != nil
 		case *call:

@@ -32,10 +32,13 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"INSERT INTO a SELECT * FROM a ON DUPLICATE KEY UPDATE body = VALUES(body)",
 		"INSERT INTO a SET id = 1, body = CONCAT(id, 'x')",
 		"INSERT INTO a (id, body) VALUES (1, id)",
+		"SELECT !!id FROM a",
 		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",
 	} {
 		client.RequireError(query, sqlerror.NotSupportedYet)
 	}
+	client.MustExecute("SET sql_mode = 'PIPES_AS_CONCAT'")
+	client.RequireError("SELECT 1 ^ 2 || 3", sqlerror.NotSupportedYet)
 }

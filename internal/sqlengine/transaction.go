@@ -149,16 +149,12 @@ func (s *Session) leaveFormerLeader(err error, wasInTransaction bool) error {
 	return err
 }
 
+// runNested does not undo a failed statement. As in MySQL, its earlier rows stay if a handler catches the error.
 func (s *Session) runNested(ctx *sql.Context, body func() error) error {
 	if _, err := s.getCatalog(ctx); err != nil {
 		return err
 	}
-	mark := s.transaction.Mark()
-	err := body()
-	if err != nil && s.transaction.IsActive() {
-		s.transaction.RollbackTo(mark)
-	}
-	return err
+	return body()
 }
 
 func (s *Session) endStatement(ctx *sql.Context, err error) error {

@@ -29,7 +29,11 @@ var castDefinitions = map[string]definition{
 	"charset":          defineTypeProperty(func(t *sqlvalue.Type) string { return getCollationOrBinary(t).CharsetName() }),
 	"collation":        defineTypeProperty(func(t *sqlvalue.Type) string { return getCollationOrBinary(t).Name() }),
 	"coercibility": {1, 1, func(b *binder) *Function {
-		return newLazy(sqlvalue.TypeSigned, func(*Call) datum { return int64(b.types[0].Coercibility) })
+		coercibility := b.types[0].Coercibility
+		if b.arguments[0].IsUserVariable {
+			coercibility = sqlvalue.CoercibilityImplicit
+		}
+		return newLazy(sqlvalue.TypeSigned, func(*Call) datum { return int64(coercibility) })
 	}},
 }
 

@@ -34,6 +34,8 @@ type Argument struct {
 	ReadsClock bool
 	// IsParameter marks a placeholder of a prepared statement.
 	IsParameter bool
+	// IsUserVariable is true for @name, whose coercibility does not depend on its value.
+	IsUserVariable bool
 }
 
 // Function is an operator or function that is bound to its arguments. It is immutable.

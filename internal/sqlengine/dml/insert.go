@@ -153,14 +153,16 @@ func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
 	if r.Replaces || r.onDuplicate != nil {
 		duplicateLock = txn.LockExclusive
 	}
+	var mark txn.Mark
 	for isStored := false; !isStored; {
+		mark = w.Transaction.Mark()
 		_, err := w.Transaction.Insert(ctx, r.Table, row, duplicateLock)
 		if err == nil {
 			break
 		}
 		duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
 		if !isDuplicate || duplicateLock == txn.LockShared {
-			return false, err
+			return false, w.undoOnError(mark, err)
 		}
 		existing, err := rowcodec.DecodeRow(nil, r.Table, duplicate.ExistingRow)
 		if err != nil {
@@ -175,7 +177,7 @@ func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
 	}
 	if w.ForeignKeyChecks {
 		if err := w.checkParents(ctx, r.Table, nil, row); err != nil {
-			return false, err
+			return false, w.undoOnError(mark, err)
 		}
 	}
 	r.countRows(1, row)

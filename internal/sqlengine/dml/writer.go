@@ -118,6 +118,15 @@ func newNullError(column *catalog.Column) *sqlerror.Error {
 	return sqlerror.New(sqlerror.ColumnCannotBeNull, "Column '%s' cannot be null", column.Name)
 }
 
+// undoOnError makes the change of one row atomic with its referential actions. Nothing else undoes it if a
+// handler in a stored function or trigger catches err.
+func (w *Writer) undoOnError(mark txn.Mark, err error) error {
+	if err != nil && w.Transaction.IsActive() {
+		w.Transaction.RollbackTo(mark)
+	}
+	return err
+}
+
 // updateRow applies a changed row and its referential actions.
 func (w *Writer) updateRow(ctx *sql.Context, table *catalog.Table, primaryKey []byte, before, after rowcodec.Row, chain []cascadeStep) error {
 	if err := w.Transaction.Update(ctx, table, primaryKey, after); err != nil || !w.ForeignKeyChecks {
@@ -147,7 +156,8 @@ func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, be
 			return false, err
 		}
 		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {
-			if err := w.updateRow(ctx, table, primaryKey, before, after, nil); err != nil {
+			mark := w.Transaction.Mark()
+			if err := w.undoOnError(mark, w.updateRow(ctx, table, primaryKey, before, after, nil)); err != nil {
 				return false, err
 			}
 		}
@@ -166,7 +176,8 @@ func (w *Writer) deleteRowWithTriggers(ctx *sql.Context, table *catalog.Table, p
 	if err := w.fireTriggers(ctx, table, "BEFORE", "DELETE", row, nil); err != nil {
 		return err
 	}
-	if err := w.deleteRow(ctx, table, primaryKey, row, nil); err != nil {
+	mark := w.Transaction.Mark()
+	if err := w.undoOnError(mark, w.deleteRow(ctx, table, primaryKey, row, nil)); err != nil {
 		return err
 	}
 	return w.fireTriggers(ctx, table, "AFTER", "DELETE", row, nil)

@@ -103,6 +103,7 @@ func (c *cursor) translateQuery(query *Query) {
 		text.replace(c.Previous, c.Previous, "SELECT")
 	}
 	var markers markerWriter
+	var hasXOR, hasConcatenation bool
 	for !c.IsAtEnd() {
 		if !c.Token.Is(",") && !c.Token.Is("(") && !c.Token.Is(")") {
 			query.TokenCount++
@@ -128,6 +129,14 @@ func (c *cursor) translateQuery(query *Query) {
 		case first.Is("-") && c.Token.Is("-") && c.Token.Offset == first.EndOffset():
 			// The parser takes -- and // as the start of a comment, whatever follows.
 			text.replace(first, first, "-"+separatorMarker)
+		case first.Is("!") && c.Token.Is("!") && c.Token.Offset == first.EndOffset():
+			// MySQL reads this as one negation.
+			c.Fail(sqlerror.NewUnsupported("the operator !!; write NOT NOT"))
+		case first.Is("^"), first.Is("||") && c.mode.PipesAsConcat:
+			// The parser gives ^ the higher precedence, and MySQL gives it to ||.
+			if hasXOR, hasConcatenation = hasXOR || first.Is("^"), hasConcatenation || first.Is("||"); hasXOR && hasConcatenation {
+				c.Fail(sqlerror.NewUnsupported("^ and || in one statement under PIPES_AS_CONCAT; use CONCAT"))
+			}
 		case first.Is(":"), first.Is("/") && c.Token.Is("/"):
 			c.FailSyntax()
 		case first.Kind != sqllexer.Word:
