@@ -233,6 +233,14 @@ func (s *Session) bindStoredFunction(ctx *sql.Context, name syntax.Name, argumen
 	return mysqlcompat.NewFunction(strings.ToLower(p.object.Database+"."+p.object.Name), len(arguments), len(arguments), result.valueType, call).NewInstance(ctx, arguments)
 }
 
+// findTarget returns the variable that receives an OUT argument, or nil.
+func (f *frame) findTarget(argument syntax.Argument) *syntax.Variable {
+	if argument.IsPlaceholder && f.parameterSources != nil {
+		return &f.parameterSources[argument.Value.FirstParameter]
+	}
+	return argument.Variable
+}
+
 func (s *Session) executeCall(ctx *sql.Context, f *frame, command *syntax.Call) (Result, error) {
 	var p *program
 	err := s.runWithoutTransaction(ctx, func() (err error) {
@@ -244,7 +252,7 @@ func (s *Session) executeCall(ctx *sql.Context, f *frame, command *syntax.Call) 
 	}
 	arguments := make([]sql.TypedValue, len(command.Arguments))
 	for i, argument := range command.Arguments {
-		if target := argument.Variable; p.Parameters[i].Out && (target == nil || target.Scope != syntax.ScopeUser && f.program.findVariable(*target) == nil) {
+		if target := f.findTarget(argument); p.Parameters[i].Out && (target == nil || target.Scope != syntax.ScopeUser && f.program.findVariable(*target) == nil) {
 			return Result{}, sqlerror.New(1414, "OUT or INOUT argument %d for routine %s.%s is not a variable or NEW pseudo-variable in BEFORE trigger",
 				i+1, p.object.Database, p.object.Name)
 		}
@@ -265,7 +273,7 @@ func (s *Session) executeCall(ctx *sql.Context, f *frame, command *syntax.Call) 
 		if p.Parameters[i].Out {
 			var value sql.TypedValue
 			if value, err = parameters[p.Parameters[i].Name].read(ctx); err == nil {
-				err = s.assign(ctx, f, *command.Arguments[i].Variable, value)
+				err = s.assign(ctx, f, *f.findTarget(command.Arguments[i]), value)
 			}
 		}
 	}

@@ -254,7 +254,7 @@ func (s *Session) executePrepared(ctx *sql.Context, f *frame, command *syntax.Ex
 	case statement.ParameterCount != len(command.Arguments):
 		return Result{}, sqlerror.New(1210, "Incorrect arguments to EXECUTE")
 	}
-	inner := frame{plans: &statement.plans, writer: f.writer}
+	inner := frame{parameterSources: command.Arguments, plans: &statement.plans, writer: f.writer}
 	for _, argument := range command.Arguments {
 		value, exists := s.userVariables[argument.Name]
 		if !exists {

@@ -106,6 +106,8 @@ type frame struct {
 	hasLiteralParameters bool
 	plans                *planCache
 	writer               ResultWriter
+	// parameterSources are the variables of EXECUTE ... USING.
+	parameterSources []syntax.Variable
 	// program is nil outside stored programs.
 	program *invocation
 }

@@ -186,7 +186,10 @@ func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
 
 func (r *insertion) countRows(count uint64, row rowcodec.Row) {
 	if r.outcome.AffectedRows += count; r.sequence.position >= 0 && row[r.sequence.position] != nil {
-		r.outcome.LastID = commit.GetAutoIncrementValue(&r.Table.Columns[r.sequence.position].Type, row[r.sequence.position])
+		valueType, value := &r.Table.Columns[r.sequence.position].Type, row[r.sequence.position]
+		if r.outcome.LastID = commit.GetAutoIncrementValue(valueType, value); valueType.Kind.IsInteger() && !valueType.Unsigned {
+			r.outcome.LastID = uint64(rowcodec.DecodeInt(valueType, value)) // A negative value is sent in two's complement.
+		}
 	}
 }
 

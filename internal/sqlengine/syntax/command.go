@@ -136,6 +136,8 @@ type Use struct {
 type Argument struct {
 	Value    *Query
 	Variable *Variable
+	// IsPlaceholder is true if the whole argument is "?".
+	IsPlaceholder bool
 }
 
 // Call runs a stored procedure.

@@ -115,6 +115,9 @@ func (c *cursor) parseCall() Command {
 				argument.Variable = &variable
 			}
 		}
+		if ahead := *c; ahead.Accept("?") {
+			argument.IsPlaceholder = ahead.IsAt(",", ")")
+		}
 		argument.Value = c.parseExpressionUntil(",", ")")
 		return argument
 	})
