@@ -221,6 +221,9 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 	if operator := strings.ToLower(e.Operator); strings.HasSuffix(operator, sqlparser.RegexpStr) {
 		return negateIf(operator == sqlparser.NotRegexpStr, injectCall("regexp_like", e.Left, e.Right))
 	}
+	if subquery := findOnlySubquery(e.Right); subquery != nil && (e.Operator == sqlparser.InStr || e.Operator == sqlparser.NotInStr) {
+		e.Right = subquery
+	}
 	quantifier, _ := e.Right.(*sqlparser.FuncExpr)
 	if quantifier != nil && quantifier.Name.String() == syntax.MemberMarker {
 		return injectCall("member of", e.Left, p.listArguments(quantifier.Exprs)[0])
@@ -245,6 +248,22 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 		func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 			return newQuantified(ctx, operator, operands[0], operands[1])
 		}}})
+}
+
+// findOnlySubquery returns the subquery that e encloses in parentheses, or nil. The parser takes IN ((SELECT ...))
+// for a list of one scalar value, and MySQL for the subquery's rows.
+func findOnlySubquery(e sqlparser.Expr) *sqlparser.Subquery {
+	switch e := e.(type) {
+	case *sqlparser.Subquery:
+		return e
+	case *sqlparser.ParenExpr:
+		return findOnlySubquery(e.Expr)
+	case sqlparser.ValTuple:
+		if len(e) == 1 {
+			return findOnlySubquery(e[0])
+		}
+	}
+	return nil
 }
 
 func replaceCase(e *sqlparser.CaseExpr) sqlparser.Expr {

@@ -15,13 +15,23 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
+// handledCondition is an error or a warning whose handler is running.
+type handledCondition struct {
+	sqlerror.Error
+	isWarning bool
+}
+
 // handle runs the handler for err, or else for one of warnings. It returns nil if execution continues.
 func (i *interpreter) handle(ctx *sql.Context, err error, warnings []*sql.Warning) error {
 	if err == nil {
 		for _, warning := range slices.Backward(warnings) {
 			raised := sqlerror.New(uint16(warning.Code), "%s", warning.Message)
+			// The session's list of warnings has no SQLSTATE.
+			if signaled := i.session.signaledWarning; signaled.Number == raised.Number && signaled.Message == raised.Message {
+				raised = &signaled
+			}
 			if handler, declaring := i.findHandler(raised, true); handler != nil {
-				return i.runHandler(ctx, handler, declaring, raised)
+				return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised, isWarning: true})
 			}
 		}
 		return nil
@@ -36,7 +46,7 @@ func (i *interpreter) handle(ctx *sql.Context, err error, warnings []*sql.Warnin
 	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) {
 		raised := convertError(ctx, err)
 		if handler, declaring := i.findHandler(raised, false); handler != nil {
-			return i.runHandler(ctx, handler, declaring, raised)
+			return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised})
 		}
 	}
 	return unhandledError{err}
@@ -74,7 +84,7 @@ func (s *scope) resolveCondition(condition syntax.Condition) syntax.Condition {
 }
 
 // runHandler runs the handler with the variables of its block, but without that block's handlers.
-func (i *interpreter) runHandler(ctx *sql.Context, handler *syntax.DeclareHandler, declaring *scope, raised *sqlerror.Error) error {
+func (i *interpreter) runHandler(ctx *sql.Context, handler *syntax.DeclareHandler, declaring *scope, raised *handledCondition) error {
 	current, outerCondition, visible := i.scope, i.handled, *declaring
 	visible.handlers = nil
 	i.scope, i.handled = &visible, raised
@@ -95,7 +105,7 @@ func (s *Session) executeSignal(ctx *sql.Context, f *frame, signal *syntax.Signa
 		if f.program == nil || f.program.handled == nil {
 			return sqlerror.New(1645, "RESIGNAL when handler not active")
 		}
-		raised = *f.program.handled
+		raised = f.program.handled.Error
 	}
 	switch message := raised.Message; {
 	case condition.Name != "":
@@ -114,7 +124,9 @@ func (s *Session) executeSignal(ctx *sql.Context, f *frame, signal *syntax.Signa
 			return err
 		}
 	}
-	if strings.HasPrefix(raised.SQLState, "01") {
+	// RESIGNAL without a new SQLSTATE keeps the level of the handled condition.
+	if strings.HasPrefix(raised.SQLState, "01") || (signal.IsResignal && condition.SQLState == "" && f.program.handled.isWarning) {
+		s.signaledWarning = raised
 		mysqlcompat.Warn(ctx, &raised)
 		return nil
 	}

@@ -65,7 +65,7 @@ type invocation struct {
 	before, after rowcodec.Row
 	result        *variable
 	// handled is the condition whose handler is running.
-	handled *sqlerror.Error
+	handled *handledCondition
 }
 
 // findVariable returns nil if the name is not a variable of the program, or i is nil.

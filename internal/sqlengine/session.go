@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlengine/syntax"
+	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -52,6 +53,8 @@ type Session struct {
 	lastQuery     sql.LastQueryInfo
 	diagnostics   diagnostics
 	stateVersion  uint64
+	// signaledWarning is the last warning of SIGNAL or RESIGNAL.
+	signaledWarning sqlerror.Error
 
 	locks        *txn.Session
 	lockedTables []txn.TableLock

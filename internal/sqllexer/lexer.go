@@ -232,6 +232,22 @@ func (l *Lexer) skipSpaceAndComments() bool {
 	return !l.inVersionComment
 }
 
+// skipLaterVersionComment skips a comment for a later version, which may contain comments that do not nest.
+func (l *Lexer) skipLaterVersionComment(comment string) bool {
+	isInInnerComment := false
+	for i := len("/*!"); i+1 < len(comment); i++ {
+		switch pair := comment[i : i+2]; {
+		case pair == "*/" && !isInInnerComment:
+			l.offset += i + len(pair)
+			return true
+		case pair == "*/", pair == "/*" && !isInInnerComment:
+			isInInnerComment = !isInInnerComment
+			i++
+		}
+	}
+	return false
+}
+
 func (l *Lexer) skipComment(comment string) bool {
 	if content, ok := strings.CutPrefix(comment, "/*!"); ok {
 		// A version has five digits, or six if white space follows.
@@ -246,6 +262,7 @@ func (l *Lexer) skipComment(comment string) bool {
 			l.inVersionComment = true
 			return true
 		}
+		return l.skipLaterVersionComment(comment)
 	}
 	length := strings.Index(comment[2:], "*/")
 	if length >= 0 {

@@ -32,9 +32,14 @@ const (
 )
 
 var markerPattern = regexp.MustCompile("`![a-z]+`\\(/\\*([0-9a-f]*)\\*/|`(\\w+)`" + regexp.QuoteMeta(quoteMarker) + "|" + regexp.QuoteMeta(markerEnd) +
-	"|" + regexp.QuoteMeta(memberOperator) + "|" + regexp.QuoteMeta(separatorMarker))
+	`|/\*\$r([0-9a-f]*)\*/\w*/\*\$e\*/|` + regexp.QuoteMeta(memberOperator) + "|" + regexp.QuoteMeta(separatorMarker))
 
 func formatQuotedWord(word string) string { return "`" + word + "`" + quoteMarker }
+
+// formatReplacement returns word, which may be empty, marked as standing for original.
+func formatReplacement(original, word string) string {
+	return "/*$r" + hex.EncodeToString([]byte(original)) + "*/" + word + "/*$e*/"
+}
 
 func formatMarkerStart(marker string, keyword sqllexer.Token) string {
 	return "`" + marker + "`(/*" + hex.EncodeToString([]byte(keyword.Text)) + "*/"
@@ -47,7 +52,7 @@ func RemoveMarkers(text string) string {
 	}
 	return markerPattern.ReplaceAllStringFunc(text, func(marker string) string {
 		match := markerPattern.FindStringSubmatch(marker)
-		keyword, _ := hex.DecodeString(match[1])
+		keyword, _ := hex.DecodeString(match[1] + match[3])
 		return string(keyword) + match[2]
 	})
 }

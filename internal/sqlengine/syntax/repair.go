@@ -30,7 +30,11 @@ var (
 	completeParser, _ = vitessparser.New(vitessparser.Options{MySQLServerVersion: "8.4.0"}) // fails only for a malformed version
 
 	// unsupportedWords occur in valid statements that neither parser accepts.
-	unsupportedWords = []string{"returning", "at", "array"}
+	unsupportedWords = []string{"returning", "at", "array", "{"}
+
+	aggregatesWithAll = []string{
+		"avg", "bit_and", "bit_or", "bit_xor", "count", "max", "min", "std", "stddev", "stddev_pop", "stddev_samp", "sum", "var_pop", "var_samp", "variance",
+	}
 )
 
 func parseText(text string, mode Mode) (sqlparser.Statement, error) {
@@ -85,6 +89,9 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 			candidates = append(candidates, text[:token.Offset]+formatQuotedWord(token.Text)+text[token.EndOffset():])
 		}
 	}
+	if len(tokens) >= 2 {
+		candidates = append(candidates, listRespellings(text, tokens)...)
+	}
 	// DELETE FROM t AS a is DELETE a FROM t AS a, if it has no ORDER BY or LIMIT.
 	if len(tokens) >= 4 && len(tokens) <= 6 && tokens[0].Is("delete") && tokens[1].Is("from") {
 		alias := tokens[len(tokens)-1]
@@ -94,6 +101,29 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 		candidates = append(candidates, text[:tokens[0].EndOffset()]+" "+alias.Text+text[tokens[0].EndOffset():])
 	}
 	return candidates
+}
+
+// listRespellings returns text with a synonym for a spelling that ends at the last of tokens.
+func listRespellings(text string, tokens []sqllexer.Token) []string {
+	replace := func(token sqllexer.Token, word string) []string {
+		return []string{text[:token.Offset] + formatReplacement(token.Text, word) + text[token.EndOffset():]}
+	}
+	previous, token := tokens[len(tokens)-2], tokens[len(tokens)-1]
+	switch {
+	case token.Is("int") && (previous.Is("signed") || previous.Is("unsigned")):
+		return replace(token, "INTEGER")
+	case token.Is("inner") && previous.Is("natural"):
+		return replace(token, "")
+	case token.Is("all") && previous.Is("(") && len(tokens) > 2 && slices.ContainsFunc(aggregatesWithAll, tokens[len(tokens)-3].Is):
+		return replace(token, "")
+	case token.Is("using"):
+		for _, earlier := range slices.Backward(tokens) {
+			if earlier.Is("straight_join") {
+				return replace(earlier, "JOIN")
+			}
+		}
+	}
+	return nil
 }
 
 // isHintedPrimaryKey reports whether token is PRIMARY in a query that has an index hint before it.
