@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/builtin"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
@@ -29,6 +30,8 @@ type Aggregate struct {
 	window     *sql.WindowDefinition
 	isDistinct bool
 	descending []bool
+	// windowNumber gives equal window functions of a statement different names, which the binder would find ambiguous.
+	windowNumber int
 
 	// function is nil for a function that only a window can have.
 	function   *builtin.Aggregate
@@ -105,9 +108,11 @@ func (a *Aggregate) WithId(id sql.ColumnId) sql.IdExpression {
 }
 
 // WithWindow implements sql.WindowAdaptableExpression.
-func (a *Aggregate) WithWindow(_ *sql.Context, window *sql.WindowDefinition) sql.WindowAdaptableExpression {
+func (a *Aggregate) WithWindow(ctx *sql.Context, window *sql.WindowDefinition) sql.WindowAdaptableExpression {
 	copied := *a
-	copied.window = window
+	execution := &GetState(ctx).execution
+	execution.windowCount++
+	copied.window, copied.windowNumber = window, execution.windowCount
 	return &copied
 }
 
@@ -138,7 +143,7 @@ func (a *Aggregate) String() string {
 		text += fmt.Sprint(" descending ", a.descending)
 	}
 	if a.window != nil {
-		text += " " + a.window.String()
+		text += fmt.Sprint(" ", a.window, " #", a.windowNumber)
 	}
 	return text
 }
@@ -200,7 +205,10 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 	state := GetState(ctx)
 	var key []byte
 	if b.isDistinct {
-		for _, argument := range b.arguments {
+		for i, argument := range b.arguments {
+			if argument.Type.Kind == catalog.KindDecimal { // MySQL stores the distinct values in their type.
+				b.arguments[i].Datum = state.ToDecimal(argument).Round(int32(argument.Type.Scale))
+			}
 			key = state.AppendKey(key, argument)
 		}
 		if _, isSeen := b.seenKeys[string(key)]; isSeen {
@@ -265,13 +273,17 @@ func (b *aggregateBuffer) reserveKey(ctx *sql.Context, key []byte) (isSpilled bo
 
 func (b *aggregateBuffer) accumulate(state *State, data sql.Row) {
 	for i, datum := range data {
-		b.arguments[i].Datum = datum
+		// GROUP_CONCAT with DISTINCT or ORDER BY reads a BIT column as a number.
+		if b.arguments[i].Datum = datum; b.Name == "group_concat" && b.arguments[i].Type.Kind == catalog.KindBit {
+			b.arguments[i].Type = sqlvalue.TypeUnsigned
+		}
 	}
 	b.accumulator.Add(&state.Context, b.arguments)
 }
 
 func (b *aggregateBuffer) Eval(ctx *sql.Context) (any, error) {
 	state := GetState(ctx)
+	slices.Reverse(b.deferred) // MySQL puts the later of two rows with equal keys first.
 	slices.SortStableFunc(b.deferred, func(a, b sortEntry) int { return bytes.Compare(a.key, b.key) })
 	for _, entry := range b.deferred {
 		b.accumulate(state, entry.row)

@@ -55,6 +55,7 @@ func ListFunctions() (functions []sql.Function) {
 		}
 	}
 	declare(builtin.ListNames(), newCall)
+	declare([]string{"grouping"}, newGroupingCall)
 	declare(slices.Concat(builtin.ListAggregateNames(), windowFunctionNames), newAggregate)
 	return functions
 }

@@ -12,6 +12,8 @@ type Execution struct {
 	externalSorts map[*externalSort]struct{}
 	// usedMemory is the use of the MemoryAccount at the start.
 	usedMemory int64
+	// windowCount counts the window functions that were bound.
+	windowCount int
 }
 
 // cacheKey identifies a cache of an Execution. The copies of a node share it. It has a size, so that keys are distinct.

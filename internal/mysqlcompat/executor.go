@@ -25,6 +25,9 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		})
 	case *plan.GroupBy:
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
+			if isRollup(node) {
+				return newRollupIterator(child, node), nil
+			}
 			return &groupIterator{child: child, node: node}, nil
 		})
 	case *plan.Distinct, *plan.OrderedDistinct:
@@ -45,6 +48,8 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
 			return &coercionIterator{RowIter: child, node: node, sources: node.Child.Schema(ctx)}, nil
 		})
+	case *plan.JSONTable:
+		return buildJSONTable(ctx, node, outer)
 	case *plan.HashLookup:
 		return buildHashLookup(ctx, builder, node, outer)
 	case *plan.CachedResults:

@@ -152,7 +152,9 @@ func unwrapAlias(e sql.Expression) sql.Expression {
 
 func checkGroupedOutputs(ctx *sql.Context, group *plan.GroupBy, outputs []sql.Expression) error {
 	var input dependencies
-	input.addNode(ctx, group.Child)
+	if input.addNode(ctx, group.Child); isRollup(group) {
+		input.list = nil // No key determines a column of a super-aggregate row.
+	}
 	var determined sql.ColSet
 	var keyTexts []string
 	for _, key := range group.GroupByExprs {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/sqlerror"
@@ -59,7 +60,7 @@ type windowedIterator struct {
 }
 
 // newWindowedIterator accepts nil for offset and limit.
-func newWindowedIterator(ctx *sql.Context, child sql.RowIter, offset, limit sql.Expression) (_ sql.RowIter, err error) {
+func newWindowedIterator(ctx *sql.Context, child sql.RowIter, offset, limit sql.Expression) (_ *windowedIterator, err error) {
 	iterator := &windowedIterator{RowIter: child, limit: math.MaxInt64}
 	if offset != nil {
 		iterator.offset, err = EvaluateCount(ctx, offset)
@@ -80,4 +81,39 @@ func (w *windowedIterator) Next(ctx *sql.Context) (sql.Row, error) {
 		}
 	}
 	return w.RowIter.Next(ctx)
+}
+
+// VisitResult calls visit for each row of an analyzed query, and returns FOUND_ROWS(): the rows up to the end of the outermost
+// LIMIT including its offset, or all rows if countsAllRows.
+func VisitResult(ctx *sql.Context, root sql.Node, countsAllRows bool, visit func(row sql.Row) error) (foundRowCount int64, err error) {
+	var offset, limit sql.Expression
+	switch node := root.(type) {
+	case *plan.Limit:
+		root, limit = node.Child, node.Limit
+		if skipping, isOffset := root.(*plan.Offset); isOffset {
+			root, offset = skipping.Child, skipping.Offset
+		}
+	case *plan.SetOp:
+		unlimited := *node
+		root, offset, limit, unlimited.Offset, unlimited.Limit = &unlimited, node.Offset, node.Limit, nil, nil
+	}
+	window, err := newWindowedIterator(ctx, nil, offset, limit)
+	if err != nil || window.limit == 0 && !countsAllRows {
+		return 0, err
+	}
+	err = VisitNode(ctx, GetState(ctx).Builder, root, nil, func(row sql.Row) (err error) {
+		foundRowCount++
+		position := foundRowCount - window.offset
+		if position > 0 && position <= window.limit {
+			err = visit(row)
+		}
+		if err == nil && position == window.limit && !countsAllRows {
+			return io.EOF
+		}
+		return err
+	})
+	if err == io.EOF { //nolint:errorlint // The function above returns io.EOF itself.
+		err = nil
+	}
+	return foundRowCount, err
 }

@@ -135,3 +135,14 @@ func estimateContentSize(value any) int {
 	}
 	return 0
 }
+
+// reservedRowsIterator holds the memory of its rows until Close.
+type reservedRowsIterator struct {
+	sql.RowIter
+	memory reservation
+}
+
+func (r *reservedRowsIterator) Close(ctx *sql.Context) error {
+	r.memory.release(ctx)
+	return nil
+}

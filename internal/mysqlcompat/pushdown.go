@@ -69,7 +69,7 @@ func copyCondition(ctx *sql.Context, node sql.Node, condition sql.Expression) (_
 	case *plan.SubqueryAlias:
 		project, isProject := node.Child.(*plan.Project)
 		if columns := ListColumns(ctx, condition); !isProject || columns.Empty() || !columns.SubsetOf(node.Columns()) ||
-			node.Columns().Len() != len(project.Projections) {
+			node.Columns().Len() != len(project.Projections) || hasVariableAccess(ctx, project.Projections) {
 			return node, nil
 		}
 		first, _ := node.Columns().Next(1)

@@ -14,9 +14,11 @@ import (
 )
 
 // UnifyTypes gives the columns of each set operation in a bound plan MySQL's types. The binder offers no way to choose
-// them, so this replaces its conversions, and then corrects every expression above that it typed by them.
+// them, so this replaces its conversions, and then corrects every expression above that it typed by them. It also
+// adds the columns of ROLLUP, which make the group keys nullable.
 func UnifyTypes(ctx *sql.Context, bound sql.Node) (sql.Node, error) {
 	changed := map[sql.ColumnId]sql.Type{}
+	var rollups rollupPlanner
 	return PlanRewriter{
 		Expression: func(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 			if field, isField := e.(*expression.GetField); isField && changed[field.Id()] != nil {
@@ -31,8 +33,11 @@ func UnifyTypes(ctx *sql.Context, bound sql.Node) (sql.Node, error) {
 			case *plan.RecursiveCte:
 				node, err = unifyRecursion(ctx, typed)
 			default:
+				if node, err = passCorrelatedColumns(ctx, node); err == nil {
+					node, err = rollups.rewriteNode(ctx, node)
+				}
 				if len(changed) == 0 {
-					return node, nil
+					return node, err
 				}
 			}
 			if err == nil {

@@ -79,7 +79,12 @@ func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		return nil, err
 	}
 	switch node := node.(type) {
+	case *plan.Offset:
+		return skipBeforeAssignments(ctx, node)
 	case *plan.Project:
+		if hasVariableAccess(ctx, node.Projections) {
+			return removeRepeatedAssignments(ctx, node)
+		}
 		return reuseComputedAliases(ctx, node)
 	case *plan.Filter:
 		return copyConditions(ctx, node)
@@ -137,6 +142,10 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 			return replacePredicate(ctx, e)
 		} else if ok {
 			return e.WithChildren(ctx, e.Left(), &scalarSubquery{expression.WrapExpression(subquery)})
+		}
+	case *groupingCall:
+		if e.keyIndexes == nil {
+			return nil, errMisplacedAggregate
 		}
 	case *expression.Interval:
 		return nil, sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near 'INTERVAL'")
@@ -210,7 +219,7 @@ func IsReusable(ctx *sql.Context, root sql.Node) bool {
 func IsReusableExpression(ctx *sql.Context, e sql.Expression) bool {
 	return e == nil || !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		switch e.(type) {
-		case *plan.Subquery, *expression.UserVar, *expression.DistinctExpression, sql.Disposable, sql.Closer:
+		case *plan.Subquery, *expression.UserVar, *variableAccess, *expression.DistinctExpression, sql.Disposable, sql.Closer:
 			return true
 		}
 		return false

@@ -61,11 +61,14 @@ type TreePreparer struct {
 	exposedNames      []string
 	block             blockCalls
 	volatileCallCount int
+	// derivedTableCount numbers the derived tables that replace other syntax.
+	derivedTableCount int
 	volatileTables    []volatileCommonTable
 }
 
 // Prepare modifies tree in place.
 func (p *TreePreparer) Prepare(tree sqlparser.SQLNode) error {
+	p.prepareAssignments(tree)
 	p.walk(reflect.ValueOf(tree))
 	p.refuseRepeatedVolatileTables()
 	p.refuseCommonTableCaseVariants()
@@ -109,6 +112,7 @@ func (p *TreePreparer) walk(value reflect.Value) {
 			if item, ok := value.Interface().(*sqlparser.AliasedExpr); ok {
 				p.nameVariable(item)
 			}
+			p.expandClauses(value.Interface())
 			before := p.block
 			if _, isBlock := value.Interface().(*sqlparser.Select); isBlock {
 				defer func() { p.block = before }()
@@ -141,6 +145,20 @@ func (p *TreePreparer) walk(value reflect.Value) {
 			p.walk(value.Index(i))
 		}
 	default:
+	}
+}
+
+// expandClauses replaces the clauses that the binder lacks by others, before the children of node are prepared.
+func (p *TreePreparer) expandClauses(node any) {
+	switch node := node.(type) {
+	case *sqlparser.Select:
+		p.splitWindowBlock(node)
+		prepareRollup(node)
+		p.replaceJSONTables(node.From, true)
+	case *sqlparser.Update:
+		p.replaceJSONTables(node.TableExprs, true)
+	case *sqlparser.Delete:
+		p.replaceJSONTables(node.TableExprs, true)
 	}
 }
 
@@ -186,7 +204,6 @@ func (p *TreePreparer) prepareNode(node any) {
 		p.refuseIf(node.Into != nil, "INTO in this position")
 		// The comments hold go-mysql-server's join hints, which could force an algorithm that coster rules out.
 		node.Comments = nil
-		p.refuseIf(p.block.windowCount > 0 && len(node.GroupBy) > 0, windowWithGrouping)
 		p.applyLock(node.From, node.Lock)
 		p.refuseSameNames(node.From)
 		resolveHavingAliases(node)
@@ -211,9 +228,7 @@ func (p *TreePreparer) prepareNode(node any) {
 		restoreInteger(&node.Offset)
 		restoreInteger(&node.Rowcount)
 	case *sqlparser.FrameBound:
-		restoreInteger(&node.Expr)
-		_, isCount := node.Expr.(*sqlparser.SQLVal)
-		p.refuseIf(node.Expr != nil && !isCount, "a window frame whose offset is not an integer")
+		p.prepareFrameBound(node)
 	case *sqlparser.FuncExpr:
 		if p.isVolatileCall(node) {
 			p.volatileCallCount++
@@ -263,8 +278,6 @@ func (p *TreePreparer) prepareNode(node any) {
 		}
 	case *sqlparser.JoinTableExpr:
 		p.refuseIf(node.Join == sqlparser.FullOuterJoinStr || node.Join == sqlparser.NaturalFullJoinStr, "FULL OUTER JOIN")
-	case *sqlparser.JSONTableExpr:
-		p.refuseIf(true, "JSON_TABLE")
 	case *sqlparser.MatchExpr:
 		p.refuseIf(true, "MATCH ... AGAINST")
 	case *sqlparser.TableFuncExpr:

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -61,7 +60,7 @@ type windowRow struct {
 // buildWindow returns the rows in the order of the last window, as MySQL does.
 func buildWindow(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Window, outer sql.Row) (sql.RowIter, error) {
 	var rows []*windowRow
-	result := &windowIterator{}
+	result := &reservedRowsIterator{}
 	err := VisitNode(ctx, builder, node.Child, outer, func(row sql.Row) error {
 		rows = append(rows, &windowRow{input: row, output: make(sql.Row, len(node.SelectExprs))})
 		return result.memory.grow(ctx, windowRowSize+EstimateRowSize(row)+valueOverhead*len(node.SelectExprs))
@@ -83,23 +82,16 @@ func buildWindow(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Windo
 	return result, err
 }
 
-// windowIterator holds the memory of its rows until Close.
-type windowIterator struct {
-	sql.RowIter
-	memory reservation
-}
-
-func (w *windowIterator) Close(ctx *sql.Context) error {
-	w.memory.release(ctx)
-	return nil
-}
-
 // computeWindow sorts rows and stores the function's results in one column of their output, which it charges to outputMemory.
 func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column int, outputMemory *reservation) (err error) {
 	if a.window == nil {
 		return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; %s needs an OVER clause", a.Name)
 	}
 	partitionEncoder, orderEncoder := newKeyEncoder(ctx, a.window.PartitionBy), newSortKeyEncoder(ctx, a.window.OrderBy)
+	frame, err := bindFrame(ctx, a.window)
+	if err != nil {
+		return err
+	}
 	var inputMemory reservation
 	defer inputMemory.release(ctx)
 	for _, row := range rows {
@@ -125,7 +117,7 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 	state := GetState(ctx)
 	for len(rows) > 0 && !state.HasFailed() {
 		size := sort.Search(len(rows), func(i int) bool { return !bytes.HasPrefix(rows[i].key, rows[0].key[:rows[0].partitionSize]) })
-		current := partition{ctx: ctx, State: state, Aggregate: a, rows: rows[:size]}
+		current := partition{ctx: ctx, State: state, Aggregate: a, frame: frame, rows: rows[:size]}
 		current.findPeers()
 		for i := 0; i < size && !state.HasFailed(); i++ {
 			rows[i].output[column] = current.compute(i)
@@ -140,8 +132,9 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 type partition struct {
 	*State
 	*Aggregate
-	ctx  *sql.Context
-	rows []*windowRow
+	ctx   *sql.Context
+	frame frame
+	rows  []*windowRow
 	// peerGroupCount counts the groups of peers so far.
 	peerGroupCount uint64
 	// accumulator holds the rows from frameStart up to frameEnd.
@@ -236,74 +229,4 @@ func (p *partition) accumulate(start, end int) sqlvalue.Datum {
 		}
 	}
 	return p.accumulator.GetResult(&p.Context)
-}
-
-// findFrame returns the half-open range of the rows in the frame of the row at index.
-func (p *partition) findFrame(index int) (start, end int) {
-	frame := p.window.Frame
-	if frame == nil {
-		return 0, p.rows[index].peerEnd
-	}
-	if end = len(p.rows); !frame.UnboundedFollowing() {
-		end = p.findBoundary(index, frame.EndNPreceding(), frame.EndNFollowing(), true)
-	}
-	if !frame.UnboundedPreceding() {
-		start = p.findBoundary(index, frame.StartNPreceding(), frame.StartNFollowing(), false)
-	}
-	return start, end
-}
-
-// findBoundary returns the first row of a frame, or the one after its last. Without an offset, the boundary is the current row.
-func (p *partition) findBoundary(index int, preceding, following sql.Expression, isEnd bool) int {
-	var offset int
-	for sign, distance := range map[int]sql.Expression{-1: preceding, 1: following} {
-		if distance != nil {
-			count, err := EvaluateCount(p.ctx, distance)
-			p.FailWith(err)
-			offset = sign * int(min(count, 1<<60))
-		}
-	}
-	if !strings.HasPrefix(p.window.Frame.String(), "RANGE") {
-		if isEnd {
-			offset++
-		}
-		return min(max(index+offset, 0), len(p.rows))
-	}
-	row := p.rows[index]
-	var current sqlvalue.Value
-	if preceding != nil || following != nil {
-		current = p.getOrderValue(row)
-	}
-	switch {
-	case !current.IsNull():
-	case isEnd:
-		return row.peerEnd
-	default:
-		return row.peerStart
-	}
-	direction := 1
-	if p.window.OrderBy[0].Order == sql.Descending {
-		direction = -1
-	}
-	shift, limit := sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: int64(offset * direction)}, sqlvalue.Datum(nil)
-	if current.Type.Class() == sqlvalue.ClassDouble {
-		limit = p.ToDouble(current) + p.ToDouble(shift)
-	} else {
-		limit = p.ToDecimal(current).Add(p.ToDecimal(shift))
-	}
-	return sort.Search(len(p.rows), func(i int) bool {
-		order := -p.Compare(current.Type, limit, p.getOrderValue(p.rows[i]).Datum) * direction
-		return order > 0 || order == 0 && !isEnd
-	})
-}
-
-// getOrderValue returns what a RANGE frame measures its offsets in.
-func (p *partition) getOrderValue(row *windowRow) sqlvalue.Value {
-	if len(p.window.OrderBy) != 1 || !GetType(p.window.OrderBy[0].Expr.Type(p.ctx)).IsNumber() {
-		p.Refuse("a RANGE frame with an offset, unless the window is ordered by one number")
-		return sqlvalue.Value{}
-	}
-	datum, err := p.window.OrderBy[0].Expr.Eval(p.ctx, row.input)
-	p.FailWith(err)
-	return NewValue(datum, p.window.OrderBy[0].Expr.Type(p.ctx))
 }

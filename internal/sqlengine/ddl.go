@@ -247,16 +247,3 @@ func (s *Session) executeText(ctx *sql.Context, f *frame, text string) (Result, 
 	}
 	return s.executeCommand(ctx, &frame{plans: &statement.plans, writer: f.writer}, statement.command)
 }
-
-// parseType lets the ddl package parse a data type, such as that of a stored program's variable.
-func (s *Session) parseType(text string, collation catalog.Collation) (catalog.Type, error) {
-	empty, err := catalog.New().Apply(&catalog.Change{PutDatabases: []*catalog.Database{{Name: "d", Collation: collation}}})
-	if err != nil {
-		return catalog.Type{}, err
-	}
-	result, err := ddl.Plan(empty, ddl.Session{}, "CREATE TABLE d.t (c "+text+")")
-	if err != nil {
-		return catalog.Type{}, err
-	}
-	return result.Change.PutTables[0].Columns[0].Type, nil
-}

@@ -65,7 +65,7 @@ func (b definitionBinder) checkFunctionalPart(table *catalog.Table, text string)
 	if err != nil {
 		return err
 	}
-	t, err := b.session.parseType(mysqlcompat.GetColumnDefinition(compiled.Type(b.ctx)), table.Collation)
+	t, err := mysqlcompat.ParseType(mysqlcompat.GetColumnDefinition(compiled.Type(b.ctx)), table.Collation)
 	switch {
 	case err != nil:
 		return err
@@ -84,7 +84,7 @@ type programEnvironment struct {
 }
 
 func (e programEnvironment) CheckType(text string) error {
-	_, err := e.session.parseType(text, catalog.CollationDefault)
+	_, err := mysqlcompat.ParseType(text, catalog.CollationDefault)
 	return err
 }
 

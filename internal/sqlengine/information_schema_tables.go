@@ -177,7 +177,7 @@ func (s *Session) defineColumns(schema sql.Schema, origins []access.Origin) (col
 			if column.Type, column.Comment = source.Type, source.Comment; source.Nullable == result.Nullable && source.Generated == nil {
 				column.Nullable, column.Default = source.Nullable, source.Default
 			}
-		} else if column.Type, err = s.parseType(mysqlcompat.GetColumnDefinition(result.Type), s.values.Collation); err != nil {
+		} else if column.Type, err = mysqlcompat.ParseType(mysqlcompat.GetColumnDefinition(result.Type), s.values.Collation); err != nil {
 			return nil, err
 		}
 		columns = append(columns, column)

@@ -27,8 +27,8 @@ type resultColumns struct {
 	fields  []*querypb.Field
 	origins []access.Origin
 	// direct is the result of access.PlanDirectOutput.
-	direct                    []access.Origin
-	hasLimit, countsFoundRows bool
+	direct   []access.Origin
+	hasLimit bool
 }
 
 // newResultColumns takes the names of the columns from named and their types from schema.

@@ -246,14 +246,13 @@ func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound sql.Node, 
 func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
 	// The analyzer renames computed columns and removes projections, so names and origins come from the bound plan.
 	names, origins := bound.Schema(ctx), access.FindOrigins(ctx, bound)
-	limit, isLimited := bound.(*plan.Limit)
+	_, isLimited := bound.(*plan.Limit)
 	setOperation, isSetOperation := bound.(*plan.SetOp)
 	if built.root, err = s.engine.analyzer.Analyze(ctx, bound, flags); err != nil {
 		return err
 	}
 	built.columns = s.newResultColumns(ctx, names, built.root.Schema(ctx), origins)
 	built.columns.hasLimit = isLimited || isSetOperation && setOperation.Limit != nil
-	built.columns.countsFoundRows = isLimited && limit.CalcFoundRows
 	if built.query.Into == nil && !built.query.IsExpression {
 		built.columns.direct = access.PlanDirectOutput(ctx, built.root)
 	}

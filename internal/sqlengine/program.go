@@ -98,7 +98,7 @@ func (i *invocation) findRowVariable(row rowcodec.Row, name string, isReadOnly b
 func (s *Session) newVariable(p *program, name, typeText string) (_ *variable, err error) {
 	columnType, isParsed := p.types[typeText]
 	if !isParsed {
-		if columnType, err = s.parseType(typeText, p.collation); err != nil {
+		if columnType, err = mysqlcompat.ParseType(typeText, p.collation); err != nil {
 			return nil, err
 		}
 		p.types[typeText] = columnType

@@ -162,27 +162,33 @@ func (s *Session) sendRows(ctx *sql.Context, f *frame, query *syntax.Query) erro
 	}
 	var columns *resultColumns
 	var rowCount uint64
-	err := s.runPlan(ctx, f, query, func(planned *queryPlan) error {
+	var foundRowCount int64
+	err := s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
 		columns = &planned.columns
 		limit := s.settings.selectLimit
 		if columns.hasLimit || f.program != nil {
 			limit = math.MaxUint64
 		}
-		return s.visitPlan(ctx, planned, func(row sql.Row) error {
-			if rowCount == limit {
+		foundRowCount, err = mysqlcompat.VisitResult(ctx, planned.root, query.CountsAllRows, func(row sql.Row) error {
+			if rowCount == limit && query.CountsAllRows {
+				return nil
+			} else if rowCount == limit {
 				return errStopVisiting
 			}
 			rowCount++
 			s.statement.hasOutput = true
 			return s.writeRow(f.writer, columns, row, rowCount == 1)
 		})
+		if errors.Is(err, errStopVisiting) {
+			foundRowCount, err = int64(rowCount), nil
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	if s.lastQuery.RowCount.Store(-1); !columns.countsFoundRows {
-		s.lastQuery.FoundRows.Store(int64(rowCount))
-	}
+	s.lastQuery.RowCount.Store(-1)
+	s.lastQuery.FoundRows.Store(foundRowCount)
 	if rowCount == 0 {
 		return wrapWriterError(f.writer.WriteFields(columns.fields))
 	}

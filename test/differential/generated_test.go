@@ -53,9 +53,10 @@ type family struct {
 }
 
 var families = []family{
-	{"expression query", 42, ""}, {"prepared query", 4, ""}, {"prepared store", 2, "target"},
+	{"expression query", 38, ""}, {"prepared query", 4, ""}, {"prepared store", 2, "target"},
 	{"filter query", 10, ""}, {"join query", 7, ""}, {"aggregate query", 7, ""},
 	{"subquery query", 7, ""}, {"window query", 5, ""}, {"set query", 3, ""}, {"store statement", 8, "target"}, {"change statement", 5, "parts"},
+	{"analytic query", 4, ""},
 }
 
 // sessionSettings are used in turn.

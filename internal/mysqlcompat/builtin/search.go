@@ -66,6 +66,9 @@ func bindReplace(b *binder) *Function {
 	})
 }
 
+// stringHeaderSize is the memory of each part of a split text.
+const stringHeaderSize = 16
+
 func bindSubstringIndex(b *binder) *Function {
 	resultType := b.requireSearchable(b.newTextType(b.types[0].Length))
 	return newLazy(resultType, func(c *Call) datum {
@@ -86,6 +89,9 @@ func bindSubstringIndex(b *binder) *Function {
 				}
 			}
 			return text[end+len(delimiter):]
+		}
+		if !c.FitsMemory(stringHeaderSize * strings.Count(text, delimiter)) {
+			return nil
 		}
 		parts := strings.Split(text, delimiter)
 		if count > 0 {
@@ -130,6 +136,9 @@ func bindFindInSet(b *binder) *Function {
 		searched, list := c.ToString(c.get(0), collation), c.ToString(c.get(1), collation)
 		if searched != c.getBytes(0) || list != c.getBytes(1) {
 			return c.Refuse("FIND_IN_SET of text that is not ASCII in two character sets")
+		}
+		if !c.FitsMemory(stringHeaderSize * strings.Count(list, ",")) {
+			return nil
 		}
 		members := strings.Split(list, ",")
 		// The position in a SET column is that of the label.

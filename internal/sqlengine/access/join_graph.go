@@ -32,6 +32,8 @@ type joinInput struct {
 	// kind is inner, left outer, semi or anti. Only the latter three have conditions of their own.
 	kind       plan.JoinType
 	conditions []joinCondition
+	// assignsVariables is true for a derived table with @name := value, which is evaluated even if the join has no rows.
+	assignsVariables bool
 	// rowCount and scanCost describe reading the input by itself.
 	rowCount, scanCost float64
 }
@@ -148,6 +150,7 @@ func (g *joinGraph) addInput(ctx *sql.Context, node sql.Node, kind plan.JoinType
 		g.isOrderFixed = g.isOrderFixed || isDerived && derived.IsLateral || isJoin && kind == plan.JoinTypeInner
 		return !isDerived
 	})
+	input.assignsVariables = mysqlcompat.AssignsVariables(ctx, node)
 	g.inputs, g.columns = append(g.inputs, input), g.columns.Union(input.columns)
 }
 

@@ -96,6 +96,11 @@ type joinStart struct {
 
 // listStarts begins with the first input of the statement's text, which wins a tie.
 func (g *joinGraph) listStarts(ctx *sql.Context) (starts []joinStart) {
+	for _, input := range g.inputs {
+		if input.assignsVariables && input.kind == plan.JoinTypeInner && !g.isOrderFixed {
+			return []joinStart{{g, input}}
+		}
+	}
 	for i := 1; i < len(g.inputs) && !g.isOrderFixed; i++ {
 		if g.inputs[i].kind == plan.JoinTypeInner {
 			starts = append(starts, joinStart{g, g.inputs[i]})

@@ -16,6 +16,10 @@ const (
 	AllMarker = "!all"
 	// MemberMarker is the right operand of a LIKE that stands for MEMBER OF.
 	MemberMarker = "!member"
+	// RollupMarker is the last key of a GROUP BY that has WITH ROLLUP.
+	RollupMarker = "!rollup"
+	// AssignmentMarker stands for := as the middle operand of @name OR marker OR value, because OR has the next precedence.
+	AssignmentMarker = "!assign"
 )
 
 // TemporalMarkers maps the marker of each temporal literal to its type.
@@ -45,11 +49,23 @@ func formatMarkerStart(marker string, keyword sqllexer.Token) string {
 	return "`" + marker + "`(/*" + hex.EncodeToString([]byte(keyword.Text)) + "*/"
 }
 
+// insertedMarkerPattern matches the result of formatInserted.
+var insertedMarkerPattern = regexp.MustCompile(`/\*\$<([0-9a-f]*)\*/.*?/\*\$>\*/`)
+
+// formatInserted returns replacement in a form that RemoveMarkers turns into original.
+func formatInserted(replacement, original string) string {
+	return "/*$<" + hex.EncodeToString([]byte(original)) + "*/" + replacement + "/*$>*/"
+}
+
 // RemoveMarkers returns the original of a part of Query.Text.
 func RemoveMarkers(text string) string {
 	if !strings.Contains(text, "/*$") {
 		return text
 	}
+	text = insertedMarkerPattern.ReplaceAllStringFunc(text, func(marker string) string {
+		original, _ := hex.DecodeString(insertedMarkerPattern.FindStringSubmatch(marker)[1])
+		return string(original)
+	})
 	return markerPattern.ReplaceAllStringFunc(text, func(marker string) string {
 		match := markerPattern.FindStringSubmatch(marker)
 		keyword, _ := hex.DecodeString(match[1] + match[3])
@@ -91,4 +107,34 @@ func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token sqllex
 		text.replace(token, last, memberOperator+formatMarkerStart(MemberMarker, sqllexer.Token{Text: token.Text + " " + last.Text}))
 		m.openDepths = append(m.openDepths, m.depth)
 	}
+}
+
+// moveTypeAttributes moves the character set and collation of a column of JSON_TABLE, which start with first and which the parser
+// lacks, to the front of the column's path. It does nothing elsewhere.
+func (c *cursor) moveTypeAttributes(text *textEditor, first sqllexer.Token) {
+	ahead := *c
+	ahead.Accept("set")
+	if ahead.Advance(); ahead.Accept("collate") {
+		ahead.Advance()
+	}
+	attributes, keywords := c.text[first.Offset:max(ahead.Previous.EndOffset(), first.Offset)], "PATH "
+	if ahead.Accept("exists") {
+		keywords = "EXISTS PATH "
+	}
+	if ahead.Accept("path") && ahead.Token.Kind == sqllexer.String && ahead.Err() == nil {
+		*c = ahead
+		path := c.Advance()
+		text.replace(first, path, keywords+path.Text[:1]+"!"+hex.EncodeToString([]byte(attributes))+"!"+path.Text[1:])
+	}
+}
+
+// CutTypeAttributes undoes moveTypeAttributes.
+func CutTypeAttributes(text string) (attributes, path string) {
+	rest, hasMarker := strings.CutPrefix(text, "!")
+	encoded, path, hasEnd := strings.Cut(rest, "!")
+	decoded, err := hex.DecodeString(encoded)
+	if !hasMarker || !hasEnd || err != nil {
+		return "", text
+	}
+	return string(decoded), path
 }

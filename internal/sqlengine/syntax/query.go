@@ -46,6 +46,8 @@ type Query struct {
 	DiscardsRows bool
 	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
 	Writes, Locks bool
+	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.
+	CountsAllRows bool
 	// IgnoresErrors is set for DELETE IGNORE.
 	IgnoresErrors bool
 	// IsExpression is true if the rows go to a variable or condition instead of a client.
@@ -104,13 +106,23 @@ func (c *cursor) translateQuery(query *Query) {
 	}
 	var markers markerWriter
 	var hasXOR, hasConcatenation bool
+	var rows rowConstructorWriter
+	// MySQL neither sorts nor converts the rows of a VALUES statement, so that one stays refused.
+	startsWithRows, variableEnd := c.IsAt("insert", "replace", "values"), -1
 	for !c.IsAtEnd() {
 		if !c.Token.Is(",") && !c.Token.Is("(") && !c.Token.Is(")") {
 			query.TokenCount++
 		}
 		previous := c.Previous
 		first := c.Advance()
+		isAfterUserVariable := previous.EndOffset() == variableEnd
+		if first.Is("@") && !previous.Is("@") {
+			variableEnd = c.Token.EndOffset()
+		}
 		switch markers.visit(c, &text, previous, first); {
+		case rows.visit(c, &text, first, markers.depth, startsWithRows):
+		case first.Is(":=") && isAfterUserVariable:
+			text.replace(first, first, formatInserted(" OR `"+AssignmentMarker+"`() OR ", first.Text))
 		case first.Kind == sqllexer.String && c.mode.NoBackslashEscapes:
 			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
 		case first.Kind == sqllexer.String && (strings.Contains(first.Text, `\%`) || strings.Contains(first.Text, `\_`)):
@@ -151,6 +163,14 @@ func (c *cursor) translateQuery(query *Query) {
 		case first.Is("select") && c.Token.Kind == sqllexer.String:
 			// The parser panics on SELECT'' without a space.
 			text.replace(first, first, first.Text+" ")
+		case first.Is("sql_calc_found_rows"):
+			query.CountsAllRows = true
+		case first.Is("with") && c.Token.Is("rollup"):
+			text.replace(first, c.Advance(), formatInserted(", `"+RollupMarker+"`()", first.Text+" "+c.Previous.Text))
+		case first.Is("character"), first.Is("charset"), first.Is("collate"):
+			c.moveTypeAttributes(&text, first)
+		case first.Is("all") && previous.Is("("):
+			text.replace(first, first, formatInserted("", first.Text))
 		case first.Is("distinctrow"):
 			text.replace(first, first, "DISTINCT")
 		case first.Is("from"), first.Is("table"):

@@ -13,16 +13,16 @@ SELECT id, 'a' member of (j->'$.tags'), 2 MEMBER OF (j) FROM t
 SELECT CASE JSON_EXTRACT(j, '$.n') WHEN 'null' THEN NULL ELSE CAST(JSON_EXTRACT(j, '$.n') AS SIGNED INTEGER) END AS n FROM t
 refused: SELECT JSON_PRETTY(j) FROM t
 refused: SELECT JSON_SEARCH(j, 'one', 'a') FROM t
-refused: SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (a INT PATH '$')) q
+SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (a INT PATH '$')) q
 refused: SELECT HEX(AES_ENCRYPT('a', 'b'))
 refused: SELECT UNCOMPRESS(COMPRESS('a'))
 refused: SELECT ST_AsText(POINT(1, 2))
-refused: SELECT status, COUNT(*) FROM t GROUP BY status WITH ROLLUP
-refused: SELECT @a := 1
+SELECT status, COUNT(*) FROM t GROUP BY status WITH ROLLUP
+SELECT @a := 1
 refused: SELECT CAST(24 AS YEAR)
 refused: SELECT 'a' SOUNDS LIKE 'b'
-refused: SELECT status, RANK() OVER (ORDER BY SUM(amount)) FROM t GROUP BY status
-refused: SELECT status, ROW_NUMBER() OVER (ORDER BY status) FROM t GROUP BY status
+SELECT status, RANK() OVER (ORDER BY SUM(amount)) FROM t GROUP BY status
+SELECT status, ROW_NUMBER() OVER (ORDER BY status) FROM t GROUP BY status
 refused: SELECT COUNT(*), ROW_NUMBER() OVER () FROM t
 SELECT LOWER(status), RANK() OVER (ORDER BY n) FROM (SELECT status, COUNT(*) AS n FROM t GROUP BY status) q
 SELECT missing_function(1)
@@ -57,7 +57,7 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3) SEL
 SET cte_max_recursion_depth = 5000
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2000) SELECT COUNT(*) FROM r
 refused: VALUES ROW(1, 'a'), ROW(2.5, 'bc')
-refused: SELECT * FROM (VALUES ROW(1, 'a'), ROW(2.5, 'bc')) q
+SELECT * FROM (VALUES ROW(1, 'a'), ROW(2.5, 'bc')) q
 TABLE t ORDER BY id LIMIT 1
 SELECT * FROM t a NATURAL JOIN t b
 -- User variables

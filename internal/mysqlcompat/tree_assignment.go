@@ -1,0 +1,158 @@
+package mysqlcompat
+
+import (
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/sqlengine/syntax"
+)
+
+// MySQL leaves the order of assignments to user variables undefined. In practice it evaluates a plain select list, or the values
+// of a single-table UPDATE, once for each row and from left to right. Only these forms are accepted.
+
+const unorderedAssignment = "an assignment to a user variable, or a read of that variable, outside a select list or SET clause that is evaluated once for each row"
+
+func getUserVariableName(e sqlparser.Expr) (name string, isVariable bool) {
+	column, isColumn := e.(*sqlparser.ColName)
+	if !isColumn {
+		return "", false
+	}
+	name, isVariable = strings.CutPrefix(column.Name.Lowered(), "@")
+	return strings.Trim(name, "`'\""), isVariable && column.Qualifier.IsEmpty() && !strings.HasPrefix(name, "@")
+}
+
+func isAssignmentMarker(e sqlparser.Expr) bool {
+	call, isCall := e.(*sqlparser.FuncExpr)
+	return isCall && call.Name.String() == syntax.AssignmentMarker
+}
+
+// assignmentPreparer replaces the assignments of one statement, and the reads of their variables.
+type assignmentPreparer struct {
+	*TreePreparer
+	assignedNames map[string]bool
+}
+
+// prepareAssignments requires a tree whose expressions are not yet replaced.
+func (p *TreePreparer) prepareAssignments(tree sqlparser.SQLNode) {
+	a := assignmentPreparer{p, map[string]bool{}}
+	visitAllExpressions(tree, func(e sqlparser.Expr) {
+		if or, isOr := e.(*sqlparser.OrExpr); isOr && isAssignmentMarker(or.Right) {
+			operands := listAlternatives(or.Left)
+			name, _ := getUserVariableName(operands[len(operands)-1])
+			a.assignedNames[name] = true
+		}
+	})
+	if len(a.assignedNames) == 0 {
+		return
+	}
+	switch tree := tree.(type) {
+	case *sqlparser.Insert:
+		if query, isQuery := tree.Rows.(*sqlparser.Select); isQuery {
+			a.prepareBlock(query, false)
+		}
+	case *sqlparser.Update:
+		if _, isTable := tree.TableExprs[0].(*sqlparser.AliasedTableExpr); isTable && len(tree.TableExprs) == 1 {
+			replaceExpressions(reflect.ValueOf(tree.Exprs), a.replace)
+		}
+	case *sqlparser.Select:
+		a.prepareBlock(tree, true)
+	}
+	visitAllExpressions(tree, func(e sqlparser.Expr) {
+		p.refuseIf(isAssignmentMarker(e) || a.isAssignedVariable(e), unorderedAssignment)
+	})
+}
+
+// visitAllExpressions includes subqueries and derived tables.
+func visitAllExpressions(tree sqlparser.SQLNode, visit func(e sqlparser.Expr)) {
+	walkExpressions(reflect.ValueOf(tree), true, func(e sqlparser.Expr) (sqlparser.Expr, bool) {
+		visit(e)
+		return nil, false
+	})
+}
+
+func (a assignmentPreparer) isAssignedVariable(e sqlparser.Expr) bool {
+	name, isVariable := getUserVariableName(e)
+	return isVariable && a.assignedNames[name]
+}
+
+// prepareBlock replaces what it accepts in the select lists of query and of its derived tables.
+func (a assignmentPreparer) prepareBlock(query *sqlparser.Select, isOutermost bool) {
+	tableCount := 0
+	visitTableExpressions(query.From, func(table *sqlparser.AliasedTableExpr) {
+		derived, _ := table.Expr.(*sqlparser.Subquery)
+		if tableCount++; derived == nil || table.Lateral {
+			return
+		}
+		if inner, isBlock := derived.Select.(*sqlparser.Select); isBlock {
+			if a.prepareBlock(inner, false); len(inner.From) == 0 {
+				tableCount--
+			}
+		}
+	})
+	// The select list of a join may be evaluated before or after the sort, depending on MySQL's plan.
+	if len(query.GroupBy) > 0 || query.Having != nil || query.QueryOpts.Distinct || query.QueryOpts.SQLCalcFoundRows || tableCount > 1 && len(query.OrderBy) > 0 ||
+		!isOutermost && query.Limit != nil && query.Limit.Offset != nil || containsExpression(isWindowCall, query.SelectExprs, query.OrderBy) {
+		return
+	}
+	for i, selected := range query.SelectExprs {
+		item, isExpression := selected.(*sqlparser.AliasedExpr)
+		if !isExpression || !containsExpression(a.isAssignedVariable, item.Expr) {
+			continue
+		}
+		a.refuseIf(slices.ContainsFunc(query.OrderBy, func(key *sqlparser.Order) bool { return refersToItem(key.Expr, query.SelectExprs, i) }), unorderedAssignment)
+		if column, isColumn := item.Expr.(*sqlparser.ColName); isColumn && item.As.IsEmpty() {
+			item.As = column.Name
+		}
+		replaceExpressions(reflect.ValueOf(item), a.replace)
+	}
+}
+
+// refersToItem reports whether a sort key may be the position of items[index], or has its alias.
+func refersToItem(key sqlparser.Expr, items sqlparser.SelectExprs, index int) bool {
+	if literal, isLiteral := key.(*sqlparser.SQLVal); isLiteral {
+		isWildcard := func(item sqlparser.SelectExpr) bool { _, ok := item.(*sqlparser.StarExpr); return ok }
+		return string(literal.Val) == strconv.Itoa(index+1) || slices.ContainsFunc(items[:index], isWildcard)
+	}
+	return containsExpression(func(e sqlparser.Expr) bool {
+		return isItemName([]*sqlparser.AliasedExpr{items[index].(*sqlparser.AliasedExpr)}, e)
+	}, key)
+}
+
+func listAlternatives(e sqlparser.Expr) []sqlparser.Expr {
+	if or, isOr := e.(*sqlparser.OrExpr); isOr {
+		return append(listAlternatives(or.Left), or.Right)
+	}
+	return []sqlparser.Expr{e}
+}
+
+// replace receives @name := value in the form @name OR marker OR value. It leaves what it does not accept.
+func (a assignmentPreparer) replace(e sqlparser.Expr) (_ sqlparser.Expr, isDone bool) {
+	if isAggregateCall(e) {
+		return e, true
+	}
+	operands := listAlternatives(e)
+	name, isVariable := getUserVariableName(operands[0])
+	switch {
+	case len(operands) == 1 && a.isAssignedVariable(e):
+		return sqlparser.InjectedExpr{Expression: &injection{label: "@" + name,
+			build: func(ctx *sql.Context, _ []sql.Expression) (sql.Expression, error) { return newVariableRead(ctx, name) }}}, true
+	case !slices.ContainsFunc(operands, isAssignmentMarker):
+		return nil, false
+	case !isVariable || !isAssignmentMarker(operands[1]):
+		return e, true
+	}
+	children := sqlparser.Exprs{operands[2]}
+	for _, alternative := range operands[3:] {
+		children[0] = &sqlparser.OrExpr{Left: children[0], Right: alternative}
+	}
+	replaceExpressions(reflect.ValueOf(children), a.replace)
+	return sqlparser.InjectedExpr{Children: children, Expression: &injection{"@" + name + " :=", children,
+		func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			return newVariableAssignment(ctx, name, operands[0])
+		}}}, true
+}

@@ -1,0 +1,140 @@
+package mysqlcompat
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// variableAccess is @name := operand, or, without an operand, a read of a variable that the statement assigns. As in MySQL, a
+// read has the type that the variable had when the statement started.
+type variableAccess struct {
+	operandList
+	name      string
+	valueType *sqlvalue.Type
+}
+
+func newVariableRead(ctx *sql.Context, name string) (sql.Expression, error) {
+	t, _, err := ctx.GetUserVariable(ctx, name)
+	read := &variableAccess{name: name, valueType: GetType(t)}
+	if read.valueType.Kind == sqlvalue.KindNull {
+		read.valueType = sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
+	}
+	return read, err
+}
+
+func newVariableAssignment(ctx *sql.Context, name string, operand sql.Expression) (sql.Expression, error) {
+	assignment := &variableAccess{operandList: operandList{[]sql.Expression{operand}}, name: name, valueType: sqlvalue.TypeNull}
+	if hasPlaceholder(assignment.operands) {
+		return assignment, nil
+	}
+	if isRow(ctx, operand) {
+		return nil, errOperandColumns
+	}
+	switch t := GetType(operand.Type(ctx)); {
+	case t.Kind == sqlvalue.KindNull:
+	case t.Class() == sqlvalue.ClassInteger && t.Unsigned:
+		assignment.valueType = sqlvalue.TypeUnsigned
+	case t.Class() == sqlvalue.ClassInteger:
+		assignment.valueType = sqlvalue.TypeSigned
+	case t.Class() == sqlvalue.ClassDecimal:
+		assignment.valueType = t.With(func(t *sqlvalue.Type) { t.IsColumn, t.ZeroFill = false, false })
+	case t.Class() == sqlvalue.ClassDouble:
+		assignment.valueType = sqlvalue.TypeDouble
+	default:
+		collation := cmp.Or(GetUserVariableCollation(operand.Type(ctx)), GetState(ctx).Collation)
+		assignment.valueType = GetTextType(collation, sqlvalue.CoercibilityImplicit)
+	}
+	return assignment, nil
+}
+
+func (v *variableAccess) Type(*sql.Context) sql.Type { return exactType{v.valueType} }
+func (*variableAccess) IsNonDeterministic() bool     { return true }
+func (v *variableAccess) String() string             { return v.formatCall("variable @" + v.name) }
+
+func (v *variableAccess) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	if len(children) == 0 {
+		return v, nil
+	}
+	return newVariableAssignment(ctx, v.name, children[0])
+}
+
+func (v *variableAccess) Eval(ctx *sql.Context, row sql.Row) (datum any, err error) {
+	var t sql.Type
+	if len(v.operands) == 0 {
+		t, datum, err = ctx.GetUserVariable(ctx, v.name)
+	} else if datum, err = v.operands[0].Eval(ctx, row); err == nil {
+		t = v.operands[0].Type(ctx)
+		err = ctx.SetUserVariable(ctx, v.name, datum, t)
+	}
+	if datum == nil || err != nil {
+		return nil, err
+	}
+	state, value := GetState(ctx), NewValue(datum, t)
+	switch class := v.valueType.Class(); {
+	case class == sqlvalue.ClassString:
+		datum = state.ToString(value, v.valueType.Collation)
+	case class == sqlvalue.ClassDouble && value.Type.IsNumber():
+		datum = state.ToDouble(value)
+	case class == sqlvalue.ClassDecimal && value.Type.Class() == sqlvalue.ClassInteger:
+		datum = state.ToDecimal(value)
+	case class != value.Type.Class():
+		return v.convertNumber(state, value)
+	case class == sqlvalue.ClassInteger:
+		datum = state.Coerce(value, v.valueType)
+	}
+	return datum, state.Err()
+}
+
+// convertNumber reads, as an integer, a variable that has received another kind of value during the statement.
+func (v *variableAccess) convertNumber(state *State, value sqlvalue.Value) (any, error) {
+	if v.valueType.Class() == sqlvalue.ClassInteger && value.Type.Class() == sqlvalue.ClassDecimal {
+		if integer, fits := sqlvalue.RoundToInteger(state.ToDecimal(value), v.valueType.Unsigned); fits {
+			return integer.Datum(), nil
+		}
+	}
+	return nil, sqlerror.NewUnsupported("changing the type of the value of @%s within a statement that reads it", v.name)
+}
+
+func hasVariableAccess(ctx *sql.Context, expressions []sql.Expression) bool {
+	return slices.ContainsFunc(expressions, func(e sql.Expression) bool {
+		return transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool { _, isAccess := e.(*variableAccess); return isAccess })
+	})
+}
+
+// AssignsVariables reports whether root is a block, or a derived table, whose select list uses @name := value.
+func AssignsVariables(ctx *sql.Context, root sql.Node) bool {
+	return transform.InspectUp(ctx, root, func(ctx *sql.Context, node sql.Node) bool {
+		if derived, isDerived := node.(*plan.SubqueryAlias); isDerived {
+			return AssignsVariables(ctx, derived.Child)
+		}
+		project, isProject := node.(*plan.Project)
+		return isProject && hasVariableAccess(ctx, project.Projections)
+	})
+}
+
+// removeRepeatedAssignments drops the aliases with assignments from the projection that the binder puts below a select list, so
+// that only the select list evaluates them, from left to right.
+func removeRepeatedAssignments(ctx *sql.Context, output *plan.Project) (sql.Node, error) {
+	aliases, isProject := output.Child.(*plan.Project)
+	if !isProject {
+		return output, nil
+	}
+	remaining := slices.DeleteFunc(slices.Clone(aliases.Projections), func(e sql.Expression) bool { return hasVariableAccess(ctx, []sql.Expression{e}) })
+	return output.WithChildren(ctx, plan.NewProject(ctx, remaining, aliases.Child))
+}
+
+// skipBeforeAssignments moves OFFSET below a select list with assignments, which MySQL evaluates only for the rows that it sends.
+func skipBeforeAssignments(ctx *sql.Context, offset *plan.Offset) (sql.Node, error) {
+	if output, isProject := offset.Child.(*plan.Project); isProject && hasVariableAccess(ctx, output.Projections) {
+		return output.WithChildren(ctx, plan.NewOffset(offset.Offset, output.Child))
+	}
+	return offset, nil
+}

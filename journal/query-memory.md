@@ -1,0 +1,57 @@
+# The memory of running statements
+
+## Problem
+
+No query may exhaust a node's memory, and all statements share a quarter of it. Reading go-mysql-server's executors showed buffers
+that were charged late or never:
+
+| Buffer | Fault |
+|---|---|
+| `IN`, `ANY`, `ALL` | All rows were read, and then charged. |
+| Scalar subquery | All rows were read before error 1242. |
+| Hash table, cached derived table | Charged while read, but released when the input closed, although the rows stayed. |
+| Window function | Arguments, keys and results were not charged, and nothing was released. |
+| Values | A select list or a call could hold any number of 64 MiB strings. `[0,0,...]` becomes 88 bytes for each 2 of text. |
+| Statement text | A 64 MiB `IN` list became a plan of about 12 GB. |
+
+## Options for values
+
+1. Ask the garbage collector: charge a large value and release it in a cleanup. Not built: a refusal would depend on when the
+   collector ran, and forcing a collection of a heap that holds the block cache is slow.
+2. Charge where a value is produced. Nothing knows when it dies, so a scan would accumulate the charges of all its rows.
+3. Charge where a value is held: a call holds its operands, and a projection holds its last row. A function checks a large result
+   before it allocates it. A statement keeps its peak grant until it ends, so such a check also excludes concurrent statements.
+
+We use the third. An operand counts four times, because `CONVERT`, `JSON_QUOTE` and `DATE_FORMAT` reached 320 to 374 MB of resident
+memory on a node with 256 MiB while it counted once. `FIND_IN_SET` and `SUBSTRING_INDEX` reached 494 MB by splitting 25 million commas.
+
+Live heap for each token other than commas and parentheses, measured with a collection at every 10% of growth:
+
+| Statement | Tree | Tree and plans |
+|---|---|---|
+| `IN` list of 200,000 integers | 58 B | 362 B |
+| `INSERT` of 60,000 rows | 69 B | 387 B |
+| `IN` list of 20,000 pairs | 75 B | 444 B |
+| `CONCAT` of 20,000 sums | 96 B | 427 B |
+
+So parsing charges 100 bytes and planning 400. Counting all tokens instead overcharged the `INSERT` 2.3 times.
+
+## Spilling
+
+`storage.Sorter` already merges compressed, checksummed runs, so all spilling is a sort by key and arrival number.
+
+- A sort moves to it whole.
+- `GROUP BY` keeps the groups that it has and sorts only the rows of new groups. Partitioning by hash would avoid the comparisons, but
+  needs recursion for skew and a second file format.
+- `DISTINCT` must keep the order of an `ORDER BY` below it, so it sorts twice: by key, and then by position.
+
+An operator spills at an eighth of the pool. Waiting until the pool is empty would let one sort fail every hash join beside it.
+
+On a node with `--memory 256MiB`, on a shared machine: sorting 3 million rows took 6.6 s, 2 million groups 4.8 s, `DISTINCT` of 2 million
+rows 6.6 s. The last two stayed under 170 MB of resident memory. 60 sessions that each ran three statements beyond the budget peaked at
+289 MB, with the heap's soft limit then equal to the budget.
+
+## Not covered
+
+Windows, hash joins, `IN` subqueries, `INTERSECT` and `EXCEPT` fail with error 3170 instead of spilling. The first 256 KiB of each
+statement, and the plans of idle prepared statements, are not charged.
