@@ -68,7 +68,8 @@ realistic schema showed that at once; the test had no INSERT.
 | Wrong error | An idempotent admin call was not repeated when its entry was replaced, was undecided, or its node stopped | `TestEveryErrorOfALeaderChangeAllowsARetry` |
 | Hang (read) | `GetStatus` waited forever for an answer that its sender had dropped, if the CLI was suspended for two seconds | The sender waits until the call returns |
 
-The serializability test missed the first because SERIALIZABLE turns every read into a locking read.
+On three real nodes, six clients that each locked one parent, counted its children and inserted that count got 431 distinct
+counts in 600 transactions before the fix, and 600 after. The serializability test missed this because SERIALIZABLE turns every read into a locking read.
 
 Read without a finding: the order of tickets across epochs, the overlay against newer and older views, counters across
 epochs, the mapping of outcomes to 1213, 1290 and 1180, the determinism of apply, deadlock detection with upgrades and

@@ -169,7 +169,7 @@ func TestRefusalWaitsForThePendingStateThatCausedIt(t *testing.T) {
 	node.Log.SetPaused(true)
 	submit(t, epoch, claim)
 	result := make(chan error)
-	go func() { result <- epoch.Commit(t.Context(), claim) }()
+	go func(deposed *commit.Epoch) { result <- deposed.Commit(t.Context(), claim) }(epoch)
 	epoch = node.ChangeLeader(t)
 	require.ErrorIs(t, <-result, commit.ErrNotLeader)
 

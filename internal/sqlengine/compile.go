@@ -86,8 +86,8 @@ func (h writeHost) GetRules(ctx *sql.Context, table *catalog.Table) (*dml.Rules,
 	return rules, err
 }
 
-func (h writeHost) FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error {
-	return h.session.fireTrigger(ctx, trigger, table, before, after)
+func (h writeHost) FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row, isAssigned []bool) error {
+	return h.session.fireTrigger(ctx, trigger, table, before, after, isAssigned)
 }
 
 func (h writeHost) ClearWarnings() { h.session.clearWarnings() }

@@ -36,6 +36,8 @@ type variable struct {
 	valueType  sql.Type
 	cell       *rowcodec.Value
 	isReadOnly bool
+	// isAssigned, if not nil, is set by an assignment.
+	isAssigned *bool
 }
 
 func (v *variable) assign(ctx *sql.Context, value sql.TypedValue) error {
@@ -45,7 +47,9 @@ func (v *variable) assign(ctx *sql.Context, value sql.TypedValue) error {
 	destination := mysqlcompat.Destination{Column: v.column, RowNumber: 1, Strict: mysqlcompat.GetState(ctx).Mode.Strict}
 	cell, err := mysqlcompat.Store(ctx, destination, value.Value, value.Typ)
 	if err == nil {
-		*v.cell = cell
+		if *v.cell = cell; v.isAssigned != nil {
+			*v.isAssigned = true
+		}
 	}
 	return err
 }
@@ -63,7 +67,9 @@ type invocation struct {
 	// table, before and after are set in a trigger.
 	table         *catalog.Table
 	before, after rowcodec.Row
-	result        *variable
+	// isAssigned marks the cells of after that a BEFORE trigger has set.
+	isAssigned []bool
+	result     *variable
 	// handled is the condition whose handler is running.
 	handled *handledCondition
 }
@@ -92,7 +98,11 @@ func (i *invocation) findRowVariable(row rowcodec.Row, name string, isReadOnly b
 		return nil
 	}
 	column := &i.table.Columns[position]
-	return &variable{column: column, valueType: mysqlcompat.ConvertType(&column.Type), cell: &row[position], isReadOnly: isReadOnly}
+	found := &variable{column: column, valueType: mysqlcompat.ConvertType(&column.Type), cell: &row[position], isReadOnly: isReadOnly}
+	if !isReadOnly {
+		found.isAssigned = &i.isAssigned[position]
+	}
+	return found
 }
 
 func (s *Session) newVariable(p *program, name, typeText string) (_ *variable, err error) {
@@ -196,12 +206,12 @@ func (s *Session) setSQLMode(sqlMode string) {
 	}
 }
 
-func (s *Session) fireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error {
+func (s *Session) fireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row, isAssigned []bool) error {
 	p, err := s.getProgram(s.statement.catalog, trigger)
 	if err != nil {
 		return err
 	}
-	return s.runProgram(ctx, &invocation{program: p, table: table, before: before, after: after}, nil)
+	return s.runProgram(ctx, &invocation{program: p, table: table, before: before, after: after, isAssigned: isAssigned}, nil)
 }
 
 // bindStoredFunction returns the expression that calls a stored function.

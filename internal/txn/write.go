@@ -128,9 +128,6 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	if int64(t.changes.size+size) > MaxSize {
 		return ErrTooLarge
 	}
-	if err := w.advanceAutoIncrement(); err != nil {
-		return err
-	}
 	for len(newEntries) > 0 {
 		var completion *lock
 		err := w.checkUniqueness(ctx)
@@ -150,6 +147,10 @@ func (w *rowWrite) execute(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	// As in InnoDB, a duplicate does not raise the counter.
+	if err := w.advanceAutoIncrement(); err != nil {
+		return err
 	}
 
 	change := command.RowChange{TableID: table.ID, Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}

@@ -29,10 +29,7 @@ type sequence struct {
 
 // getNextValue returns the first value above last of the series offset + N * increment.
 func (s *Settings) getNextValue(last uint64) uint64 {
-	offset := s.AutoIncrementOffset
-	if offset > s.AutoIncrementIncrement {
-		offset = 1
-	}
+	offset := (s.AutoIncrementOffset-1)%s.AutoIncrementIncrement + 1
 	if last < offset {
 		return offset
 	}
@@ -41,13 +38,28 @@ func (s *Settings) getNextValue(last uint64) uint64 {
 
 func addSaturated(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
-// fill gives row a value if it asks for one, and returns that value or 0.
-func (s *sequence) fill(ctx *sql.Context, w *Writer, row rowcodec.Row) (generated uint64, err error) {
-	columnType := &s.table.Columns[s.position].Type
-	if cell := row[s.position]; cell != nil && (mysqlcompat.GetState(ctx).Mode.NoAutoValueOnZero || !isZero(cell)) {
-		s.last = max(s.last, commit.GetAutoIncrementValue(columnType, cell))
-		return 0, nil
+// prepareRow reports whether row asks for a value. It replaces NULL in the column with zero.
+func (s *sequence) prepareRow(ctx *sql.Context, row rowcodec.Row) (needsValue bool) {
+	switch {
+	case s.position < 0:
+		return false
+	case row[s.position] == nil:
+		row[s.position] = rowcodec.AppendZero(nil, &s.table.Columns[s.position].Type)
+		return true
 	}
+	return isZero(row[s.position]) && !mysqlcompat.GetState(ctx).Mode.NoAutoValueOnZero
+}
+
+// recordExplicitValue makes later values follow that of a stored row.
+func (s *sequence) recordExplicitValue(row rowcodec.Row) {
+	if s.position >= 0 {
+		s.last = max(s.last, commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, row[s.position]))
+	}
+}
+
+// generateValue gives row the next value, and returns it.
+func (s *sequence) generateValue(ctx *sql.Context, w *Writer, row rowcodec.Row) (generated uint64, err error) {
+	columnType := &s.table.Columns[s.position].Type
 	if generated = w.getNextValue(s.last); generated > s.limit {
 		s.limit, err = w.Transaction.UpdateAutoIncrement(ctx, s.table, func(last uint64) (uint64, error) {
 			generated = w.getNextValue(max(last, s.last))

@@ -59,7 +59,7 @@ func (i *Insert) IgnoresErrors() bool { return i.Ignores }
 
 // Execute implements Statement.
 func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error) {
-	writer.ignoresErrors = i.Ignores
+	writer.ignoresErrors, writer.defaultsAssignedNull = i.Ignores, i.Source.GetRowCount() == 0
 	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
 	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), nextCount: uint64(max(i.Source.GetRowCount(), 1))}
 	run.isLenient = i.Ignores || !writer.isStrict(ctx) && i.Source.GetRowCount() != 1
@@ -128,16 +128,24 @@ func (r *insertion) insertRow(ctx *sql.Context, inputs []Input) error {
 	if err != nil {
 		return err
 	}
-	var generated uint64
-	if r.sequence.position >= 0 {
-		if generated, err = r.sequence.fill(ctx, r.writer, row); err != nil {
-			return err
-		}
-	}
+	// A row that fails its checks takes no AUTO_INCREMENT value. No check or generated column may read that column.
+	needsValue := r.sequence.prepareRow(ctx, row)
 	if err := r.writer.validateRow(ctx, r.rules, row, r.isLenient); err != nil {
 		return err
 	}
-	isInserted, err := r.storeRow(ctx, row)
+	var generated uint64
+	if needsValue {
+		if generated, err = r.sequence.generateValue(ctx, r.writer, row); err != nil {
+			return err
+		}
+	}
+	isInserted := false
+	if err = r.rules.checkPartition(ctx, row); err == nil {
+		isInserted, err = r.storeRow(ctx, row)
+	}
+	if isInserted && !needsValue {
+		r.sequence.recordExplicitValue(row)
+	}
 	if isInserted && r.outcome.GeneratedID == 0 {
 		r.outcome.GeneratedID = generated
 	} else if !isInserted && generated != 0 {

@@ -91,7 +91,7 @@ func (e *RowExpression) test(ctx *sql.Context, row rowcodec.Row) (isTrue, isNull
 	return isTrue, value == nil, err
 }
 
-func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
+func (r *Rules) checkPartition(ctx *sql.Context, row rowcodec.Row) error {
 	if r.hasPartition != nil {
 		if isTrue, _, err := r.hasPartition.test(ctx, row); err != nil {
 			return err
@@ -99,6 +99,10 @@ func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
 			return sqlerror.New(noPartition, "Table has no partition for some existing values")
 		}
 	}
+	return nil
+}
+
+func (r *Rules) checkConstraints(ctx *sql.Context, row rowcodec.Row) error {
 	for i := range r.indexedCasts {
 		if err := r.indexedCasts[i].checkRow(ctx, row); err != nil {
 			return err

@@ -22,8 +22,9 @@ import (
 type Host interface {
 	// GetRules returns the compiled expressions of a table.
 	GetRules(ctx *sql.Context, table *catalog.Table) (*Rules, error)
-	// FireTrigger runs a trigger. before and after may be nil, and a BEFORE trigger may replace the cells of after.
-	FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row) error
+	// FireTrigger runs a trigger. before and after may be nil, and a BEFORE trigger may replace the cells of after, which it
+	// marks in isAssigned.
+	FireTrigger(ctx *sql.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row, isAssigned []bool) error
 	// ClearWarnings discards the warnings of the statement.
 	ClearWarnings()
 }
@@ -46,6 +47,10 @@ type Writer struct {
 
 	ignoresErrors, hasCascaded bool
 	rowNumber                  int
+	// hasTriggerFailed is true after an error inside a trigger, which IGNORE does not cover.
+	hasTriggerFailed bool
+	// defaultsAssignedNull makes a NULL that an INSERT trigger assigns to a NOT NULL column count as one of the source.
+	defaultsAssignedNull bool
 }
 
 // Outcome counts what a statement did.
@@ -74,11 +79,15 @@ func (w *Writer) store(ctx *sql.Context, table *catalog.Table, position int, val
 }
 
 func (w *Writer) fireTriggers(ctx *sql.Context, table *catalog.Table, timing, event string, before, after rowcodec.Row) error {
+	var isAssigned []bool
 	for _, trigger := range w.Catalog.Triggers(table) {
 		if trigger.Timing != timing || trigger.Event != event {
 			continue
 		}
 		if timing == "BEFORE" && after != nil {
+			if isAssigned == nil {
+				isAssigned = make([]bool, len(after))
+			}
 			// The trigger may read generated columns, which are computed again after it.
 			rules, err := w.Host.GetRules(ctx, table)
 			if err == nil {
@@ -88,8 +97,14 @@ func (w *Writer) fireTriggers(ctx *sql.Context, table *catalog.Table, timing, ev
 				return err
 			}
 		}
-		if err := w.Host.FireTrigger(ctx, trigger, table, before, after); err != nil {
+		if err := w.Host.FireTrigger(ctx, trigger, table, before, after, isAssigned); err != nil {
+			w.hasTriggerFailed = true
 			return err
+		}
+	}
+	for i, isSet := range isAssigned {
+		if column := &table.Columns[i]; isSet && after[i] == nil && !column.Nullable && (before != nil || !column.AutoIncrement && !w.defaultsAssignedNull) {
+			return newNullError(column)
 		}
 	}
 	return nil
@@ -155,6 +170,9 @@ func (w *Writer) modifyRow(ctx *sql.Context, rules *Rules, primaryKey []byte, be
 		if err := w.validateRow(ctx, rules, after, isLenient); err != nil {
 			return false, err
 		}
+		if err := rules.checkPartition(ctx, after); err != nil {
+			return false, err
+		}
 		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {
 			mark := w.Transaction.Mark()
 			if err := w.undoOnError(mark, w.updateRow(ctx, table, primaryKey, before, after, nil)); err != nil {
@@ -183,30 +201,30 @@ func (w *Writer) deleteRowWithTriggers(ctx *sql.Context, table *catalog.Table, p
 	return w.fireTriggers(ctx, table, "AFTER", "DELETE", row, nil)
 }
 
-// writeRow runs the write of one row, and reports whether it took effect. With IGNORE, a violated constraint undoes the row
-// and becomes a warning.
+// writeRow runs the write of one row, and reports whether it took effect. With IGNORE, a violated constraint skips the row
+// and becomes a warning, and the effects of the row's BEFORE triggers stay.
 func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	mark := w.Transaction.Mark()
 	err := write()
 	if duplicate, ok := errors.AsType[*txn.DuplicateKeyError](err); ok {
 		err = DescribeDuplicate(ctx, duplicate)
 	}
-	if err == nil || !w.ignoresErrors {
+	if err == nil || !w.ignoresErrors || w.hasTriggerFailed {
 		return err == nil, err
 	}
 	problem, ok := sqlerror.As(err)
 	if !ok || !slices.Contains(ignorableErrors, problem.Number) {
 		return false, err
 	}
-	w.Transaction.RollbackTo(mark)
 	mysqlcompat.Warn(ctx, problem)
 	return false, nil
 }
 
-var ignorableErrors = []uint16{sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, noPartition}
+var ignorableErrors = []uint16{
+	sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, sqlerror.ColumnCannotBeNull, noPartition,
+}
 
 // DescribeDuplicate returns error 1062.
 func DescribeDuplicate(ctx *sql.Context, duplicate *txn.DuplicateKeyError) error {
