@@ -1,26 +1,32 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// Access holds the effective privileges of one account in one Set: its own and those of its default roles.
+// Access holds the effective privileges of one account in one Set: its own and those of its active roles.
 // It is immutable. Every Check method returns nil or a *sqlerror.Error with MySQL's number and message.
 // A result may be cached for as long as the Set is current.
 type Access struct {
 	name    Name
 	global  Privilege
+	roles   []Name
 	holders []*Account
 }
 
 // GetAccess returns the privileges of name. An account that does not exist has none.
-func (s *Set) GetAccess(name Name) *Access {
+func (s *Set) GetAccess(name Name) *Access { return s.GetAccessWithRoles(name, nil) }
+
+// GetAccessWithRoles is GetAccess with roles, unless nil, in the place of the default roles. A role counts only while it is granted.
+func (s *Set) GetAccessWithRoles(name Name, roles *[]Name) *Access {
 	access := &Access{name: name}
 	if account := s.byName[name]; account != nil {
-		access.holders = s.appendRoles([]*Account{account}, account.listActiveRoles())
+		access.roles = account.filterGrantedRoles(*cmp.Or(roles, &account.DefaultRoles))
+		access.holders = s.appendRoles([]*Account{account}, access.roles)
 	}
 	for _, holder := range access.holders {
 		access.global |= holder.getPrivileges(Object{Level: GlobalLevel})
@@ -40,9 +46,8 @@ func (s *Set) ResolveDefiner(definer Name) (Name, error) {
 	return definer, sqlerror.New(1449, "The user specified as a definer (%s) does not exist", definer)
 }
 
-// listActiveRoles returns the default roles that are granted.
-func (a *Account) listActiveRoles() []Name {
-	return slices.DeleteFunc(slices.Clone(a.DefaultRoles), func(role Name) bool { return a.findRole(role) < 0 })
+func (a *Account) filterGrantedRoles(roles []Name) []Name {
+	return slices.DeleteFunc(slices.Clone(roles), func(role Name) bool { return a.findRole(role) < 0 })
 }
 
 // appendRoles appends the accounts of roles, and of the roles granted to them, that holders lacks.

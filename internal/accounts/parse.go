@@ -23,10 +23,12 @@ type Statement struct {
 	changesOwnPassword bool
 	apply              func(*editor) error
 	show               func(*Set, *Access) (Listing, error)
+	// selectRoles is set for SET ROLE.
+	selectRoles func(*Account) ([]Name, error)
 }
 
-// IsQuery reports whether the statement is a SHOW statement.
-func (s *Statement) IsQuery() bool { return s.show != nil }
+// IsQuery reports whether the statement changes no account: it is for Set.Show or Set.SelectRoles.
+func (s *Statement) IsQuery() bool { return s.show != nil || s.SetsRoles() }
 
 // ChangesOwnPassword reports whether the statement sets the password of the account given to Parse.
 func (s *Statement) ChangesOwnPassword() bool { return s.changesOwnPassword }
@@ -37,6 +39,8 @@ type Session struct {
 	Account  Name
 	Database string
 	Mode     sqllexer.Mode
+	// Roles is the result of SET ROLE, or nil.
+	Roles *[]Name
 }
 
 // parser reports syntax errors without quoting the statement, which may hold a password.
@@ -58,7 +62,7 @@ var statementParsers = []struct {
 	{[]string{"RENAME", "USER"}, (*parser).parseRenameUser},
 	{[]string{"SET", "PASSWORD"}, (*parser).parseSetPassword},
 	{[]string{"SET", "DEFAULT", "ROLE"}, (*parser).parseSetDefaultRole},
-	{[]string{"SET", "ROLE"}, func(p *parser) { p.refuse("SET ROLE; use SET DEFAULT ROLE") }},
+	{[]string{"SET", "ROLE"}, (*parser).parseSetRole},
 	{[]string{"GRANT"}, (*parser).parseGrant},
 	{[]string{"REVOKE"}, (*parser).parseRevoke},
 	{[]string{"FLUSH", "PRIVILEGES"}, (*parser).parseFlushPrivileges},

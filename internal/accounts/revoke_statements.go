@@ -59,7 +59,7 @@ func (p *parser) parseRevoke() {
 
 func (a *Account) revokeRoles(roles ...Name) {
 	a.Roles = slices.DeleteFunc(a.Roles, func(grant RoleGrant) bool { return slices.Contains(roles, grant.Role) })
-	a.DefaultRoles = a.listActiveRoles()
+	a.DefaultRoles = a.filterGrantedRoles(a.DefaultRoles)
 }
 
 func newNoGrantError(name Name) error {

@@ -16,9 +16,9 @@ type Listing struct {
 	Rows  []string
 }
 
-// Show runs a statement for which IsQuery is true, with the privileges of actor.
-func (s *Set) Show(statement *Statement, actor Name) (Listing, error) {
-	return statement.show(s, s.GetAccess(actor))
+// Show runs a statement for which IsQuery is true and SetsRoles is false, with the privileges of actor.
+func (s *Set) Show(statement *Statement, actor *Access) (Listing, error) {
+	return statement.show(s, actor)
 }
 
 // lookupVisible returns an account that is the actor's own, or any with SELECT on the mysql database.

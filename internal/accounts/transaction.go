@@ -42,7 +42,7 @@ func NewTransaction(state *statemachine.State, session Session, statement *State
 	if err != nil {
 		return nil, err
 	}
-	e, err := set.edit(statement, set.GetAccess(session.Account), state.Catalog)
+	e, err := set.edit(statement, set.GetAccessWithRoles(session.Account, session.Roles), state.Catalog)
 	if err != nil {
 		return nil, err
 	}

@@ -166,6 +166,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 	registry := accounts.NewRegistry(n.machine)
 	n.engine = sqlengine.New(sqlengine.Config{
 		Pipeline: n.pipeline, Transactions: txn.NewManagerWithBudget(n.pipeline, n.memory.uncommittedChanges), Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
+		Port: listener.Addr().(*net.TCPAddr).Port, MaxConnections: n.MaxConnections,
 		BinlogRetention: n.BinlogRetention, MemoryLimit: n.memory.statements, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{

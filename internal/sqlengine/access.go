@@ -25,10 +25,19 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 	}
 	access := s.privileges.byAccount[s.account]
 	if access == nil {
-		access = set.GetAccess(s.account)
+		access = set.GetAccessWithRoles(s.account, choose(s.account == s.options.Account, s.roles, nil))
 		s.privileges.byAccount[s.account] = access
 	}
 	return access, nil
+}
+
+// Roles returns the result of SET ROLE, or nil while the default roles are active.
+func (s *Session) Roles() *[]accounts.Name { return s.roles }
+
+// SetRoles is SET ROLE.
+func (s *Session) SetRoles(roles []accounts.Name) {
+	s.roles, s.privileges = new(append([]accounts.Name{}, roles...)), privileges{}
+	s.stateVersion++
 }
 
 // checkAccess runs check unless the engine has no accounts.

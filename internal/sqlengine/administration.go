@@ -100,24 +100,3 @@ func (s *Session) executeFlush(ctx *sql.Context, command *syntax.Flush) error {
 	}
 	return s.locks.AcquireGlobalReadLock(ctx, s.settings.metadataLockTimeout)
 }
-
-// executeMaintenance has only ANALYZE TABLE to do: storage compacts itself and verifies checksums on every read.
-func (s *Session) executeMaintenance(ctx *sql.Context, f *frame, command *syntax.Maintenance) error {
-	if err := s.ImplicitCommit(ctx); err != nil {
-		return err
-	}
-	names, err := s.findTables(ctx, accounts.Select, command.Tables...)
-	if err != nil {
-		return err
-	}
-	s.engine.planner.ResetStatistics()
-	var rows []sql.Row
-	for _, name := range names {
-		row := sql.Row{name.Database + "." + name.Name, command.Operation, "status", "OK"}
-		if command.Operation != "analyze" {
-			row[2], row[3] = "note", "The storage engine for the table doesn't support "+command.Operation
-		}
-		rows = append(rows, row)
-	}
-	return s.sendListing(ctx, f, "Table,Op,Msg_type,Msg_text", rows...)
-}

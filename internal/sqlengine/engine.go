@@ -32,6 +32,8 @@ type Config struct {
 	// PurgedGTIDSet and BinlogRetention describe the node's binary log. PurgedGTIDSet may be nil.
 	PurgedGTIDSet   func() gtid.Set
 	BinlogRetention time.Duration
+	// Port and MaxConnections are the values of the variables of those names.
+	Port, MaxConnections int
 	// MemoryLimit bounds the bytes that all running statements buffer. Zero selects 1 GiB.
 	MemoryLimit int64
 	// SpillDirectory exists and takes the temporary files of sorting and grouping. If it is empty, nothing spills.

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/mysqlcompat"
@@ -38,7 +40,7 @@ func (e *Engine) isBuiltInFunction(name string) bool {
 // libraryFunctions serves only as a list of names. None of go-mysql-server's functions runs.
 var libraryFunctions = sync.OnceValue(function.NewRegistry)
 
-var otherNativeFunctions = strings.Fields(`aes_decrypt aes_encrypt benchmark current_role export_set extractvalue format_bytes format_pico_time
+var otherNativeFunctions = strings.Fields(`aes_decrypt aes_encrypt benchmark export_set extractvalue format_bytes format_pico_time
 	get_format grouping inet6_aton inet6_ntoa json_schema_valid json_schema_validation_report json_storage_free json_storage_size make_set
 	master_pos_wait period_add period_diff ps_current_thread_id ps_thread_id roles_graphml soundex source_pos_wait statement_digest
 	statement_digest_text updatexml uuid_short validate_password_strength`)
@@ -68,6 +70,10 @@ func newFunctions() map[string]sql.Function {
 		}
 	}
 	text := mysqlcompat.WrapType(mysqlcompat.GetTextType(catalog.CollationUTF8MB3General, sqlvalue.CoercibilitySystem))
+	define("current_role", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
+		access, err := s.getAccess()
+		return cmp.Or(access, accounts.NewUnrestrictedAccess()).FormatRoles(), err
+	})
 	define("database schema", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
 		if s.database == "" {
 			return nil, nil

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 )
 
@@ -16,18 +18,18 @@ import (
 // indexes and exact defaults. These tables are computed from the catalog instead.
 
 // definitionTime is shown as the creation time of every object, which the catalog does not record.
-const definitionTime = "1970-01-01 00:00:01"
+var definitionTime = sqlvalue.NewDateTime(sqlvalue.Fields{Year: 1970, Month: 1, Day: 1, Second: 1})
 
 func newInformationSchema() map[string]systemTableDefinition {
 	return map[string]systemTableDefinition{
 		"schemata": {"CATALOG_NAME,SCHEMA_NAME=,DEFAULT_CHARACTER_SET_NAME,DEFAULT_COLLATION_NAME,SQL_PATH,DEFAULT_ENCRYPTION", listSchemata},
 		"tables": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,TABLE_TYPE,ENGINE,VERSION#,ROW_FORMAT,TABLE_ROWS#,AVG_ROW_LENGTH#,DATA_LENGTH#,
-			MAX_DATA_LENGTH#,INDEX_LENGTH#,DATA_FREE#,AUTO_INCREMENT#,CREATE_TIME,UPDATE_TIME,CHECK_TIME,TABLE_COLLATION,CHECKSUM#,
-			CREATE_OPTIONS,TABLE_COMMENT`, listRelations(describeTable, describeViewAsTable)},
+			MAX_DATA_LENGTH#,INDEX_LENGTH#,DATA_FREE#,AUTO_INCREMENT#,CREATE_TIME@,UPDATE_TIME@,CHECK_TIME@,TABLE_COLLATION,CHECKSUM#,
+			CREATE_OPTIONS,TABLE_COMMENT`, withSystemTables(listRelations(describeTable, describeViewAsTable), describeSystemTable)},
 		"columns": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,ORDINAL_POSITION#,COLUMN_DEFAULT=,IS_NULLABLE,DATA_TYPE,
 			CHARACTER_MAXIMUM_LENGTH#,CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,
 			COLLATION_NAME,COLUMN_TYPE,COLUMN_KEY,EXTRA,PRIVILEGES,COLUMN_COMMENT,GENERATION_EXPRESSION,SRS_ID#`,
-			listRelations(describeColumns, describeViewColumns)},
+			withSystemTables(listRelations(describeColumns, describeViewColumns), describeColumns)},
 		"statistics": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,NON_UNIQUE#,INDEX_SCHEMA=,INDEX_NAME,SEQ_IN_INDEX#,COLUMN_NAME,COLLATION,
 			CARDINALITY#,SUB_PART#,PACKED,NULLABLE,INDEX_TYPE,COMMENT,INDEX_COMMENT,IS_VISIBLE,EXPRESSION`, listRelations(describeIndexes, nil)},
 		"table_constraints": {"CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,TABLE_SCHEMA=,TABLE_NAME=,CONSTRAINT_TYPE,ENFORCED",
@@ -38,18 +40,29 @@ func newInformationSchema() map[string]systemTableDefinition {
 		"referential_constraints": {`CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,UNIQUE_CONSTRAINT_CATALOG,UNIQUE_CONSTRAINT_SCHEMA=,
 			UNIQUE_CONSTRAINT_NAME,MATCH_OPTION,UPDATE_RULE,DELETE_RULE,TABLE_NAME=,REFERENCED_TABLE_NAME=`, listRelations(describeForeignKeys, nil)},
 		"check_constraints": {"CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,CHECK_CLAUSE", listRelations(describeChecks, nil)},
-		"partitions": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,PARTITION_NAME,SUBPARTITION_NAME,PARTITION_ORDINAL_POSITION#,PARTITION_METHOD,
-			PARTITION_EXPRESSION,TABLESPACE_NAME`, listRelations(describePartitions, nil)},
+		"partitions": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,PARTITION_NAME,SUBPARTITION_NAME,PARTITION_ORDINAL_POSITION#,
+			SUBPARTITION_ORDINAL_POSITION#,PARTITION_METHOD,SUBPARTITION_METHOD,PARTITION_EXPRESSION,SUBPARTITION_EXPRESSION,PARTITION_DESCRIPTION,
+			TABLE_ROWS#,AVG_ROW_LENGTH#,DATA_LENGTH#,MAX_DATA_LENGTH#,INDEX_LENGTH#,DATA_FREE#,CREATE_TIME@,UPDATE_TIME@,CHECK_TIME@,CHECKSUM#,
+			PARTITION_COMMENT,NODEGROUP,TABLESPACE_NAME`, listRelations(describePartitions, nil)},
+		"st_geometry_columns":                   {"TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,SRS_NAME,SRS_ID#,GEOMETRY_TYPE_NAME", listRelations(describeGeometryColumns, nil)},
+		"user_privileges":                       {"GRANTEE,TABLE_CATALOG,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.GlobalLevel)},
+		"schema_privileges":                     {"GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.DatabaseLevel)},
+		"table_privileges":                      {"GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.TableLevel)},
+		"column_privileges":                     {"GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,COLUMN_NAME,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.ColumnLevel)},
+		"engines":                               {"ENGINE,SUPPORT,COMMENT,TRANSACTIONS,XA,SAVEPOINTS", listEngines},
+		"character_sets":                        {"CHARACTER_SET_NAME,DEFAULT_COLLATE_NAME,DESCRIPTION,MAXLEN#", listCollations(describeCharacterSet)},
+		"collations":                            {"COLLATION_NAME,CHARACTER_SET_NAME,ID#,IS_DEFAULT,IS_COMPILED,SORTLEN#,PAD_ATTRIBUTE", listCollations(describeCollation)},
+		"collation_character_set_applicability": {"COLLATION_NAME,CHARACTER_SET_NAME", listCollations(describeCollation)},
 		"views": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,VIEW_DEFINITION,CHECK_OPTION,IS_UPDATABLE,DEFINER,SECURITY_TYPE,
 			CHARACTER_SET_CLIENT,COLLATION_CONNECTION`, listRelations(nil, describeView)},
 		"triggers": {`TRIGGER_CATALOG,TRIGGER_SCHEMA=,TRIGGER_NAME,EVENT_MANIPULATION,EVENT_OBJECT_CATALOG,EVENT_OBJECT_SCHEMA=,
 			EVENT_OBJECT_TABLE=,ACTION_ORDER#,ACTION_CONDITION,ACTION_STATEMENT,ACTION_ORIENTATION,ACTION_TIMING,ACTION_REFERENCE_OLD_TABLE,
-			ACTION_REFERENCE_NEW_TABLE,ACTION_REFERENCE_OLD_ROW,ACTION_REFERENCE_NEW_ROW,CREATED,SQL_MODE,DEFINER,CHARACTER_SET_CLIENT,
+			ACTION_REFERENCE_NEW_TABLE,ACTION_REFERENCE_OLD_ROW,ACTION_REFERENCE_NEW_ROW,CREATED@,SQL_MODE,DEFINER,CHARACTER_SET_CLIENT,
 			COLLATION_CONNECTION,DATABASE_COLLATION`, listRelations(describeTriggers, nil)},
 		"routines": {`SPECIFIC_NAME,ROUTINE_CATALOG,ROUTINE_SCHEMA=,ROUTINE_NAME,ROUTINE_TYPE,DATA_TYPE,CHARACTER_MAXIMUM_LENGTH#,
 			CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,COLLATION_NAME,DTD_IDENTIFIER,
 			ROUTINE_BODY,ROUTINE_DEFINITION,EXTERNAL_NAME,EXTERNAL_LANGUAGE,PARAMETER_STYLE,IS_DETERMINISTIC,SQL_DATA_ACCESS,SQL_PATH,
-			SECURITY_TYPE,CREATED,LAST_ALTERED,SQL_MODE,ROUTINE_COMMENT,DEFINER,CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION`,
+			SECURITY_TYPE,CREATED@,LAST_ALTERED@,SQL_MODE,ROUTINE_COMMENT,DEFINER,CHARACTER_SET_CLIENT,COLLATION_CONNECTION,DATABASE_COLLATION`,
 			listRoutines(describeRoutine)},
 		"parameters": {`SPECIFIC_CATALOG,SPECIFIC_SCHEMA=,SPECIFIC_NAME,ORDINAL_POSITION#,PARAMETER_MODE,PARAMETER_NAME,DATA_TYPE,
 			CHARACTER_MAXIMUM_LENGTH#,CHARACTER_OCTET_LENGTH#,NUMERIC_PRECISION#,NUMERIC_SCALE#,DATETIME_PRECISION#,CHARACTER_SET_NAME,
@@ -125,6 +138,22 @@ func listRelations(describeTable func(*listing, *catalog.Table), describeView fu
 	}
 }
 
+// withSystemTables adds the tables of the system databases to the result of list.
+func withSystemTables(list func(*sql.Context, *Session) ([]sql.Row, error), describe func(*listing, *catalog.Table)) func(*sql.Context, *Session) ([]sql.Row, error) {
+	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
+		l, err := s.newListing(ctx)
+		if err == nil {
+			l.rows, err = list(ctx, s)
+		}
+		for _, table := range systemCatalog() {
+			if err == nil && l.isListed(table.Database, table.Name) {
+				describe(l, table)
+			}
+		}
+		return l.rows, err
+	}
+}
+
 func listRoutines(describe func(*listing, *program) error) func(*sql.Context, *Session) ([]sql.Row, error) {
 	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
 		l, err := s.newListing(ctx)
@@ -177,7 +206,7 @@ func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 }
 
 func describeView(l *listing, view *catalog.Object) {
-	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), "NONE", "NO",
+	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), cmp.Or(view.CheckOption, "NONE"), "NO",
 		formatDefiner(view), formatSecurity(view), "utf8mb4", view.Collation.Name())
 }
 

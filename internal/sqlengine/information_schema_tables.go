@@ -30,7 +30,13 @@ func (s *Session) getNextAutoIncrement(table *catalog.Table) (last uint64, err e
 		defer view.Close()
 		last, err = view.Counter(table.AutoIncrementCounterID)
 	}
-	return max(last+1, last), err
+	next := max(last+1, last)
+	if position := table.FindAutoIncrementColumn(); position >= 0 && table.Columns[position].Type.Kind.IsInteger() {
+		if _, maximum := rowcodec.GetIntegerRange(&table.Columns[position].Type); last == maximum {
+			next = maximum
+		}
+	}
+	return next, err
 }
 
 func describeTable(l *listing, table *catalog.Table) {
@@ -53,9 +59,32 @@ func describeTable(l *listing, table *catalog.Table) {
 	if table.FindAutoIncrementColumn() >= 0 {
 		nextValue = lazyValue(func() (uint64, error) { return l.getNextAutoIncrement(table) })
 	}
-	l.add("def", table.Database, table.Name, "BASE TABLE", table.Engine, 10, "Dynamic", lazyValue(getRowCount), lazyValue(getAverageLength),
+	l.add("def", table.Database, table.Name, "BASE TABLE", table.Engine, 10, formatRowFormat(table), lazyValue(getRowCount), lazyValue(getAverageLength),
 		lazyValue(getDataLength), 0, lazyValue(getIndexLength), 0, nextValue, definitionTime, nil, nil, table.Collation.Name(), nil,
-		choose(table.Partitioning != nil, "partitioned", ""), table.Comment)
+		formatCreateOptions(table), table.Comment)
+}
+
+func formatRowFormat(table *catalog.Table) string {
+	format := "DYNAMIC"
+	for _, option := range table.Options {
+		if option.Name == "ROW_FORMAT" || option.Name == "KEY_BLOCK_SIZE" {
+			format = choose(option.Name == "ROW_FORMAT", option.Value, "COMPRESSED")
+		}
+	}
+	return format[:1] + strings.ToLower(format[1:])
+}
+
+func formatCreateOptions(table *catalog.Table) string {
+	var words []string
+	for _, option := range table.Options {
+		if option.Name != "TABLESPACE" {
+			words = append(words, choose(option.Name == "KEY_BLOCK_SIZE", option.Name, strings.ToLower(option.Name))+"="+option.Value)
+		}
+	}
+	if table.Partitioning != nil {
+		words = append(words, "partitioned")
+	}
+	return strings.Join(words, " ")
 }
 
 func describeViewAsTable(l *listing, view *catalog.Object) {
@@ -99,7 +128,7 @@ func (l *listing) formatDefault(column *catalog.Column) any {
 	case value.CurrentTimestamp:
 		return ddl.FormatCurrentTimestamp(&column.Type)
 	case value.Expression != "":
-		return value.Expression
+		return escapeExpression(value.Expression)
 	case value.Value == nil:
 		return nil
 	case column.Type.Kind == catalog.KindBit:
@@ -112,6 +141,9 @@ func (l *listing) formatDefault(column *catalog.Column) any {
 	text, _ := state.AppendResultCell(nil, &column.Type, column.Default.Value) // The catalog holds only valid cells.
 	return string(text)
 }
+
+// escapeExpression gives an expression the backslashes that it has in MySQL's information_schema, which frameworks remove.
+var escapeExpression = strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace
 
 func formatExtra(column *catalog.Column) string {
 	parts := []string{
@@ -141,15 +173,11 @@ func formatColumnKey(table *catalog.Table, position int) (key string) {
 func describeColumns(l *listing, table *catalog.Table) {
 	for i := range table.Columns {
 		column := &table.Columns[i]
-		var referenceSystem any
-		if column.SRID != nil {
-			referenceSystem = int(*column.SRID)
-		}
 		l.add(slices.Concat(
 			[]any{"def", table.Database, table.Name, column.Name, i + 1, l.formatDefault(column), choose(column.Nullable, "YES", "NO")},
 			describeType(&column.Type),
 			[]any{formatColumnKey(table, i), formatExtra(column), "select,insert,update,references", column.Comment,
-				cmp.Or(column.Generated, &catalog.Generated{}).Expression, referenceSystem})...)
+				escapeExpression(cmp.Or(column.Generated, &catalog.Generated{}).Expression), formatSRID(column)})...)
 	}
 }
 
@@ -174,8 +202,11 @@ func (s *Session) defineColumns(schema sql.Schema, origins []access.Origin) (col
 		column := catalog.Column{Name: result.Name, Nullable: true, Default: &catalog.Default{}}
 		if origins[i].Table != nil {
 			source := &origins[i].Table.Columns[origins[i].Position]
-			if column.Type, column.Comment = source.Type, source.Comment; source.Nullable == result.Nullable && source.Generated == nil {
-				column.Nullable, column.Default = source.Nullable, source.Default
+			if column.Type, column.Comment, column.HasExplicitCollation = source.Type, source.Comment, source.HasExplicitCollation; source.Nullable == result.Nullable && source.Generated == nil {
+				column.Nullable, column.Default, column.OnUpdateCurrentTimestamp = source.Nullable, source.Default, source.OnUpdateCurrentTimestamp
+			}
+			if source.AutoIncrement {
+				column.Default = &catalog.Default{Value: rowcodec.AppendZero(nil, &source.Type)}
 			}
 		} else if column.Type, err = mysqlcompat.ParseType(mysqlcompat.GetColumnDefinition(result.Type), s.values.Collation); err != nil {
 			return nil, err
@@ -194,7 +225,7 @@ func describeIndexes(l *listing, table *catalog.Table) {
 			l.add("def", table.Database, table.Name, choose(index.Unique, 0, 1), table.Database, index.Name, i+1,
 				choose[any](part.Expression == "", column.Name, nil), choose[any](kind == "FULLTEXT", nil, choose(part.Descending, "D", "A")), getCardinality,
 				choose[any](part.PrefixLength > 0, part.PrefixLength, nil), nil, choose(column.Nullable || part.Expression != "", "YES", ""), kind, "",
-				index.Comment, choose(index.Invisible, "NO", "YES"), choose[any](part.Expression != "", part.Expression, nil))
+				index.Comment, choose(index.Invisible, "NO", "YES"), choose[any](part.Expression != "", escapeExpression(part.Expression), nil))
 		}
 	}
 }
@@ -245,21 +276,45 @@ func describeForeignKeys(l *listing, table *catalog.Table) {
 
 func describeChecks(l *listing, table *catalog.Table) {
 	for _, check := range table.Checks {
-		l.add("def", table.Database, check.Name, check.Expression)
+		l.add("def", table.Database, check.Name, escapeExpression(check.Expression))
 	}
 }
 
+func describeGeometryColumns(l *listing, table *catalog.Table) {
+	for _, column := range table.Columns {
+		if column.Type.Kind == catalog.KindGeometry {
+			l.add("def", table.Database, table.Name, column.Name, nil, formatSRID(&column), column.Type.Name())
+		}
+	}
+}
+
+func formatSRID(column *catalog.Column) any {
+	if column.SRID == nil {
+		return nil
+	}
+	return int(*column.SRID)
+}
+
+// describePartitions has one row for each partition, without its subpartitions. Rows are not stored by partition, so there are no sizes.
 func describePartitions(l *listing, table *catalog.Table) {
 	partitioning := table.Partitioning
 	if partitioning == nil {
-		l.add("def", table.Database, table.Name, nil, nil, nil, nil, nil, nil)
+		rowCount := lazyValue(func() (uint64, error) { return l.engine.planner.EstimateRowCount(table) })
+		size := lazyValue(func() (uint64, error) { return l.engine.planner.EstimateIndexSize(table.Primary) })
+		l.add("def", table.Database, table.Name, nil, nil, nil, nil, nil, nil, nil, nil, nil, rowCount, 0, size, nil, 0, 0, definitionTime, nil, nil, nil, "", "", nil)
 		return
 	}
+	method := choose(partitioning.Linear, "LINEAR ", "") + partitioning.Method + choose(partitioning.Columns != nil && partitioning.Method != "KEY", " COLUMNS", "")
 	for i := range max(len(partitioning.Partitions), partitioning.Count, 1) {
-		name := "p" + strconv.Itoa(i)
+		partition := catalog.Partition{Name: "p" + strconv.Itoa(i)}
 		if i < len(partitioning.Partitions) {
-			name = partitioning.Partitions[i].Name
+			partition = partitioning.Partitions[i]
 		}
-		l.add("def", table.Database, table.Name, name, nil, i+1, partitioning.Method, cmp.Or(partitioning.Expression, catalog.JoinIdentifiers(partitioning.Columns, ", ")), nil)
+		var tuples []string
+		for _, tuple := range partition.Values {
+			tuples = append(tuples, fmt.Sprintf(choose(len(tuple) > 1 && partitioning.Method == "LIST", "(%s)", "%s"), strings.Join(tuple, ",")))
+		}
+		l.add("def", table.Database, table.Name, partition.Name, nil, i+1, nil, method, nil, cmp.Or(partitioning.Expression, catalog.JoinIdentifiers(partitioning.Columns, ",")),
+			nil, choose[any](tuples != nil, strings.Join(tuples, ","), nil), nil, nil, nil, nil, nil, nil, definitionTime, nil, nil, nil, partition.Comment, "default", nil)
 	}
 }

@@ -13,8 +13,15 @@ import (
 func newPerformanceSchema() map[string]systemTableDefinition {
 	const columns = "VARIABLE_NAME,VARIABLE_VALUE"
 	status := systemTableDefinition{columns, func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
+		processes, runningCount := ctx.ProcessList.Processes(), 0
+		for _, process := range processes {
+			runningCount += choose(process.Command == sql.ProcessCommandSleep, 0, 1)
+		}
 		return []sql.Row{
-			{"Threads_connected", strconv.Itoa(len(ctx.ProcessList.Processes()))},
+			{"Ssl_cipher", s.options.TLSCipher},
+			{"Ssl_version", s.options.TLSVersion},
+			{"Threads_connected", strconv.Itoa(len(processes))},
+			{"Threads_running", strconv.Itoa(runningCount)},
 			{"Uptime", strconv.Itoa(int(time.Since(s.engine.startTime).Seconds()))},
 		}, nil
 	}}
@@ -33,7 +40,7 @@ func (s *Session) listVariables(ctx *sql.Context, isGlobal bool) ([]sql.Row, err
 	}
 	var rows []sql.Row
 	for _, name := range slices.Sorted(maps.Keys(variableDefinitions())) {
-		if isGlobal && variableDefinitions()[name].Scope.IsSessionOnly() {
+		if definition := variableDefinitions()[name]; isRefused(definition) || isGlobal && definition.Scope.IsSessionOnly() {
 			continue
 		}
 		value, err := s.ReadVariable(ctx, name, isGlobal)
@@ -41,6 +48,9 @@ func (s *Session) listVariables(ctx *sql.Context, isGlobal bool) ([]sql.Row, err
 			return nil, err
 		}
 		text := fmt.Sprint(value)
+		if number, isFloat := value.(float64); isFloat {
+			text = strconv.FormatFloat(number, 'f', 6, 64)
+		}
 		switch value {
 		case nil:
 			text = ""

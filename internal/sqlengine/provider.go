@@ -66,6 +66,9 @@ func (s *Session) findDatabase(ctx *sql.Context, name string) (*catalog.Database
 	if found := schema.Database(name); found != nil {
 		return found, nil
 	}
+	if name == "sys" {
+		return nil, sqlerror.NewUnsupported("the database sys")
+	}
 	return nil, sqlerror.New(sqlerror.UnknownDatabase, "Unknown database '%s'", name)
 }
 

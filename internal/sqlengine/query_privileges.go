@@ -186,19 +186,3 @@ func (c queryChecker) checkColumns(required accounts.Privilege, reference tableR
 func (c queryChecker) hasAnyOf(reference tableReference, privileges ...accounts.Privilege) bool {
 	return slices.ContainsFunc(privileges, func(privilege accounts.Privilege) bool { return c.checkColumns(privilege, reference, nil) == nil })
 }
-
-// listAccounts returns the rows of mysql.user.
-func listAccounts(ctx *sql.Context, s *Session) ([]sql.Row, error) {
-	if _, err := s.getCatalog(ctx); err != nil || s.engine.config.Accounts == nil {
-		return nil, err
-	}
-	set, err := s.engine.config.Accounts.Current()
-	if err != nil {
-		return nil, err
-	}
-	var rows []sql.Row
-	for _, account := range set.List() {
-		rows = append(rows, sql.Row{account.Host, account.User, account.Plugin, choose(account.PasswordExpired, "Y", "N"), choose(account.Locked, "Y", "N")})
-	}
-	return rows, nil
-}

@@ -27,6 +27,8 @@ type SessionOptions struct {
 	Account      accounts.Name
 	// Client holds the login name, the client's address and its capability flags.
 	Client sql.Client
+	// TLSVersion and TLSCipher are empty for a connection without TLS.
+	TLSVersion, TLSCipher string
 	// Processes serves information_schema.processlist. The engine only calls Processes on it. May be nil.
 	Processes sql.ProcessList
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.
@@ -45,6 +47,8 @@ type Session struct {
 	database string
 	// account is the connection's, or the definer's while a stored program runs.
 	account accounts.Name
+	// roles is nil until SET ROLE.
+	roles *[]accounts.Name
 	// variables holds the session variables that differ from the built-in defaults, and settings what is derived from them.
 	variables     map[string]any
 	settings      settings

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/sqlerror"
@@ -32,6 +34,7 @@ type exportedState struct {
 	Prepared      map[string][]byte        `json:",omitempty"`
 	Diagnostics   diagnostics
 	Next          characteristics
+	Roles         *[]accounts.Name `json:",omitempty"`
 }
 
 type exportedValue struct {
@@ -70,7 +73,7 @@ func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
 func (s *Session) ExportState() ([]byte, error) {
 	ctx := s.NewContext(context.Background())
 	state := exportedState{
-		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next,
+		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next, Roles: s.roles,
 		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{},
 	}
 	for name, value := range s.variables {
@@ -124,6 +127,9 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 				return err
 			}
 		}
+	}
+	if state.Roles != nil && (s.roles == nil || !slices.Equal(*s.roles, *state.Roles)) {
+		s.SetRoles(*state.Roles)
 	}
 	s.database, s.diagnostics, s.next = state.Database, state.Diagnostics, state.Next
 	s.stateVersion++

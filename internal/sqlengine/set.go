@@ -58,6 +58,8 @@ func (s *Session) prepareAssignment(ctx *sql.Context, f *frame, assignment synta
 	switch {
 	case definition == nil || target.Qualifier != "":
 		return nil, sqlerror.New(1193, "Unknown system variable '%s'", target.Name)
+	case isRefused(definition):
+		return nil, sqlerror.NewUnsupported("the variable %s", target.Name)
 	case definition.IsReadOnly():
 		return nil, sqlerror.New(1238, "Variable '%s' is a read only variable", target.Name)
 	case definition.IsGlobalOnly() && !isGlobal:

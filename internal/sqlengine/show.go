@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/sqllexer"
 )
 
 // showQuery is the query behind a SHOW statement.
@@ -45,7 +46,9 @@ var showQueries = map[string]showQuery{
 	"triggers": {`trigger_name AS Trigger, event_manipulation AS Event, event_object_table AS Table, action_statement AS Statement,
 		action_timing AS Timing, created AS Created, sql_mode AS sql_mode, definer AS Definer, character_set_client AS character_set_client,
 		collation_connection AS collation_connection, database_collation AS Database Collation`, "information_schema.triggers", "Table", true},
-	"events": {"event_schema AS Db, event_name AS Name, definer AS Definer, time_zone AS Time zone, event_type AS Type, status AS Status",
+	"events": {`event_schema AS Db, event_name AS Name, definer AS Definer, time_zone AS Time zone, event_type AS Type, execute_at AS Execute at,
+		interval_value AS Interval value, interval_field AS Interval field, starts AS Starts, ends AS Ends, status AS Status, originator AS Originator,
+		character_set_client AS character_set_client, collation_connection AS collation_connection, database_collation AS Database Collation`,
 		"information_schema.events", "Name", true},
 	"procedure status": {routineStatusColumns, "information_schema.routines WHERE routine_type = 'PROCEDURE'", "Name", false},
 	"function status":  {routineStatusColumns, "information_schema.routines WHERE routine_type = 'FUNCTION'", "Name", false},
@@ -72,8 +75,11 @@ func (s *Session) listConditions(onlyErrors bool) (rows []sql.Row) {
 
 func (s *Session) executeShow(ctx *sql.Context, f *frame, show *syntax.Show) (err error) {
 	if show.Kind == "warnings" || show.Kind == "errors" {
-		rows, limit := s.listConditions(show.Kind == "errors"), maxWarnings
-		if _, err := fmt.Sscanf(strings.ToLower(show.Clauses)+";", "limit %d;", &limit); err != nil && show.Clauses != "" {
+		rows, offset, limit := s.listConditions(show.Kind == "errors"), 0, maxWarnings
+		clause := strings.Join(strings.Fields(strings.ToLower(show.Clauses)), "") + ";"
+		if _, err := fmt.Sscanf(clause, "limit%d,%d;", &offset, &limit); err == nil {
+			rows = rows[max(min(len(rows), offset), 0):]
+		} else if _, err := fmt.Sscanf(clause, "limit%d;", &limit); err != nil && show.Clauses != "" {
 			return sqlerror.NewUnsupported("SHOW WARNINGS %s", show.Clauses)
 		}
 		return s.sendListing(ctx, f, "Level,Code#,Message", rows[:max(min(len(rows), limit), 0)]...)
@@ -98,6 +104,11 @@ func (s *Session) findListed(ctx *sql.Context, name syntax.Name) (_ syntax.Name,
 	}
 	if s.findTemporaryTable(name.Database, name.Name) != nil {
 		return name, nil
+	}
+	for _, table := range systemCatalog() {
+		if strings.EqualFold(table.Database, name.Database) && strings.EqualFold(table.Name, name.Name) {
+			return syntax.Name{Database: table.Database, Name: table.Name}, nil
+		}
 	}
 	if _, err = s.findDatabase(ctx, name.Database); err == nil {
 		err = s.checkAccess(func(access *accounts.Access) error {
@@ -179,10 +190,12 @@ func (s *Session) describeDefinition(ctx *sql.Context, show *syntax.ShowCreate) 
 			return "", nil, sqlerror.New(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
 		}
 		next, err := s.getNextAutoIncrement(table)
-		return "Table,Create Table", sql.Row{table.Name, ddl.FormatCreateTableIn(table, next, s.values.TimeZone)}, err
+		return "Table,Create Table", sql.Row{table.Name, s.adaptDefinition(ddl.FormatCreateTableIn(table, next, s.values.TimeZone))}, err
 	}
 	object := l.schema.Object(choose(isRelation, catalog.ObjectView, kind), name.Database, show.Object.Name)
 	switch {
+	case object == nil && isRelation:
+		return "", nil, sqlerror.NewUnsupported("SHOW CREATE of a system table")
 	case object == nil && kind == catalog.ObjectTrigger:
 		return "", nil, sqlerror.New(1360, "Trigger does not exist")
 	case object == nil:
@@ -195,8 +208,27 @@ func (s *Session) describeDefinition(ctx *sql.Context, show *syntax.ShowCreate) 
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
 	row = sql.Row{object.Name, object.SQLMode, object.SQL, "utf8mb4", object.Collation.Name(), found.Collation.Name()}
 	if kind == catalog.ObjectTrigger {
-		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created", append(slices.Clip(row), definitionTime), nil
+		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), definitionTime), nil
 	}
 	title := show.Kind[:1] + strings.ToLower(show.Kind[1:])
 	return title + ",sql_mode,Create " + title + commonNames, row, nil
+}
+
+// adaptDefinition gives the text of SHOW CREATE TABLE the form that it has under ANSI_QUOTES and ANSI.
+func (s *Session) adaptDefinition(text string) string {
+	if !s.settings.syntaxMode.ANSIQuotes {
+		return text
+	}
+	if start := strings.LastIndex(text, "\n) "); start >= 0 && slices.Contains(strings.Split(s.settings.sqlMode, ","), "ANSI") {
+		text = text[:start+len("\n)")]
+	}
+	var adapted strings.Builder
+	end := 0
+	for c := sqllexer.NewCursor(text, sqllexer.Mode{}); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.Token.Kind == sqllexer.QuotedIdentifier {
+			adapted.WriteString(text[end:c.Token.Offset] + `"` + strings.ReplaceAll(c.Token.Unquote(sqllexer.Mode{}), `"`, `""`) + `"`)
+			end = c.Token.EndOffset()
+		}
+	}
+	return adapted.String() + text[end:]
 }

@@ -30,17 +30,24 @@ func init() {
 	systemTables[sql.InformationSchemaDatabaseName] = newInformationSchema()
 	systemTables["performance_schema"] = newPerformanceSchema()
 	systemTables["mysql"] = map[string]systemTableDefinition{
-		"user":           {"Host,User=,plugin,password_expired,account_locked", listAccounts},
+		"user":           {accountColumns, listAccounts(describeAccount)},
 		"time_zone_name": {"Name,Time_zone_id#", func(*sql.Context, *Session) ([]sql.Row, error) { return []sql.Row{{"UTC", 1}}, nil }},
 	}
 }
 
 // librarySystemTables are the tables of go-mysql-server's information_schema that do not describe the catalog.
-var librarySystemTables = strings.Fields(`character_sets collations collation_character_set_applicability engines keywords plugins
-	processlist st_spatial_reference_systems st_units_of_measure`)
+var librarySystemTables = strings.Fields(`keywords plugins processlist st_spatial_reference_systems st_units_of_measure`)
 
 // emptySystemTables describe features that do not exist here. They have the columns of go-mysql-server's tables.
 var emptySystemTables = strings.Fields("files column_statistics events tablespaces")
+
+// refusedSystemTables are the other tables of the database mysql.
+var refusedSystemTables = strings.Fields(`columns_priv component db default_roles engine_cost func general_log global_grants gtid_executed help_category help_keyword
+	help_relation help_topic innodb_index_stats innodb_table_stats ndb_binlog_index password_history plugin procs_priv proxies_priv
+	replication_asynchronous_connection_failover replication_asynchronous_connection_failover_managed
+	replication_group_configuration_version replication_group_member_actions role_edges server_cost servers slave_master_info
+	slave_relay_log_info slave_worker_info slow_log tables_priv time_zone time_zone_leap_second time_zone_transition
+	time_zone_transition_type`)
 
 // systemDatabase is the lowercase name of a system database.
 type systemDatabase string
@@ -61,6 +68,9 @@ func (d systemDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sql.
 	if definition, ok := systemTables[d.Name()][lowercase]; ok {
 		schema := parseColumnList(d.Name(), lowercase, definition.columns)
 		return &systemTable{name: lowercase, definition: definition, schema: schema, fullSchema: schema}, true, nil
+	}
+	if d == "performance_schema" || d == "mysql" && slices.Contains(refusedSystemTables, lowercase) {
+		return nil, false, sqlerror.NewUnsupported("%s.%s", d, name)
 	}
 	if d != sql.InformationSchemaDatabaseName {
 		return nil, false, newNoSuchTableError(d.Name(), name)

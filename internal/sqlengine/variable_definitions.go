@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +30,15 @@ var combinedSQLModes = map[string]string{
 var fixedVariables = strings.Fields(`sql_safe_updates sql_auto_is_null sql_log_bin completion_type insert_id gtid_next lc_time_names
 	binlog_format binlog_row_image block_encryption_mode sql_require_primary_key
 	sql_generate_invisible_primary_key default_collation_for_utf8mb4 max_join_size max_sp_recursion_depth
-	sql_quote_show_create default_storage_engine`)
+	sql_quote_show_create default_storage_engine default_tmp_storage_engine default_table_encryption require_row_format profiling
+	pseudo_replica_mode explain_format restrict_fk_on_non_standard_key`)
+
+// refusedVariable is the default of each of refusedVariables.
+type refusedVariable struct{}
+
+func isRefused(definition *sql.MysqlSystemVariable) bool {
+	return definition.Default == refusedVariable{}
+}
 
 // registerVariables corrects go-mysql-server's process-wide definitions. Only types and defaults are taken from there: values
 // live in sessions and in replicated records.
@@ -66,6 +75,31 @@ var registerVariables = sync.OnceFunc(func() {
 		"binlog_checksum": "CRC32", "binlog_row_metadata": "FULL", "binlog_row_value_options": "", "binlog_transaction_compression": off,
 		"binlog_expire_logs_seconds": 0, "sync_binlog": 1, "innodb_flush_log_at_trx_commit": 1, "innodb_autoinc_lock_mode": 2,
 	})
+	define(global, false, map[string]any{
+		"innodb_read_only": off, "innodb_page_size": 16384, "innodb_default_row_format": "dynamic", "innodb_file_per_table": on,
+		"innodb_deadlock_detect": on, "innodb_rollback_on_timeout": off, "innodb_version": strings.TrimSuffix(ServerVersion, "-transload"),
+		"innodb_stats_on_metadata": off, "innodb_stats_persistent": off, "innodb_ft_min_token_size": 3, "innodb_ft_max_token_size": 84, "ft_max_word_len": 84,
+		"have_compress": "NO", "have_dynamic_loading": "NO", "have_geometry": "YES", "have_profiling": "NO", "have_query_cache": "NO",
+		"have_rtree_keys": "YES", "have_symlink": "DISABLED", "have_statement_timeout": "YES", "log_bin_trust_function_creators": on,
+		"binlog_encryption": off, "protocol_version": 10, "character_set_system": "utf8mb3", "large_files_support": on, "skip_name_resolve": on,
+		"version_compile_os": runtime.GOOS, "version_compile_machine": runtime.GOARCH, "tls_version": "TLSv1.2,TLSv1.3", "max_binlog_size": 128 << 20,
+		"port": 0, "max_connections": 0,
+	})
+	define(both, true, map[string]any{
+		"lc_time_names": "en_US", "profiling": off, "pseudo_replica_mode": off, "restrict_fk_on_non_standard_key": on, "explain_format": "TREE",
+		"binlog_rows_query_log_events": off, "innodb_table_locks": on, "innodb_parallel_read_threads": 4, "innodb_ddl_threads": 4,
+		"innodb_ddl_buffer_size": 1 << 20, "innodb_ft_enable_stopword": on, "query_alloc_block_size": 8192, "query_prealloc_size": 8192,
+		"range_alloc_block_size": 4096, "transaction_alloc_block_size": 8192, "set_operations_buffer_size": 256 << 10,
+		"optimizer_max_subgraph_pairs": 100_000, "show_gipk_in_create_table_and_information_schema": on,
+		"group_replication_consistency": []string{"BEFORE_ON_PRIMARY_FAILOVER", "EVENTUAL", "BEFORE", "AFTER", "BEFORE_AND_AFTER"},
+		"updatable_views_with_limit":    []string{"YES", "NO"},
+		"completion_type":               []string{"NO_CHAIN", "CHAIN", "RELEASE"},
+	})
+	for prefix, names := range refusedVariables {
+		for name := range strings.FieldsSeq(names) {
+			define(both, true, map[string]any{prefix + name: refusedVariable{}})
+		}
+	}
 	define(global, true, map[string]any{"read_only": off, "super_read_only": off})
 	define(session, false, map[string]any{"warning_count": 0, "error_count": 0})
 	define(session, true, map[string]any{"timestamp": 0.0, "last_insert_id": 0, "identity": 0})

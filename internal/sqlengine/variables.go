@@ -1,10 +1,7 @@
 package sqlengine
 
 import (
-	"fmt"
 	"math"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // Named time zones must not depend on the host.
@@ -133,7 +130,19 @@ func (s *Session) getState(ctx *sql.Context) (*statemachine.State, error) {
 // ReadVariable implements mysqlcompat.Session.
 func (s *Session) ReadVariable(ctx *sql.Context, name string, isGlobal bool) (any, error) {
 	config, definition := &s.engine.config, variableDefinitions()[name]
+	if isRefused(definition) {
+		return nil, sqlerror.NewUnsupported("the variable %s", name)
+	}
+	if isGlobal && definition.Scope.IsSessionOnly() {
+		return nil, sqlerror.New(1238, "Variable '%s' is a SESSION variable", name)
+	}
 	switch name {
+	case "port":
+		return uint64(config.Port), nil
+	case "max_connections":
+		return uint64(config.MaxConnections), nil
+	case "pseudo_thread_id":
+		return uint64(s.options.ConnectionID), nil
 	case "gtid_executed", "read_only", "super_read_only":
 		state, err := s.getState(ctx)
 		switch {
@@ -207,84 +216,4 @@ func readSettings(ctx *sql.Context, state *statemachine.State) map[string]any {
 		values["character_set_server"] = collation.CharsetName()
 	}
 	return values
-}
-
-// parseVariable is the inverse of fmt.Sprint for the value of a variable.
-func parseVariable(ctx *sql.Context, name, text string) (any, error) {
-	definition := variableDefinitions()[name]
-	if definition == nil {
-		return nil, sql.ErrUnknownSystemVariable.New(name)
-	}
-	if _, isText := definition.Default.(string); !isText {
-		if number, err := strconv.ParseUint(text, 10, 64); err == nil {
-			return normalizeVariable(ctx, definition, number)
-		}
-		if number, err := strconv.ParseFloat(text, 64); err == nil {
-			return normalizeVariable(ctx, definition, number)
-		}
-	}
-	return normalizeVariable(ctx, definition, text)
-}
-
-// normalizeVariable checks a value and returns its canonical form.
-func normalizeVariable(ctx *sql.Context, definition *sql.MysqlSystemVariable, value any) (any, error) {
-	name, text := definition.Name, fmt.Sprint(value)
-	switch {
-	case value == nil && name == "character_set_results":
-		return nil, nil
-	case value == nil:
-		return nil, newWrongValueError(name, "NULL")
-	case name == "sql_mode":
-		return normalizeSQLMode(text)
-	case name == "time_zone":
-		if _, ok := sqlvalue.ParseTimeZone(text); !ok {
-			return nil, sqlerror.New(1298, "Unknown or incorrect time zone: '%s'", text)
-		}
-		return text, nil
-	case strings.HasPrefix(name, "character_set_"):
-		collation, ok := catalog.LookupDefaultCollation(strings.ToLower(text))
-		if !ok {
-			return nil, sqlerror.New(1115, "Unknown character set: '%s'", text)
-		}
-		return collation.CharsetName(), nil
-	case strings.HasPrefix(name, "collation_"):
-		collation, ok := catalog.LookupCollation(strings.ToLower(text))
-		if !ok {
-			return nil, sqlerror.New(1273, "Unknown collation: '%s'", text)
-		}
-		return collation.Name(), nil
-	}
-	converted, _, err := definition.Type.Convert(ctx, value)
-	if err != nil {
-		return nil, newWrongValueError(name, text)
-	}
-	if setType, ok := definition.Type.(sql.SetType); ok {
-		bits, _ := converted.(uint64)
-		return setType.BitsToString(bits)
-	}
-	if slices.Contains(fixedVariables, name) && !strings.EqualFold(fmt.Sprint(converted), fmt.Sprint(definition.Default)) {
-		return nil, sqlerror.NewUnsupported("%s=%s", name, text)
-	}
-	return converted, nil
-}
-
-func newWrongValueError(name, text string) error {
-	return sqlerror.New(1231, "Variable '%s' can't be set to the value of '%.200s'", name, text)
-}
-
-func normalizeSQLMode(text string) (string, error) {
-	if text == "0" {
-		return "", nil
-	}
-	requested := strings.FieldsFunc(strings.ToUpper(text), func(character rune) bool { return character == ',' || character == ' ' })
-	for _, mode := range requested {
-		switch {
-		case !slices.Contains(sqlModes, mode):
-			return "", newWrongValueError("sql_mode", mode)
-		case mode == "HIGH_NOT_PRECEDENCE", mode == "PAD_CHAR_TO_FULL_LENGTH":
-			return "", sqlerror.NewUnsupported("sql_mode=%s", mode)
-		}
-		requested = append(requested, strings.Split(combinedSQLModes[mode], ",")...)
-	}
-	return strings.Join(slices.DeleteFunc(slices.Clone(sqlModes), func(mode string) bool { return !slices.Contains(requested, mode) }), ","), nil
 }

@@ -84,7 +84,14 @@ func (s *session) newAccountQuery(parsed *accounts.Statement) localStatement {
 		if err != nil {
 			return err
 		}
-		listing, err := set.Show(parsed, s.process.Account)
+		if parsed.SetsRoles() {
+			roles, err := set.SelectRoles(parsed, s.process.Account)
+			if err == nil {
+				s.engine.SetRoles(roles)
+			}
+			return err
+		}
+		listing, err := set.Show(parsed, set.GetAccessWithRoles(s.process.Account, s.engine.Roles()))
 		if err != nil {
 			return err
 		}

@@ -26,6 +26,8 @@ func (s *session) parseLocalStatement(cursor sqllexer.Cursor) (parsed localState
 		parsed = s.showBinlogStatus
 	case cursor.Accept("SHOW", "BINARY", "LOGS"), cursor.Accept("SHOW", "MASTER", "LOGS"):
 		parsed = s.showBinlogFiles
+	case cursor.Accept("SHOW", "REPLICA", "STATUS"), cursor.Accept("SHOW", "SLAVE", "STATUS"):
+		parsed = s.showReplicaStatus
 	case cursor.Accept("SHOW", "PROCESSLIST"):
 		parsed = s.newProcessListQuery(shortProcessTextSize)
 	case cursor.Accept("SHOW", "FULL", "PROCESSLIST"):

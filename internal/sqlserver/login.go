@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -113,6 +114,10 @@ func (c *connection) logIn(login mysqlwire.Login) error {
 	c.process = &process{client: c, identity: identity{
 		ConnectionID: c.id, Account: account.Name, User: login.User, Host: c.address.String(), Capabilities: uint32(login.Capabilities),
 	}}
+	if c.tls != nil {
+		state := c.tls.ConnectionState()
+		c.process.TLSVersion, c.process.TLSCipher = strings.Replace(tls.VersionName(state.Version), " ", "v", 1), tls.CipherSuiteName(state.CipherSuite)
+	}
 	c.openSession()
 	if count := c.server.processes.add(c.process); account.MaxConnections > 0 && count > account.MaxConnections {
 		return sqlerror.New(1226, "User '%s' has exceeded the 'max_user_connections' resource (current value: %d)", account.User, account.MaxConnections)

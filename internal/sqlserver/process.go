@@ -29,6 +29,9 @@ type identity struct {
 	User         string `json:"user"`
 	Host         string `json:"host"`
 	Capabilities uint32 `json:"capabilities"`
+	// TLSVersion and TLSCipher are empty for a connection without TLS.
+	TLSVersion string `json:"tls_version,omitempty"`
+	TLSCipher  string `json:"tls_cipher,omitempty"`
 }
 
 // process is the part of a session that other goroutines may read.

@@ -59,7 +59,8 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		ConnectionID: owner.ConnectionID,
 		Account:      owner.Account,
 		Client:       sql.Client{User: owner.User, Address: owner.Host, Capabilities: owner.Capabilities},
-		Processes:    visibleProcesses{viewer: created},
+		TLSVersion:   owner.TLSVersion, TLSCipher: owner.TLSCipher,
+		Processes: visibleProcesses{viewer: created},
 	}
 	if mysqlwire.Capabilities(owner.Capabilities).Has(mysqlwire.CapabilityLocalFiles) {
 		options.OpenLocalFile = openLocalFile
@@ -79,7 +80,7 @@ func (s *session) getAccess() (*accounts.Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	return set.GetAccess(s.process.Account), nil
+	return set.GetAccessWithRoles(s.process.Account, s.engine.Roles()), nil
 }
 
 func (s *session) checkGlobalPrivilege(anyOf accounts.Privilege, dynamic ...string) error {
@@ -91,7 +92,7 @@ func (s *session) checkGlobalPrivilege(anyOf accounts.Privilege, dynamic ...stri
 }
 
 func (s *session) getAccountSession() accounts.Session {
-	return accounts.Session{Account: s.process.Account, Database: s.engine.GetCurrentDatabase(), Mode: s.plans.GetMode()}
+	return accounts.Session{Account: s.process.Account, Roles: s.engine.Roles(), Database: s.engine.GetCurrentDatabase(), Mode: s.plans.GetMode()}
 }
 
 // parse parses the first statement of text. A prepared statement must be the only one.

@@ -28,7 +28,7 @@ var protocolTests = []clientTest{
 	{"values", testValues}, {"session_state", testSessionState}, {"transactions", testTransactions},
 	{"multi_statements", testMultiStatements}, {"large_packets", testLargePackets}, {"load_data", testLoadData},
 	{"named_locks", testNamedLocks}, {"reset", testResetConnection}, {"kill", testKill}, {"charsets", testCharacterSets},
-	{"cached_plans", testCachedPlans}, {"privileges", testPrivileges}, {"passwords", testPasswords},
+	{"cached_plans", testCachedPlans}, {"privileges", testPrivileges}, {"passwords", testPasswords}, {"roles", testRoles},
 	{"definers", testDefiners}, {"write_privileges", testWritePrivileges},
 }
 

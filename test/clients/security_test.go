@@ -177,3 +177,26 @@ func testDefiners(t *testing.T, endpoint sqlclient.Endpoint) {
 	c.execute("INSERT INTO t VALUES (1)")
 	root.requireRows(owner.User+"@%", "SELECT * FROM audit")
 }
+
+func testRoles(t *testing.T, endpoint sqlclient.Endpoint) {
+	root, user := connect(t, endpoint, ""), createUser(t, endpoint, "caching_sha2_password")
+	database, writer, administrator := createDatabase(t, endpoint, "CREATE TABLE t (a INT)"), user.User+"w", user.User+"a"
+	root.execute("CREATE ROLE "+writer+", "+administrator, "GRANT INSERT ON "+database+".* TO "+writer, "GRANT CREATE USER ON *.* TO "+administrator,
+		"GRANT "+writer+", "+administrator+" TO "+user.User, "SET DEFAULT ROLE "+administrator+" TO "+user.User,
+		"GRANT SELECT, CREATE TEMPORARY TABLES ON "+database+".* TO "+user.User)
+	c := connect(t, user, database)
+	c.requireError(1142, "INSERT INTO t VALUES (1)")
+	c.execute("SET ROLE "+writer, "INSERT INTO t VALUES (1)")
+	c.requireRows("`"+writer+"`@`%`", "SELECT CURRENT_ROLE()")
+	c.requireError(1227, "CREATE USER "+user.User+"x")
+	c.requireError(3530, "SET ROLE root")
+	c.execute("SET ROLE ALL EXCEPT " + writer)
+	c.requireError(1142, "INSERT INTO t VALUES (1)")
+	c.execute("SET ROLE ALL", "INSERT INTO t VALUES (1)", "SET ROLE DEFAULT", "CREATE USER "+user.User+"x", "SET ROLE NONE")
+	c.requireRows("NONE", "SELECT CURRENT_ROLE()")
+	c.requireRows("CREATE TEMPORARY TABLES;SELECT", "SELECT privilege_type FROM information_schema.schema_privileges ORDER BY 1")
+	c.requireRows("USAGE", "SELECT privilege_type FROM information_schema.user_privileges")
+	c.execute("CREATE TEMPORARY TABLE t (a INT)", "INSERT INTO t VALUES (1)", "DROP TABLE t")
+	c.requireError(1142, "DROP TABLE t")
+	c.requireError(1044, "CREATE TEMPORARY TABLE elsewhere.t (a INT)")
+}

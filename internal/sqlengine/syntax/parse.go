@@ -93,9 +93,9 @@ func (c *cursor) parseCommand() Command {
 		return c.parseSignal()
 	case c.IsAt("show", "describe", "desc", "explain"):
 		return c.parseShow()
-	case c.IsAt("analyze", "optimize", "check"):
+	case c.IsAt("analyze", "optimize", "check", "repair"):
 		return c.parseMaintenance()
-	case c.IsAt("xa", "handler", "checksum", "repair", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
+	case c.IsAt("xa", "handler", "checksum", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
 		"cache", "clone", "import", "help", "get", "lock", "unlock", "restart", "shutdown"):
 		c.Fail(sqlerror.NewUnsupported("%s", strings.ToUpper(strings.TrimSpace(c.Token.Text+" "+c.Peek().Text))))
 		return nil
@@ -211,6 +211,8 @@ func (c *cursor) parseMaintenance() Command {
 		c.Expect("table")
 	}
 	maintenance.Tables = parseList(c, c.parseName)
+	for maintenance.Operation != "analyze" && c.AcceptAny("quick", "fast", "medium", "extended", "changed", "for", "upgrade") != "" {
+	}
 	if !c.IsAtEnd() {
 		c.Fail(sqlerror.NewUnsupported("%s TABLE with options", strings.ToUpper(maintenance.Operation)))
 	}
