@@ -102,17 +102,14 @@ func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error)
 	return result, nil
 }
 
-func (s *Session) visitPlan(ctx *sql.Context, planned *queryPlan, visit func(row sql.Row) error) error {
-	if err := mysqlcompat.VisitNode(ctx, s.engine.analyzer.ExecBuilder, planned.root, nil, visit); !errors.Is(err, errStopVisiting) {
-		return err
-	}
-	return nil
-}
-
 // visitQuery requires a query that has INTO or IsExpression, so that its rows hold all of their values.
 func (s *Session) visitQuery(ctx *sql.Context, f *frame, query *syntax.Query, visit func(row sql.Row, schema sql.Schema) error) error {
 	return s.runPlan(ctx, f, query, func(planned *queryPlan) error {
-		return s.visitPlan(ctx, planned, func(row sql.Row) error { return visit(row, planned.columns.schema) })
+		foundRowCount, err := mysqlcompat.VisitResult(ctx, planned.root, query.CountsAllRows, func(row sql.Row) error { return visit(row, planned.columns.schema) })
+		if err == nil && query.Into != nil {
+			s.lastQuery.FoundRows.Store(foundRowCount)
+		}
+		return err
 	})
 }
 
