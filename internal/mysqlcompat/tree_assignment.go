@@ -153,6 +153,7 @@ func (a assignmentPreparer) replace(e sqlparser.Expr) (_ sqlparser.Expr, isDone 
 	replaceExpressions(reflect.ValueOf(children), a.replace)
 	return sqlparser.InjectedExpr{Children: children, Expression: &injection{"@" + name + " :=", children,
 		func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			Warn(ctx, warningAssignment)
 			return newVariableAssignment(ctx, name, operands[0])
 		}}}, true
 }

@@ -30,6 +30,9 @@ func newVariableRead(ctx *sql.Context, name string) (sql.Expression, error) {
 	return read, err
 }
 
+var warningAssignment = sqlerror.New(1287, "Setting user variables within expressions is deprecated and will be removed in a future release. "+
+	"Consider alternatives: 'SET variable=expression, ...', or 'SELECT expression(s) INTO variables(s)'.")
+
 func newVariableAssignment(ctx *sql.Context, name string, operand sql.Expression) (sql.Expression, error) {
 	assignment := &variableAccess{operandList: operandList{[]sql.Expression{operand}}, name: name, valueType: sqlvalue.TypeNull}
 	if hasPlaceholder(assignment.operands) {

@@ -23,7 +23,7 @@ refused: SELECT CAST(24 AS YEAR)
 refused: SELECT 'a' SOUNDS LIKE 'b'
 SELECT status, RANK() OVER (ORDER BY SUM(amount)) FROM t GROUP BY status
 SELECT status, ROW_NUMBER() OVER (ORDER BY status) FROM t GROUP BY status
-refused: SELECT COUNT(*), ROW_NUMBER() OVER () FROM t
+SELECT COUNT(*), ROW_NUMBER() OVER () FROM t
 SELECT LOWER(status), RANK() OVER (ORDER BY n) FROM (SELECT status, COUNT(*) AS n FROM t GROUP BY status) q
 SELECT missing_function(1)
 SELECT ABS()
