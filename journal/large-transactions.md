@@ -26,3 +26,15 @@ the shared budget was used up is read back for its commit.
 
 Pebble retries a failed flush forever and stalls writes meanwhile, so a full disk would hang the session with its locks.
 `storage.Scratch` flushes explicitly before the stall can begin, and returns the error.
+
+An UPDATE first buffers the rows that it will change, and that buffer failed at about 250,000 narrow rows with `--memory 1GiB`.
+It now uses the external sort of ORDER BY, without a key.
+
+## Evidence
+
+Three nodes with `--memory 1GiB`, on a busy machine: one UPDATE of 1,048,576 rows of 200 bytes with a secondary index took 37 s,
+and the largest resident memory of a node was 834 MiB.
+
+With `--memory 256MiB`, one client repeated an UPDATE of 8.6 MB of row images and another changed one of its rows, through 27
+kills of a random node. Of the large ones, 146 were acknowledged, 20 had an unknown outcome, and 151 were applied, to every row.
+The three binlogs were identical and had each transaction once.
