@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// passCorrelatedColumns makes the grouping or window below node pass on the columns that only the subqueries of node read. The
-// binder omits them, so that a subquery would read another column.
+// passCorrelatedColumns makes the grouping or window below node pass on the columns that only HAVING or the subqueries of node
+// read. The binder omits them, so that these would read another column.
 func passCorrelatedColumns(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
 	switch node.(type) {
 	case *plan.Project, *plan.Having, *plan.Sort:
@@ -18,10 +18,13 @@ func passCorrelatedColumns(ctx *sql.Context, node sql.Node) (_ sql.Node, err err
 		return node, nil
 	}
 	var fields []*expression.GetField
+	_, isHaving := node.(*plan.Having)
 	for _, e := range node.(sql.Expressioner).Expressions() {
 		transform.InspectExpr(ctx, e, func(ctx *sql.Context, e sql.Expression) bool {
 			if subquery, isSubquery := e.(*plan.Subquery); isSubquery && !subquery.Correlated().Empty() {
 				fields = appendCorrelatedFields(ctx, fields, subquery)
+			} else if field, isField := e.(*expression.GetField); isField && isHaving {
+				fields = append(fields, field)
 			}
 			return false
 		})

@@ -2,7 +2,6 @@ package mysqlcompat
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/transload/transload/internal/sqlerror"
 )
+
+const ambiguousColumn = 1052
 
 // errorNumbers holds the kinds that go-mysql-server reports as 1105 or with another number than MySQL.
 var errorNumbers = []struct {
@@ -25,7 +26,7 @@ var errorNumbers = []struct {
 	{planbuilder.ErrUnionSchemasDifferentLength, 1222}, {analyzer.ErrOrderByColumnIndex, 1054}, {sql.ErrDatabaseNotFound, 1049}, {sql.ErrNoDatabaseSelected, 1046},
 	{sql.ErrAmbiguousColumnName, 1052}, {sql.ErrAmbiguousColumnOrAliasName, 1052}, {sql.ErrAmbiguousColumnInOrderBy, 1052},
 	{sql.ErrDuplicateAliasOrTable, 1066}, {sql.ErrMisusedAlias, 1054},
-	{sql.ErrSyntaxError, 1064}, {sql.ErrUnsupportedSyntax, 1235}, {sql.ErrUnsupportedFeature, 1235},
+	{sql.ErrSyntaxError, 1064}, {sql.ErrUnsupportedSyntax, 1235}, {sql.ErrUnsupportedFeature, 1235}, {sql.ErrNonAggregatedColumnWithoutGroupBy, 1235},
 	{sql.ErrFunctionNotFound, 1305}, {sql.ErrInvalidArgumentNumber, 1582}, {sql.ErrInvalidArgument, 1210},
 	{sql.ErrInsertIntoMismatchValueCount, 1136}, {sql.ErrColValCountMismatch, 1136}, {sql.ErrColumnSpecifiedTwice, 1110},
 	{sql.ErrColumnCountMismatch, 1353}, {sql.ErrInvalidOperandColumns, 1241},
@@ -54,16 +55,10 @@ func ConvertError(err error) *sqlerror.Error {
 		}
 		cause = wrapper.Cause()
 	}
-	if sql.ErrNonAggregatedColumnWithoutGroupBy.Is(err) { // The binder uses it for nothing else.
-		return sqlerror.NewUnsupported(windowWithGrouping)
-	}
 	for _, entry := range errorNumbers {
 		if entry.kind.Is(err) {
 			return sqlerror.New(entry.number, "%w", err)
 		}
-	}
-	if strings.HasPrefix(err.Error(), "expected insert destination") {
-		return sqlerror.NewUnsupported("INSERT into a view")
 	}
 	converted := sql.CastSQLError(err)
 	return sqlerror.New(uint16(converted.Num), "%s", converted.Message)

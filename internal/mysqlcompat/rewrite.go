@@ -75,9 +75,6 @@ var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replaceP
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
 
 func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
-	if err := refuseOuterAggregates(ctx, node); err != nil {
-		return nil, err
-	}
 	switch node := node.(type) {
 	case *plan.Offset:
 		return skipBeforeAssignments(ctx, node)
@@ -149,8 +146,6 @@ func rewriteBoundExpression(ctx *sql.Context, e sql.Expression) (sql.Expression,
 		}
 	case *expression.Interval:
 		return nil, sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near 'INTERVAL'")
-	case *expression.DefaultColumn:
-		return nil, sqlerror.NewUnsupported("DEFAULT(column)")
 	}
 	return replaceCount(ctx, e)
 }

@@ -23,18 +23,12 @@ import (
 
 var rollupMarker = newConstant(sqlvalue.TypeSigned, int64(0), "WITH ROLLUP")
 
-// prepareRollup replaces the two spellings of ROLLUP in a block whose expressions are not yet replaced.
+// prepareRollup replaces the marker of WITH ROLLUP in a block whose expressions are not yet replaced.
 func prepareRollup(query *sqlparser.Select) {
-	if len(query.GroupBy) == 0 {
-		return
-	}
-	last, _ := query.GroupBy[len(query.GroupBy)-1].(*sqlparser.FuncExpr)
-	switch {
-	case last == nil || !last.Qualifier.IsEmpty():
-	case last.Name.String() == syntax.RollupMarker:
-		query.GroupBy[len(query.GroupBy)-1] = injectValue(rollupMarker)
-	case last.Name.EqualString("rollup") && len(query.GroupBy) == 1:
-		query.GroupBy = append(sqlparser.GroupBy(new(TreePreparer).listArguments(last.Exprs)), injectValue(rollupMarker))
+	for i, key := range query.GroupBy {
+		if call, isCall := key.(*sqlparser.FuncExpr); isCall && call.Name.String() == syntax.RollupMarker {
+			query.GroupBy[i] = injectValue(rollupMarker)
+		}
 	}
 }
 
@@ -50,8 +44,7 @@ func listRollupKeys(node *plan.GroupBy) []sql.Expression {
 func isSameExpression(a, b sql.Expression) bool {
 	if field, isField := a.(*expression.GetField); isField {
 		other, isOtherField := b.(*expression.GetField)
-		// In HAVING, the binder drops the id of a column that an aggregate also reads.
-		return isOtherField && (field.Id() == other.Id() || min(field.Id(), other.Id()) == 0 && strings.EqualFold(a.String(), b.String()))
+		return isOtherField && field.Id() == other.Id()
 	}
 	return slices.EqualFunc(a.Children(), b.Children(), isSameExpression) && strings.EqualFold(a.String(), b.String())
 }

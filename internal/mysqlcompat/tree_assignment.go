@@ -3,7 +3,6 @@ package mysqlcompat
 import (
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -51,10 +50,6 @@ func (p *TreePreparer) prepareAssignments(tree sqlparser.SQLNode) {
 		return
 	}
 	switch tree := tree.(type) {
-	case *sqlparser.Insert:
-		if query, isQuery := tree.Rows.(*sqlparser.Select); isQuery {
-			a.prepareBlock(query, false)
-		}
 	case *sqlparser.Update:
 		if _, isTable := tree.TableExprs[0].(*sqlparser.AliasedTableExpr); isTable && len(tree.TableExprs) == 1 {
 			replaceExpressions(reflect.ValueOf(tree.Exprs), a.replace)
@@ -99,28 +94,15 @@ func (a assignmentPreparer) prepareBlock(query *sqlparser.Select, isOutermost bo
 		!isOutermost && query.Limit != nil && query.Limit.Offset != nil || containsExpression(isWindowCall, query.SelectExprs, query.OrderBy) {
 		return
 	}
-	for i, selected := range query.SelectExprs {
+	for _, selected := range query.SelectExprs {
 		item, isExpression := selected.(*sqlparser.AliasedExpr)
 		if !isExpression || !containsExpression(a.isAssignedVariable, item.Expr) {
 			continue
 		}
-		a.refuseIf(slices.ContainsFunc(query.OrderBy, func(key *sqlparser.Order) bool { return refersToItem(key.Expr, query.SelectExprs, i) }), unorderedAssignment)
-		if column, isColumn := item.Expr.(*sqlparser.ColName); isColumn && item.As.IsEmpty() {
-			item.As = column.Name
-		}
+		isAlias := func(e sqlparser.Expr) bool { return isItemName([]*sqlparser.AliasedExpr{item}, e) }
+		a.refuseIf(containsExpression(isAlias, query.OrderBy), unorderedAssignment)
 		replaceExpressions(reflect.ValueOf(item), a.replace)
 	}
-}
-
-// refersToItem reports whether a sort key may be the position of items[index], or has its alias.
-func refersToItem(key sqlparser.Expr, items sqlparser.SelectExprs, index int) bool {
-	if literal, isLiteral := key.(*sqlparser.SQLVal); isLiteral {
-		isWildcard := func(item sqlparser.SelectExpr) bool { _, ok := item.(*sqlparser.StarExpr); return ok }
-		return string(literal.Val) == strconv.Itoa(index+1) || slices.ContainsFunc(items[:index], isWildcard)
-	}
-	return containsExpression(func(e sqlparser.Expr) bool {
-		return isItemName([]*sqlparser.AliasedExpr{items[index].(*sqlparser.AliasedExpr)}, e)
-	}, key)
 }
 
 func listAlternatives(e sqlparser.Expr) []sqlparser.Expr {
@@ -132,7 +114,7 @@ func listAlternatives(e sqlparser.Expr) []sqlparser.Expr {
 
 // replace receives @name := value in the form @name OR marker OR value. It leaves what it does not accept.
 func (a assignmentPreparer) replace(e sqlparser.Expr) (_ sqlparser.Expr, isDone bool) {
-	if isAggregateCall(e) {
+	if IsAggregateCall(e) {
 		return e, true
 	}
 	operands := listAlternatives(e)

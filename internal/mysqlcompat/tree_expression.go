@@ -86,7 +86,7 @@ func getLiteral(e sqlparser.Expr) *sqlparser.SQLVal {
 	return source.literal
 }
 
-// restoreInteger undoes the injection where the binder reads an integer itself: a column position, LIMIT or frame offset.
+// restoreInteger undoes the injection where the binder reads an integer itself: a LIMIT or frame offset.
 func restoreInteger(e *sqlparser.Expr) {
 	if literal := getLiteral(*e); literal != nil && literal.Type == sqlparser.IntVal {
 		*e = literal
@@ -130,9 +130,6 @@ func (p *TreePreparer) replaceOperator(e sqlparser.Expr) sqlparser.Expr {
 		}
 		return injectCall("char", p.listArguments(e.Exprs)...)
 	case *sqlparser.SubstrExpr:
-		if e.Name != nil {
-			return injectCall("substring", p.replaceColumn(e.Name), e.From, e.To)
-		}
 		return injectCall("substring", injectLiteral(e.StrVal), e.From, e.To)
 	case *sqlparser.TrimExpr:
 		return injectCall(map[string]string{sqlparser.Leading: "trim leading", sqlparser.Trailing: "trim trailing", sqlparser.Both: "trim"}[e.Dir], e.Str, e.Pattern)
@@ -350,15 +347,7 @@ func (p *TreePreparer) replaceGroupConcat(e *sqlparser.GroupConcatExpr) sqlparse
 	}
 	options, children := "", append(sqlparser.Exprs{injectLiteral(sqlparser.NewStrVal([]byte(separator)))}, values...)
 	for _, order := range e.OrderBy {
-		key := order.Expr
-		if literal, isPosition := key.(*sqlparser.SQLVal); isPosition {
-			position, _ := strconv.Atoi(string(literal.Val))
-			if p.refuseIf(position < 1 || position > len(values), "this ORDER BY position in GROUP_CONCAT"); p.err != nil {
-				return nil
-			}
-			key = values[position-1]
-		}
-		options, children = options+strings.ToLower(order.Direction[:1]), append(children, key)
+		options, children = options+strings.ToLower(order.Direction[:1]), append(children, order.Expr)
 	}
 	if e.Distinct != "" {
 		options += groupConcatDistinct

@@ -59,3 +59,21 @@ func containsExpression(matches func(e sqlparser.Expr) bool, nodes ...sqlparser.
 	}
 	return isFound
 }
+
+// ReplaceOperands replaces each outermost expression below node by the result of replace.
+func ReplaceOperands(node sqlparser.SQLNode, replace func(sqlparser.Expr) sqlparser.Expr) {
+	walkExpressions(reflect.ValueOf(node), true, func(e sqlparser.Expr) (sqlparser.Expr, bool) { return replace(e), true })
+}
+
+func visitTableExpressions(tables sqlparser.TableExprs, visit func(*sqlparser.AliasedTableExpr)) {
+	for _, table := range tables {
+		switch table := table.(type) {
+		case *sqlparser.JoinTableExpr:
+			visitTableExpressions(sqlparser.TableExprs{table.LeftExpr, table.RightExpr}, visit)
+		case *sqlparser.ParenTableExpr:
+			visitTableExpressions(table.Exprs, visit)
+		case *sqlparser.AliasedTableExpr:
+			visit(table)
+		}
+	}
+}

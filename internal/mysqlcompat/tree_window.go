@@ -8,16 +8,18 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/transload/transload/internal/sqlengine/syntax"
-	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/mysqlcompat/builtin"
 )
+
+var aggregateNames = builtin.ListAggregateNames()
 
 func isWindowCall(e sqlparser.Expr) bool {
 	call, isCall := e.(*sqlparser.FuncExpr)
 	return isCall && call.Over != nil
 }
 
-func isAggregateCall(e sqlparser.Expr) bool {
+// IsAggregateCall is false for an aggregate that is used as a window function.
+func IsAggregateCall(e sqlparser.Expr) bool {
 	_, isConcatenation := e.(*sqlparser.GroupConcatExpr)
 	call, isCall := e.(*sqlparser.FuncExpr)
 	return isConcatenation || isCall && call.Over == nil && call.Qualifier.IsEmpty() && slices.Contains(aggregateNames, call.Name.Lowered())
@@ -29,7 +31,7 @@ func dependsOnGroup(e sqlparser.Expr) bool {
 	case *sqlparser.ColName, *sqlparser.Subquery, *sqlparser.ExistsExpr, *sqlparser.SubstrExpr:
 		return true
 	}
-	return isAggregateCall(e)
+	return IsAggregateCall(e)
 }
 
 // windowSplitter moves the grouping and HAVING of a block with window functions into a derived table. The binder supports only
@@ -37,43 +39,31 @@ func dependsOnGroup(e sqlparser.Expr) bool {
 type windowSplitter struct {
 	grouped *sqlparser.Select
 	table   *sqlparser.AliasedTableExpr
-	columns sqlparser.Columns
 }
 
 // splitWindowBlock requires a block whose expressions are not yet replaced.
 func (p *TreePreparer) splitWindowBlock(query *sqlparser.Select) {
 	if !containsExpression(isWindowCall, query.SelectExprs, query.OrderBy) ||
-		len(query.GroupBy) == 0 && query.Having == nil && !containsExpression(isAggregateCall, query.SelectExprs, query.OrderBy, query.Window) {
+		len(query.GroupBy) == 0 && query.Having == nil && !containsExpression(IsAggregateCall, query.SelectExprs, query.OrderBy, query.Window) {
 		return
-	}
-	isNestedWindow := func(e sqlparser.Expr) bool { return isAggregateCall(e) && containsExpression(isWindowCall, e) }
-	if containsExpression(isNestedWindow, query.SelectExprs, query.OrderBy, query.Window) {
-		return // countCalls reports the error.
 	}
 	p.derivedTableCount++
 	s := windowSplitter{
-		grouped: &sqlparser.Select{From: query.From, Where: query.Where, GroupBy: query.GroupBy, Having: query.Having, Lock: query.Lock},
+		grouped: &sqlparser.Select{From: query.From, Where: query.Where, GroupBy: query.GroupBy, Having: query.Having},
 		table:   &sqlparser.AliasedTableExpr{As: sqlparser.NewTableIdent("!grouped" + strconv.Itoa(p.derivedTableCount))},
 	}
-	// The derived table starts with the select list, whose positions and aliases GROUP BY and HAVING refer to.
 	var items []*sqlparser.AliasedExpr
 	for _, selected := range query.SelectExprs {
-		item, isExpression := selected.(*sqlparser.AliasedExpr)
-		if p.refuseIf(!isExpression, "* beside a window function in a grouped query"); !isExpression {
-			return
-		}
-		inner := *item
+		item := selected.(*sqlparser.AliasedExpr)
 		if items = append(items, item); containsExpression(isWindowCall, item.Expr) {
-			p.rejectWindowReferences(query, item, len(items))
-			s.addColumn(&sqlparser.AliasedExpr{Expr: &sqlparser.NullVal{}})
 			continue
 		}
+		// The derived table keeps the aliases that HAVING refers to.
+		inner := &sqlparser.AliasedExpr{Expr: item.Expr, As: item.As}
 		if column, isColumn := item.Expr.(*sqlparser.ColName); isColumn && item.As.IsEmpty() {
 			item.As = column.Name
-		} else if item.As.IsEmpty() {
-			item.As = sqlparser.NewColIdent(syntax.RemoveMarkers(item.InputExpression))
 		}
-		item.Expr = s.addColumn(&inner)
+		item.Expr = s.addColumn(inner)
 	}
 	for _, item := range items {
 		if containsExpression(isWindowCall, item.Expr) {
@@ -86,8 +76,11 @@ func (p *TreePreparer) splitWindowBlock(query *sqlparser.Select) {
 			replaceExpressions(reflect.ValueOf(key), s.extract)
 		}
 	}
-	s.table.Expr = &sqlparser.Subquery{Select: s.grouped, Columns: s.columns}
-	query.From, query.Where, query.GroupBy, query.Having, query.Lock = sqlparser.TableExprs{s.table}, nil, nil, nil, nil
+	if len(s.grouped.SelectExprs) == 0 {
+		s.addColumn(&sqlparser.AliasedExpr{Expr: &sqlparser.NullVal{}})
+	}
+	s.table.Expr = &sqlparser.Subquery{Select: s.grouped}
+	query.From, query.Where, query.GroupBy, query.Having = sqlparser.TableExprs{s.table}, nil, nil, nil
 }
 
 func isItemName(items []*sqlparser.AliasedExpr, e sqlparser.Expr) bool {
@@ -95,27 +88,13 @@ func isItemName(items []*sqlparser.AliasedExpr, e sqlparser.Expr) bool {
 	return isColumn && column.Qualifier.IsEmpty() && slices.ContainsFunc(items, func(item *sqlparser.AliasedExpr) bool { return item.As.Equal(column.Name) })
 }
 
-// rejectWindowReferences fails if GROUP BY or HAVING refers to item, which has a window function.
-func (p *TreePreparer) rejectWindowReferences(query *sqlparser.Select, item *sqlparser.AliasedExpr, position int) {
-	isPosition := func(key sqlparser.Expr) bool {
-		literal, isLiteral := key.(*sqlparser.SQLVal)
-		return isLiteral && string(literal.Val) == strconv.Itoa(position)
-	}
-	isAlias := func(e sqlparser.Expr) bool { return isItemName([]*sqlparser.AliasedExpr{item}, e) }
-	switch {
-	case p.err != nil:
-	case slices.ContainsFunc(query.GroupBy, isPosition):
-		p.err = sqlerror.New(1056, "Can't group on '%s'", item.As.String())
-	case containsExpression(isAlias, query.Having):
-		p.err = sqlerror.New(3594, "You cannot use the alias '%s' of an expression containing a window function in this context.", item.As.String())
-	}
-}
-
 // addColumn adds item to the derived table, and returns a reference to it.
 func (s *windowSplitter) addColumn(item *sqlparser.AliasedExpr) sqlparser.Expr {
-	name := sqlparser.NewColIdent("!" + strconv.Itoa(len(s.columns)))
-	s.grouped.SelectExprs, s.columns = append(s.grouped.SelectExprs, item), append(s.columns, name)
-	return &sqlparser.ColName{Name: name, Qualifier: sqlparser.TableName{Name: s.table.As}}
+	if item.As.IsEmpty() {
+		item.As = sqlparser.NewColIdent("!item" + strconv.Itoa(len(s.grouped.SelectExprs)))
+	}
+	s.grouped.SelectExprs = append(s.grouped.SelectExprs, item)
+	return &sqlparser.ColName{Name: item.As, Qualifier: sqlparser.TableName{Name: s.table.As}}
 }
 
 // extract moves e into the derived table if it is a value of a group without a window function.
@@ -134,5 +113,5 @@ func (s *windowSplitter) extract(e sqlparser.Expr) (_ sqlparser.Expr, isDone boo
 	if !containsExpression(dependsOnGroup, e) {
 		return e, true
 	}
-	return s.addColumn(&sqlparser.AliasedExpr{Expr: e, As: sqlparser.NewColIdent("!item" + strconv.Itoa(len(s.columns)))}), true
+	return s.addColumn(&sqlparser.AliasedExpr{Expr: e}), true
 }

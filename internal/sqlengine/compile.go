@@ -47,11 +47,11 @@ func (s *Session) compileRowExpression(ctx *sql.Context, table *catalog.Table, t
 	outer := s.binding
 	s.binding = binding{table: table}
 	defer func() { s.binding = outer }()
-	bound, _, err := s.bindQuery(ctx, nil, &queryPlan{query: query}, tree)
+	bound, err := s.bindQuery(ctx, nil, &queryPlan{query: query}, tree)
 	if err != nil {
 		return nil, err
 	}
-	project, ok := bound.(*plan.Project)
+	project, ok := bound.node.(*plan.Project)
 	if !ok || len(project.Projections) != 1 {
 		return nil, sqlerror.NewUnsupported("the expression %s in a table definition", text)
 	}

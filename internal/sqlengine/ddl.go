@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
@@ -143,8 +144,8 @@ func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), er
 	return s.locks.LockForSchemaChange(ctx, nil, s.settings.metadataLockTimeout)
 }
 
-// planQuery returns the columns of a query that a DDL statement contains.
-func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColumns, err error) {
+// planQuery returns the columns of a query that a DDL statement contains. As in MySQL, that of a view is only bound.
+func (s *Session) planQuery(ctx *sql.Context, text string, isView bool) (columns *resultColumns, err error) {
 	query, err := syntax.ParseQuery(text, s.settings.syntaxMode)
 	if err != nil {
 		return nil, err
@@ -153,6 +154,10 @@ func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColum
 		return nil, sqlerror.NewUnsupported("placeholders in DDL")
 	}
 	err = s.runWithoutTransaction(ctx, func() error {
+		if isView {
+			columns, err = s.describeQuery(ctx, query)
+			return err
+		}
 		planned, err := s.getPlan(ctx, &frame{plans: new(planCache)}, query)
 		if err == nil {
 			columns = &planned.columns
@@ -166,19 +171,15 @@ func (s *Session) planQuery(ctx *sql.Context, text string) (columns *resultColum
 func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error {
 	for _, view := range change.PutObjects {
 		s.temporaryTableUsed = ""
-		columns, err := s.planQuery(ctx, view.Body)
+		columns, err := s.planQuery(ctx, view.Body, true)
 		if err != nil {
 			return err
 		}
 		if s.temporaryTableUsed != "" {
 			return sqlerror.New(1352, "View's SELECT refers to a temporary table '%s'", s.temporaryTableUsed)
 		}
-		isUsed := map[string]bool{}
-		for _, field := range columns.fields {
-			if isUsed[strings.ToLower(field.Name)] && len(view.ColumnNames) == 0 {
-				return sqlerror.New(1060, "Duplicate column name '%s'", field.Name)
-			}
-			isUsed[strings.ToLower(field.Name)] = true
+		if _, err := resolve.NameViewColumns(columns.resolved); err != nil && len(view.ColumnNames) == 0 {
+			return err
 		}
 		if len(view.ColumnNames) > 0 && len(view.ColumnNames) != len(columns.fields) {
 			return sqlerror.New(1353, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
@@ -217,7 +218,7 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.S
 
 // defineSelectColumns returns the columns that a table gets from a query.
 func (s *Session) defineSelectColumns(ctx *sql.Context, query string) ([]catalog.Column, error) {
-	result, err := s.planQuery(ctx, query)
+	result, err := s.planQuery(ctx, query, false)
 	if err != nil {
 		return nil, err
 	}

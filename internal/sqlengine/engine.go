@@ -59,7 +59,7 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Engine{config: config, planner: access.NewPlanner(config.Pipeline.Machine()), functions: newFunctions(), startTime: time.Now()}
 	e.memory.Limit, e.memory.SpillDirectory = cmp.Or(config.MemoryLimit, defaultMemoryLimit), config.SpillDirectory
-	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: mysqlcompat.NewViewParser(e.isBuiltInFunction)}}
+	overrides := sql.EngineOverrides{}
 	e.analyzer = mysqlcompat.NewAnalyzer(provider{e}, overrides, e.planner)
 	catalog := e.analyzer.Catalog
 	e.librarySystemTables, catalog.InfoSchema = catalog.InfoSchema, systemDatabase(sql.InformationSchemaDatabaseName)

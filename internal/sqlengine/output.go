@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
@@ -26,6 +27,8 @@ type resultColumns struct {
 	schema  sql.Schema
 	fields  []*querypb.Field
 	origins []access.Origin
+	// resolved is set by describeQuery.
+	resolved []resolve.Column
 	// direct is the result of access.PlanDirectOutput.
 	direct   []access.Origin
 	hasLimit bool

@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlengine/dml"
 	"github.com/transload/transload/internal/sqlengine/syntax"
@@ -26,14 +25,10 @@ const statisticsPlanLifetime = 2 * time.Second
 // binding is the state of the binder's callbacks.
 type binding struct {
 	usesCatalog bool
-	viewCount   int
-	// queries holds the statement and the views that it has expanded so far.
-	queries []*syntax.Query
 	// table, if set, is what every table name resolves to.
 	table *catalog.Table
-	// references lists the names resolved so far, and openViews the views that are being expanded.
-	references []tableReference
-	openViews  []*catalog.Object
+	// references lists the tables and views of the statement that is being bound.
+	references []*resolve.Reference
 }
 
 // planKey holds everything other than parameter types that a plan depends on.
@@ -159,42 +154,6 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sql.Ty
 	return err
 }
 
-// bindQuery resolves the names of a query, and adds the variables of a stored program that it uses to target.
-func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *queryPlan, tree sqlparser.Statement) (sql.Node, *sql.QueryFlags, error) {
-	parameterTypes := slices.Clone(target.parameterTypes)
-	preparer := mysqlcompat.TreePreparer{IsBuiltInFunction: s.engine.isBuiltInFunction}
-	if program != nil {
-		preparer.ResolveVariable = func(qualifier, name string) (int, bool) {
-			reference := syntax.Variable{Qualifier: qualifier, Name: name}
-			variable := program.findVariable(reference)
-			if variable == nil {
-				return 0, false
-			}
-			if !slices.Contains(target.variables, reference) {
-				target.variables, parameterTypes = append(target.variables, reference), append(parameterTypes, variable.valueType)
-			}
-			return len(target.parameterTypes) + slices.Index(target.variables, reference), true
-		}
-	}
-	if err := preparer.Prepare(tree); err != nil {
-		return nil, nil, err
-	}
-	bindings := make(map[string]sql.Expression, len(parameterTypes))
-	for i, t := range parameterTypes {
-		name := mysqlcompat.GetParameterName(i)
-		bindings[name] = &expression.BindVar{Name: name, Typ: t}
-	}
-	binder := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil)
-	binder.SetBindingsWithExpr(bindings)
-	s.binding.queries = []*syntax.Query{target.query}
-	defer func() { s.binding.viewCount = 0 }()
-	bound, flags, err := binder.BindOnly(tree, target.query.Text, nil)
-	if err == nil {
-		bound, err = mysqlcompat.UnifyTypes(ctx, bound)
-	}
-	return bound, flags, err
-}
-
 func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {
 	if err := s.values.Memory.Reserve(built.query.TokenCount * planBytesPerToken); err != nil {
 		return err
@@ -211,14 +170,14 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 	default:
 		return sqlerror.NewUnsupported("%.40s", built.query.Text)
 	}
-	bound, flags, err := s.bindQuery(ctx, f.program, built, tree)
+	bound, err := s.bindQuery(ctx, f.program, built, tree)
 	if err != nil {
 		return err
 	}
 	if built.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err != nil {
 		return err
 	}
-	if err := s.checkQueryPrivileges(built.query, tree, built.key.access); err != nil {
+	if err := s.checkQueryPrivileges(bound.Statement, built.key.access); err != nil {
 		return err
 	}
 	// The access planner reads the parameters to estimate ranges.
@@ -226,9 +185,9 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 		return err
 	}
 	if built.query.Writes {
-		err = s.planWrite(ctx, built, bound, flags)
+		err = s.planWrite(ctx, built, bound)
 	} else {
-		err = s.planRead(ctx, built, bound, flags)
+		err = s.planRead(ctx, built, bound)
 	}
 	if built.isReusable = built.isReusable && !s.scans.UsedValues; s.scans.UsedStatistics {
 		built.expiresAt = time.Now().Add(statisticsPlanLifetime)
@@ -236,19 +195,23 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 	return err
 }
 
-func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
-	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: flags, IgnoresDeleteErrors: built.query.IgnoresErrors}
-	built.write, err = planner.Plan(ctx, bound)
+func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound *boundStatement) (err error) {
+	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: bound.flags, IgnoresDeleteErrors: built.query.IgnoresErrors}
+	if bound.Insert != nil {
+		built.write, err = planner.PlanInsert(ctx, bound.Insert, bound.node, bound.upsertValues)
+	} else {
+		built.write, err = planner.PlanChange(ctx, bound.node)
+	}
 	built.trees, built.targets, built.isReusable = planner.Plans, planner.Targets, !planner.IsStateful
 	return err
 }
 
-func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound sql.Node, flags *sql.QueryFlags) (err error) {
+func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound *boundStatement) (err error) {
 	// The analyzer renames computed columns and removes projections, so names and origins come from the bound plan.
-	names, origins := bound.Schema(ctx), access.FindOrigins(ctx, bound)
-	_, isLimited := bound.(*plan.Limit)
-	setOperation, isSetOperation := bound.(*plan.SetOp)
-	if built.root, err = s.engine.analyzer.Analyze(ctx, bound, flags); err != nil {
+	names, origins := bound.getNamedSchema(ctx), access.FindOrigins(ctx, bound.node)
+	_, isLimited := bound.node.(*plan.Limit)
+	setOperation, isSetOperation := bound.node.(*plan.SetOp)
+	if built.root, err = s.engine.analyzer.Analyze(ctx, bound.node, bound.flags); err != nil {
 		return err
 	}
 	built.columns = s.newResultColumns(ctx, names, built.root.Schema(ctx), origins)
@@ -268,15 +231,17 @@ func (s *Session) describeQuery(ctx *sql.Context, query *syntax.Query) (*resultC
 	}
 	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]sql.Type{types.Null}, query.ParameterCount)}
 	s.binding = binding{}
-	bound, _, err := s.bindQuery(ctx, nil, described, tree)
+	bound, err := s.bindQuery(ctx, nil, described, tree)
 	if err == nil {
 		if described.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err == nil {
-			err = s.checkQueryPrivileges(query, tree, described.key.access)
+			err = s.checkQueryPrivileges(bound.Statement, described.key.access)
 		}
 	}
 	if err != nil || query.Writes || query.Into != nil || query.DiscardsRows {
 		return &resultColumns{}, err
 	}
-	schema := bound.Schema(ctx)
-	return new(s.newResultColumns(ctx, schema, schema, access.FindOrigins(ctx, bound))), nil
+	schema := bound.getNamedSchema(ctx)
+	columns := s.newResultColumns(ctx, schema, schema, access.FindOrigins(ctx, bound.node))
+	columns.resolved = bound.Columns
+	return &columns, nil
 }

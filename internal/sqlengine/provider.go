@@ -1,23 +1,16 @@
 package sqlengine
 
 import (
-	"cmp"
-	"errors"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 )
-
-// maxViewExpansions bounds the views that one statement refers to, directly or through other views.
-const maxViewExpansions = 500
-
-var errReadOnlyCatalog = errors.New("the ddl package changes the catalog, not go-mysql-server")
 
 // provider presents the catalog of the running statement to go-mysql-server's binder.
 type provider struct{ engine *Engine }
@@ -89,10 +82,7 @@ func newNoSuchTableError(databaseName, name string) error {
 // database is the name of a stored database.
 type database string
 
-var (
-	_ sql.VersionedDatabase = database("")
-	_ sql.ViewDatabase      = database("")
-)
+var _ sql.VersionedDatabase = database("")
 
 func (d database) Name() string { return string(d) }
 
@@ -109,85 +99,57 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 }
 
 func (d database) getTable(ctx *sql.Context, name string, options mysqlcompat.TableOptions) (sql.Table, bool, error) {
-	session, name := getSession(ctx), strings.TrimSuffix(name, mysqlcompat.StoredTableSuffix)
-	definition := session.binding.table
-	if definition == nil {
-		schema, err := session.getCatalog(ctx)
-		if err != nil {
-			return nil, false, err
-		}
-		if len(session.binding.openViews) == 0 {
-			definition = session.resolveTemporaryTable(d.Name(), name)
-		}
-		if definition = cmp.Or(definition, schema.Table(d.Name(), name)); definition == nil {
-			if _, err := session.findDatabase(ctx, d.Name()); err != nil {
-				return nil, false, err
-			}
-			return nil, false, newNoSuchTableError(d.Name(), name)
-		}
-		if err := session.recordTable(definition, options); err != nil {
-			return nil, false, err
+	session := getSession(ctx)
+	for _, reference := range session.binding.references {
+		if reference.Table != nil && reference.Database == d.Name() && reference.Name == name && reference.Table.IsTemporary() == options.IsTemporary {
+			table, err := session.engine.planner.NewTable(reference.Table, options)
+			return table, err == nil, err
 		}
 	}
-	hidden, err := session.binding.listHiddenColumns(definition)
-	if err != nil {
-		return nil, false, err
-	}
-	table, err := session.engine.planner.NewTable(definition, options, hidden)
-	return table, err == nil, err
-}
-
-// listHiddenColumns returns the invisible columns that the statement does not name. The binder expands * to every column that
-// it can resolve, so it cannot have both.
-func (b *binding) listHiddenColumns(table *catalog.Table) (positions []int, err error) {
-	for i := range table.Columns {
-		column := &table.Columns[i]
-		switch {
-		case !column.Invisible:
-		case !slices.ContainsFunc(b.queries, func(query *syntax.Query) bool { return syntax.MentionsName(query.Text, column.Name, query.Mode) }):
-			positions = append(positions, i)
-		case slices.ContainsFunc(b.queries, func(query *syntax.Query) bool { return syntax.HasWildcard(query.Text, query.Mode) }):
-			return nil, sqlerror.NewUnsupported("* together with the invisible column %s", column.Name)
-		}
-	}
-	return positions, nil
+	return nil, false, newNoSuchTableError(d.Name(), name)
 }
 
 func (database) GetTableNames(*sql.Context) ([]string, error)          { return nil, nil }
 func (database) GetTableNamesAsOf(*sql.Context, any) ([]string, error) { return nil, nil }
 
-func (d database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
-	session, name := getSession(ctx), strings.TrimSuffix(name, mysqlcompat.StoredTableSuffix)
-	if session.binding.table != nil || len(session.binding.openViews) == 0 && session.findTemporaryTable(d.Name(), name) != nil {
-		return sql.ViewDefinition{}, false, nil
+// findRelation implements resolve.Environment.FindRelation.
+func (s *Session) findRelation(ctx *sql.Context, databaseName, name string, isInView bool) (found resolve.Relation, err error) {
+	if s.binding.table != nil {
+		return resolve.Relation{Table: s.binding.table}, nil
 	}
-	schema, err := session.getCatalog(ctx)
-	if err != nil {
-		return sql.ViewDefinition{}, false, err
+	// The catalog puts the account's privileges into the plan key.
+	var schema *catalog.Catalog
+	if requiresPrivileges(databaseName) {
+		if schema, err = s.getCatalog(ctx); err != nil {
+			return found, err
+		}
+		if !isInView {
+			if found.Table = s.resolveTemporaryTable(databaseName, name); found.Table != nil {
+				return found, nil
+			}
+			if err := s.checkTableVisibility(databaseName, name); err != nil {
+				return found, err
+			}
+		}
 	}
-	view := schema.Object(catalog.ObjectView, d.Name(), name)
-	if err := session.recordReference(d.Name(), name, view); err != nil || view == nil {
-		return sql.ViewDefinition{}, false, err
+	if lowercase := strings.ToLower(databaseName); systemTables[lowercase] != nil {
+		table, _, err := systemDatabase(lowercase).GetTableInsensitive(ctx, name)
+		if err != nil {
+			return found, err
+		}
+		for _, column := range table.Schema(ctx) {
+			found.SystemColumns = append(found.SystemColumns, column.Name)
+		}
+		return found, nil
 	}
-	if session.binding.viewCount++; session.binding.viewCount > maxViewExpansions {
-		return sql.ViewDefinition{}, false, sqlerror.New(1462, "`%s`.`%s` contains view recursion, or the statement uses more than %d views",
-			d, name, maxViewExpansions)
+	if found.Table = schema.Table(databaseName, name); found.Table != nil {
+		return found, nil
 	}
-	query, err := syntax.ParseQuery(view.Body, syntax.ParseMode(view.SQLMode))
-	if err != nil {
-		return sql.ViewDefinition{}, false, err
+	if found.View = schema.Object(catalog.ObjectView, databaseName, name); found.View != nil {
+		return found, nil
 	}
-	session.binding.queries = append(session.binding.queries, query)
-	text := "CREATE VIEW " + catalog.QuoteIdentifier(name)
-	if view.DefaultDatabase != "" {
-		text = "CREATE VIEW " + catalog.QuoteQualifiedName(view.DefaultDatabase, name)
+	if _, err := s.findDatabase(ctx, databaseName); err != nil {
+		return found, err
 	}
-	if len(view.ColumnNames) > 0 {
-		text += " (" + catalog.JoinIdentifiers(view.ColumnNames, ", ") + ")"
-	}
-	return sql.ViewDefinition{Name: name, TextDefinition: query.Text, CreateViewStatement: text + " AS " + query.Text, SqlMode: view.SQLMode}, true, nil
+	return found, newNoSuchTableError(databaseName, name)
 }
-
-func (database) AllViews(*sql.Context) ([]sql.ViewDefinition, error)   { return nil, nil }
-func (database) CreateView(*sql.Context, string, string, string) error { return errReadOnlyCatalog }
-func (database) DropView(*sql.Context, string) error                   { return errReadOnlyCatalog }

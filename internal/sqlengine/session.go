@@ -130,13 +130,7 @@ func (s *Session) State() *mysqlcompat.State { return &s.values }
 func (s *Session) AccessState() *access.State { return &s.scans }
 
 // GetCurrentDatabase returns the default database, or "".
-func (s *Session) GetCurrentDatabase() string {
-	// The binder refuses to expand a view in a session without a default database, although it does not use it.
-	if s.database == "" && s.binding.viewCount > 0 {
-		return sql.InformationSchemaDatabaseName
-	}
-	return s.database
-}
+func (s *Session) GetCurrentDatabase() string { return s.database }
 
 // SetCurrentDatabase sets the default database without checking it.
 func (s *Session) SetCurrentDatabase(name string) {

@@ -56,15 +56,6 @@ func (d systemDatabase) Name() string { return string(d) }
 
 func (d systemDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	lowercase := strings.ToLower(name)
-	if session := getSession(ctx); d == "mysql" {
-		// The catalog puts the account's privileges into the plan key.
-		if _, err := session.getCatalog(ctx); err != nil {
-			return nil, false, err
-		}
-		if err := session.recordReference(d.Name(), lowercase, nil); err != nil {
-			return nil, false, err
-		}
-	}
 	if definition, ok := systemTables[d.Name()][lowercase]; ok {
 		schema := parseColumnList(d.Name(), lowercase, definition.columns)
 		return &systemTable{name: lowercase, definition: definition, schema: schema, fullSchema: schema}, true, nil

@@ -115,16 +115,13 @@ func NewSchema(definition *catalog.Table) sql.Schema {
 	return schema
 }
 
-// NewTable returns a reference to a table. The columns at hiddenPositions get names that * and SQL text do not match.
-func (p *Planner) NewTable(definition *catalog.Table, options mysqlcompat.TableOptions, hiddenPositions []int) (*Table, error) {
+// NewTable returns a reference to a table.
+func (p *Planner) NewTable(definition *catalog.Table, options mysqlcompat.TableOptions) (*Table, error) {
 	schema := NewSchema(definition)
 	for _, name := range slices.Concat(options.OnlyIndexes, options.IgnoredIndexes) {
 		if !slices.ContainsFunc(definition.ListUserIndexes(), func(index *catalog.Index) bool { return strings.EqualFold(index.Name, name) }) {
 			return nil, sqlerror.New(1176, "Key '%s' doesn't exist in table '%s'", name, definition.Name)
 		}
-	}
-	for _, position := range hiddenPositions {
-		schema[position].Name = sql.HiddenSystemColumnPrefix + "!" + schema[position].Name
 	}
 	if options.IsTarget {
 		schema = append(schema, &sql.Column{Name: StoredRowColumn, Type: types.LongBlob, Nullable: true, HiddenSystem: true,
@@ -172,15 +169,6 @@ func (*Table) PartitionRows(*sql.Context, sql.Partition) (sql.RowIter, error) {
 func (*Table) LookupPartitions(*sql.Context, sql.IndexLookup) (sql.PartitionIter, error) {
 	return nil, errNotPlanned
 }
-
-// Inserter exists because the binder of INSERT requires it. Package dml writes rows instead.
-func (*Table) Inserter(*sql.Context) sql.RowInserter { return nil }
-
-// Replacer exists for the same reason as Inserter.
-func (*Table) Replacer(*sql.Context) sql.RowReplacer { return nil }
-
-// Updater exists for the same reason as Inserter.
-func (*Table) Updater(*sql.Context) sql.RowUpdater { return nil }
 
 // Projections implements sql.ProjectedTable.
 func (t *Table) Projections() []string { return t.projections }

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/txn"
 )
@@ -18,11 +19,13 @@ import (
 type Input struct {
 	Value any
 	Type  sql.Type
+	// computed, if not nil, gives Value and Type from the earlier values of the row.
+	computed *RowExpression
 }
 
 // Source produces the rows of an INSERT.
 type Source interface {
-	// VisitRows passes each row, aligned with Insert.Columns. visit does not retain it.
+	// VisitRows passes each row, whose first values are aligned with Insert.Columns. visit does not retain it.
 	VisitRows(ctx *sql.Context, builder sql.NodeExecBuilder, visit func(row []Input) error) error
 	// GetRowCount returns the number of rows, or 0 if it is unknown.
 	GetRowCount() int
@@ -35,8 +38,9 @@ type Insert struct {
 	Columns           []int
 	Source            Source
 	Replaces, Ignores bool
-	// onDuplicate is evaluated on the existing row followed by the refused one.
+	// onDuplicate is evaluated on a row of the operands.
 	onDuplicate []assignment
+	operands    []resolve.Operand
 }
 
 // insertion is the state of one execution of an Insert.
@@ -50,6 +54,8 @@ type insertion struct {
 	duplicateCount int
 	// isAssigned marks the columns for which the current row has a value.
 	isAssigned []bool
+	// inputs is the current row of the source.
+	inputs []Input
 	// isLenient is whether NULL for a NOT NULL column is a warning. A BEFORE trigger may still replace it.
 	isLenient, hasBeforeTrigger bool
 }
@@ -71,7 +77,8 @@ func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error
 	}
 	err = i.Source.VisitRows(ctx, writer.Builder, func(inputs []Input) error {
 		writer.rowNumber++
-		isWritten, err := writer.writeRow(ctx, func() error { return run.insertRow(ctx, inputs) })
+		run.inputs = inputs
+		isWritten, err := writer.writeRow(ctx, func() error { return run.insertRow(ctx) })
 		if !isWritten {
 			run.duplicateCount++
 		}
@@ -83,48 +90,8 @@ func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error
 	return run.outcome, err
 }
 
-func (r *insertion) buildRow(ctx *sql.Context, inputs []Input) (row rowcodec.Row, err error) {
-	row = make(rowcodec.Row, len(r.Table.Columns))
-	clear(r.isAssigned)
-	for i, input := range inputs {
-		position := r.Columns[i]
-		if input.Type == nil {
-			continue
-		}
-		if r.isAssigned[position] = true; r.Table.Columns[position].Generated != nil {
-			return nil, newGeneratedColumnError(r.Table, position)
-		}
-		if row[position], err = r.writer.store(ctx, r.Table, position, input.Value, input.Type); err != nil {
-			return nil, err
-		}
-		if column := &r.Table.Columns[position]; row[position] == nil && !column.Nullable && !column.AutoIncrement && !r.isLenient && !r.hasBeforeTrigger {
-			return nil, newNullError(column)
-		}
-	}
-	// A default expression may refer to any column with a constant default, so those come first.
-	for _, isExpression := range []bool{false, true} {
-		for position := 0; position < len(row) && err == nil; position++ {
-			if !r.isAssigned[position] && isExpression == (r.rules.columns[position] != nil) {
-				row[position], err = r.writer.getDefault(ctx, r.rules, position, row)
-			}
-		}
-	}
-	if position := r.sequence.position; position >= 0 && row[position] == nil && !mysqlcompat.GetState(ctx).Mode.NoAutoValueOnZero {
-		row[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
-	}
-	if err == nil {
-		err = r.writer.fireTriggers(ctx, r.Table, "BEFORE", "INSERT", nil, row)
-	}
-	for position := 0; position < len(row) && err == nil; position++ {
-		if !r.isAssigned[position] {
-			err = r.writer.replaceMissingDefault(ctx, &r.Table.Columns[position], &row[position])
-		}
-	}
-	return row, err
-}
-
-func (r *insertion) insertRow(ctx *sql.Context, inputs []Input) error {
-	row, err := r.buildRow(ctx, inputs)
+func (r *insertion) insertRow(ctx *sql.Context) error {
+	row, err := r.buildRow(ctx)
 	if err != nil {
 		return err
 	}
@@ -216,9 +183,17 @@ func (r *insertion) replaceDuplicate(ctx *sql.Context, duplicate *txn.DuplicateK
 }
 
 func (r *insertion) updateDuplicate(ctx *sql.Context, primaryKey []byte, existing, refused rowcodec.Row) (err error) {
-	values := make(sql.Row, 2*len(existing))
-	for i, cell := range slices.Concat(existing, refused) {
-		if values[i], err = mysqlcompat.GetState(ctx).Decode(&r.Table.Columns[i%len(existing)].Type, cell); err != nil {
+	values := make(sql.Row, len(r.operands))
+	for i, operand := range r.operands {
+		switch position := operand.Position; operand.Row {
+		case resolve.ExistingRow:
+			values[i], err = mysqlcompat.GetState(ctx).Decode(&r.Table.Columns[position].Type, existing[position])
+		case resolve.RejectedRow:
+			values[i], err = mysqlcompat.GetState(ctx).Decode(&r.Table.Columns[position].Type, refused[position])
+		case resolve.SourceRow:
+			values[i] = r.inputs[position].Value
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -241,15 +216,23 @@ type valuesSource struct {
 	tuples [][]sql.Expression
 	// outer is the row on which the expressions are evaluated.
 	outer sql.Row
+	// computed holds the expressions of all tuples in turn if one of them reads a column, and is nil otherwise.
+	computed []*RowExpression
+	// keepsPreviousRow is true if MySQL would not reset its row buffer between two tuples.
+	keepsPreviousRow bool
 }
 
 func (s *valuesSource) GetRowCount() int { return len(s.tuples) }
 
 func (s *valuesSource) VisitRows(ctx *sql.Context, _ sql.NodeExecBuilder, visit func(row []Input) error) (err error) {
 	inputs := make([]Input, len(s.tuples[0]))
-	for _, tuple := range s.tuples {
+	for tupleIndex, tuple := range s.tuples {
 		for i, e := range tuple {
 			if inputs[i] = (Input{}); e == nil {
+				continue
+			}
+			if s.computed != nil {
+				inputs[i].computed = s.computed[tupleIndex*len(tuple)+i]
 				continue
 			}
 			if inputs[i].Value, err = e.Eval(ctx, s.outer); err != nil {

@@ -29,18 +29,13 @@ type Planner struct {
 	IsStateful bool
 }
 
-// Plan returns nil for a node that is not a write.
-func (p *Planner) Plan(ctx *sql.Context, bound sql.Node) (Statement, error) {
-	switch bound := bound.(type) {
-	case *plan.InsertInto:
-		return p.planInsert(ctx, bound)
-	case *plan.Update:
-		source := bound.Child.(*plan.UpdateSource)
-		return p.planRowChange(ctx, bound, source.Child, source.UpdateExprs.ExplicitUpdateExprs(), bound.Ignore)
-	case *plan.DeleteFrom:
-		return p.planRowChange(ctx, bound, bound.Child, nil, p.IgnoresDeleteErrors)
+// PlanChange plans UPDATE or DELETE.
+func (p *Planner) PlanChange(ctx *sql.Context, bound sql.Node) (Statement, error) {
+	if update, ok := bound.(*plan.Update); ok {
+		source := update.Child.(*plan.UpdateSource)
+		return p.planRowChange(ctx, bound, source.Child, source.UpdateExprs.ExplicitUpdateExprs(), update.Ignore)
 	}
-	return nil, nil
+	return p.planRowChange(ctx, bound, bound.(*plan.DeleteFrom).Child, nil, p.IgnoresDeleteErrors)
 }
 
 func (p *Planner) analyze(ctx *sql.Context, node sql.Node) (sql.Node, error) {
@@ -137,120 +132,4 @@ func findTargets(node sql.Node, alias string, tables map[string]*catalog.Table) 
 	for _, child := range node.Children() {
 		findTargets(child, alias, tables)
 	}
-}
-
-func (p *Planner) planInsert(ctx *sql.Context, bound *plan.InsertInto) (_ Statement, err error) {
-	destination := bound.Destination.Children()[0].(*plan.ResolvedTable)
-	table, ok := destination.Table.(*access.Table)
-	if !ok {
-		return nil, sqlerror.NewUnsupported("inserting into a system table")
-	}
-	insert := &Insert{Table: table.Definition, Replaces: bound.IsReplace, Ignores: bound.Ignore}
-	p.Targets = append(p.Targets, table.Definition)
-	insert.Columns, _ = table.Definition.FindColumns(bound.ColumnNames) // The binder has checked the names.
-	if bound.OnDupExprs.HasUpdates() {
-		if insert.onDuplicate, err = p.planOnDuplicate(ctx, bound, destination); err != nil {
-			return nil, err
-		}
-	}
-	if values, ok := bound.Source.(*plan.Values); ok {
-		insert.Source, err = p.planValues(ctx, values)
-		return insert, err
-	}
-	query, err := p.analyze(ctx, bound.Source)
-	insert.Source = NewQuerySource(query)
-	return insert, err
-}
-
-func (p *Planner) planValues(ctx *sql.Context, values *plan.Values) (_ Source, err error) {
-	source := &valuesSource{tuples: values.ExpressionTuples}
-	for i, tuple := range source.tuples {
-		hasSubquery := false
-		for j, e := range tuple {
-			if isDefaultKeyword(e) {
-				tuple[j] = nil
-			} else if !mysqlcompat.IsReusableExpression(ctx, e) {
-				hasSubquery = true
-			}
-		}
-		// Only a subquery needs the analyzer, whose cost would dominate a long list of literals.
-		if hasSubquery {
-			dual := plan.NewResolvedDualTable()
-			source.outer = make(sql.Row, len(dual.Schema(ctx)))
-			_, source.tuples[i], err = p.analyzeOver(ctx, dual, tuple)
-		}
-		for j := 0; j < len(tuple) && !hasSubquery && err == nil; j++ {
-			if tuple[j] != nil {
-				tuple[j], err = mysqlcompat.PrepareExpression(ctx, tuple[j])
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return source, nil
-}
-
-// planOnDuplicate evaluates the assignments over a row of the existing values followed by the refused ones. No plan node
-// produces that row, so the fields are resolved here by name.
-func (p *Planner) planOnDuplicate(ctx *sql.Context, bound *plan.InsertInto, destination *plan.ResolvedTable) ([]assignment, error) {
-	table := destination.Table.(*access.Table).Definition
-	columnCount := len(table.Columns)
-	sourceSchema := bound.Source.Schema(ctx)
-	findIndex := func(field *expression.GetField) int {
-		if strings.EqualFold(field.Table(), table.Name) {
-			return table.FindColumn(field.Name())
-		}
-		name := field.Name()
-		if values, ok := bound.Source.(*plan.Values); ok {
-			for column, alias := range values.ColumnNames {
-				if strings.EqualFold(alias, field.Name()) {
-					name = column
-				}
-			}
-		} else if field.Table() != mysqlcompat.InsertedRowTable {
-			i := sourceSchema.IndexOf(name, field.Table())
-			if i < 0 {
-				return -1
-			}
-			name = bound.ColumnNames[i]
-		}
-		if position := table.FindColumn(name); position >= 0 {
-			return columnCount + position
-		}
-		return -1
-	}
-	rewriter := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
-		field, ok := e.(*expression.GetField)
-		if !ok {
-			return e, nil
-		}
-		if index := findIndex(field); index >= 0 {
-			return field.WithIndex(index), nil
-		}
-		return nil, sqlerror.NewUnsupported("a column in ON DUPLICATE KEY UPDATE that is not inserted")
-	}}
-	parts := splitAssignments(bound.OnDupExprs.ExplicitUpdateExprs())
-	for i, e := range parts {
-		if e == nil {
-			continue
-		}
-		if transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool { _, ok := e.(*plan.Subquery); return ok }) {
-			return nil, sqlerror.NewUnsupported("a subquery in ON DUPLICATE KEY UPDATE")
-		}
-		e, err := rewriter.RewriteExpression(ctx, e)
-		if err == nil {
-			parts[i], err = mysqlcompat.PrepareExpression(ctx, e)
-		}
-		if err != nil {
-			return nil, err
-		}
-		p.IsStateful = p.IsStateful || !mysqlcompat.IsReusableExpression(ctx, parts[i])
-	}
-	var assignments []assignment
-	for i := 0; i < len(parts); i += 2 {
-		position := parts[i].(*expression.GetField).Index()
-		assignments = append(assignments, assignment{position: position, index: position, value: parts[i+1]})
-	}
-	return assignments, nil
 }

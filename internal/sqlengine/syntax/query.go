@@ -260,13 +260,3 @@ func (e *textEditor) replace(first, last sqllexer.Token, replacement string) {
 func (e *textEditor) finish(last sqllexer.Token) string {
 	return e.result.String() + e.source[e.offset:max(last.EndOffset(), e.offset)]
 }
-
-// MentionsName reports whether text has the identifier name, ignoring case.
-func MentionsName(text, name string, mode Mode) bool {
-	for c := newCursor(text, mode); c.Token.Kind != sqllexer.End; c.Advance() {
-		if (c.Token.Kind == sqllexer.Word || c.Token.Kind == sqllexer.QuotedIdentifier) && strings.EqualFold(c.Token.Unquote(mode.Mode), name) {
-			return true
-		}
-	}
-	return false
-}

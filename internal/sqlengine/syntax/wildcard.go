@@ -57,16 +57,6 @@ func ListWildcards(text string, mode Mode) (wildcards []Wildcard) {
 	return wildcards
 }
 
-// HasWildcard reports whether a select list in text has * or table.*.
-func HasWildcard(text string, mode Mode) bool {
-	for c := newCursor(text, mode); c.Token.Kind != sqllexer.End; c.Advance() {
-		if c.isAtWildcard() {
-			return true
-		}
-	}
-	return false
-}
-
 func (c *cursor) isAtWildcard() bool {
 	return c.Token.Is("*") && (c.Peek().Is(",") || c.Peek().Is("from"))
 }

@@ -1,0 +1,177 @@
+package resolve
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat"
+)
+
+// Insert is INSERT or REPLACE, apart from the source of its rows.
+type Insert struct {
+	Table *catalog.Table
+	// Columns are the positions that the source's first columns go to. A query may have further columns for Upsert.
+	Columns           []int
+	Replaces, Ignores bool
+	// RowCount is the number of rows of VALUES, or 0 for a query.
+	RowCount int
+	// HasColumnList is true if the statement names its columns, and ReadsColumns if a value reads a column of its row.
+	HasColumnList, ReadsColumns bool
+	// Upsert is nil without ON DUPLICATE KEY UPDATE.
+	Upsert *Upsert
+}
+
+// injection is a node of the syntax tree that binds to its result.
+type injection func() sql.Expression
+
+func (i injection) WithResolvedChildren(context.Context, []any) (any, error) { return i(), nil }
+
+// insertion is the state of resolving one INSERT.
+type insertion struct {
+	*Insert
+	destination writableTable
+	// listed holds the destination's column for each element of Columns, and stored that of the stored table.
+	listed, stored []*column
+}
+
+func failValueCount(rowNumber int) {
+	fail(1136, "Column count doesn't match value count at row %d", rowNumber)
+}
+
+func (s scope) resolveInsert(tree *sqlparser.Insert) (*Insert, sqlparser.Statement) {
+	rejectReturning(tree.Returning)
+	refuseIf(tree.Partitions != nil, "PARTITION selection")
+	s = s.defineCommonTables(&tree.With)
+	run := insertion{destination: s.resolveWritableTable(&sqlparser.AliasedTableExpr{Expr: tree.Table}, writeInsert)}
+	run.Insert = &Insert{Table: run.destination.getStoredTable(), Replaces: tree.Action == sqlparser.ReplaceStr, Ignores: tree.Ignore != ""}
+	for _, reference := range run.destination.chain {
+		reference.IsDestination = true
+	}
+	values, hasValues := tree.Rows.(*sqlparser.AliasedValues)
+	if !hasValues || len(tree.Columns) > 0 || len(values.Values[0]) > 0 {
+		run.resolveColumnList(tree.Columns)
+	}
+	if hasValues {
+		run.RowCount, run.HasColumnList = len(values.Values), len(tree.Columns) > 0
+		source := s.resolveValues(&run, values.Values)
+		s.resolveUpsert(&run, tree.OnDup, func(row *upsertRow) namespace { return row.defineAlias(values) })
+		return run.Insert, source
+	}
+	query, isQuery := tree.Rows.(sqlparser.SelectStatement)
+	refuseIf(!isQuery, "this source of rows")
+	for _, stored := range run.stored {
+		rejectGeneratedColumn(stored)
+	}
+	itemCount := 0
+	columns := s.resolveQuery(query, queryUse{extendBlock: func(source scope) {
+		if itemCount = len(source.block.items); !source.block.isGrouped() {
+			isDistinct := unwrapQuery(query).(*sqlparser.Select).QueryOpts.Distinct
+			s.resolveUpsert(&run, tree.OnDup, func(row *upsertRow) namespace { return row.exposeSource(&source, isDistinct) })
+		}
+	}})
+	refuseIf(s.assignmentCount > 0 && hasOffset(query), "an assignment to a user variable in INSERT with OFFSET")
+	if itemCount == 0 {
+		itemCount = len(columns)
+	}
+	if itemCount != len(run.Columns) {
+		failValueCount(1)
+	}
+	// After a grouped query or a set operation, only the destination's columns are visible.
+	if run.Upsert == nil {
+		s.resolveUpsert(&run, tree.OnDup, func(*upsertRow) namespace { return namespace{} })
+	}
+	return run.Insert, query
+}
+
+func (i *insertion) resolveColumnList(names sqlparser.Columns) {
+	shown := map[*column]bool{}
+	for _, candidate := range i.destination.columns {
+		if i.destination.reference.View != nil && (candidate.base == nil || shown[candidate.base]) {
+			failNotWritable(writeInsert, i.destination.name)
+		}
+		if shown[candidate.base] = true; len(names) == 0 && !candidate.isInvisible() {
+			i.listed = append(i.listed, candidate)
+		}
+	}
+	for _, name := range names {
+		found := newNamespace(i.destination.table).requireColumn(&sqlparser.ColName{Name: name}, clauseSelect)
+		if slices.Contains(i.listed, found) {
+			fail(1110, "Column '%s' specified twice", found.name)
+		}
+		i.listed = append(i.listed, found)
+	}
+	for _, listed := range i.listed {
+		stored := listed.findStoredColumn(func(reference *Reference, name string) { reference.Inserted = append(reference.Inserted, name) })
+		i.stored, i.Columns = append(i.stored, stored), append(i.Columns, slices.Index(stored.table.columns, stored))
+	}
+}
+
+// mirrorDestination returns a table like the destination. build gives the value of the stored column at a position.
+func (i *insertion) mirrorDestination(build func(position int) sqlparser.Expr) *table {
+	mirror := *i.destination.table
+	mirror.columns = nil
+	for _, original := range i.destination.columns {
+		mirror.addColumn(column{name: original.name, definition: original.definition, build: func() sqlparser.Expr { return build(getStoredPosition(original)) }})
+	}
+	return &mirror
+}
+
+func getStoredPosition(shown *column) int {
+	stored := shown.findStoredColumn(func(*Reference, string) {})
+	return slices.Index(stored.table.columns, stored)
+}
+
+// resolveValues returns a query whose condition is the list of all values. The binder does not examine a condition.
+func (s scope) resolveValues(run *insertion, rows sqlparser.Values) sqlparser.Statement {
+	s.block, s.clause = &block{}, clauseSelect
+	s.visible = newNamespace(run.mirrorDestination(func(position int) sqlparser.Expr {
+		definition := &run.Table.Columns[position]
+		run.ReadsColumns = true
+		refuseIf(definition.Generated != nil || s.subqueryDepth > 0, "a value in INSERT that reads a generated column, or a column in a subquery")
+		return sqlparser.InjectedExpr{Expression: injection(func() sql.Expression {
+			return expression.NewGetField(position, mysqlcompat.ConvertType(&definition.Type), definition.Name, true)
+		})}
+	}))
+	width := len(run.Columns)
+	operands := make(sqlparser.ValTuple, 0, len(rows)*width)
+	for rowIndex, row := range rows {
+		if len(row) != width {
+			failValueCount(rowIndex + 1)
+		}
+		for i, value := range row {
+			if !isDefaultKeyword(value) {
+				rejectGeneratedColumn(run.stored[i])
+				value = s.resolveExpression(value)
+			}
+			operands = append(operands, value)
+		}
+	}
+	s.rejectSubqueryOn(run.Table, 0)
+	return &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: newInteger(1)}}, Where: sqlparser.NewWhere(sqlparser.WhereStr, operands)}
+}
+
+// ListRows returns the rows of VALUES in the bound source. DEFAULT is nil, and the index of a field is its position in Table.
+func (i *Insert) ListRows(source sql.Node) [][]sql.Expression {
+	values := source.Children()[0].(*plan.Filter).Expression.(expression.Tuple)
+	for index, value := range values {
+		if _, isDefault := value.(*expression.Wrapper); isDefault {
+			values[index] = nil
+		}
+	}
+	rows, width := make([][]sql.Expression, i.RowCount), len(i.Columns)
+	for index := range rows {
+		rows[index] = values[index*width : (index+1)*width : (index+1)*width]
+	}
+	return rows
+}
+
+func hasOffset(query sqlparser.SelectStatement) bool {
+	block, ok := unwrapQuery(query).(*sqlparser.Select)
+	return ok && block.Limit != nil && block.Limit.Offset != nil
+}

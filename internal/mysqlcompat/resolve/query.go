@@ -1,0 +1,193 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+)
+
+// block is a SELECT, or the part of another statement that has its own tables.
+type block struct {
+	// isQuery is true for a SELECT, which alone can have aggregates and windows.
+	isQuery bool
+	items   []*item
+	windows sqlparser.Window
+	// groupedColumns are the keys of GROUP BY that are columns.
+	groupedColumns []*column
+	hasGroupBy     bool
+	// reads lists each use of one of the block's columns so far, also in subqueries.
+	reads []*column
+	// outerReadCount counts the uses of the columns of enclosing blocks.
+	outerReadCount              int
+	aggregateCount, windowCount int
+	// recursion is the recursive common table expression that the block reads, or nil.
+	recursion *recursion
+	// with defines the recursive common table expressions of the FROM clause, or is nil.
+	with *sqlparser.With
+	// upsert is set for the assignments of ON DUPLICATE KEY UPDATE.
+	upsert *upsertRow
+}
+
+func (b *block) isGrouped() bool { return b.hasGroupBy || b.aggregateCount > 0 }
+
+// queryUse tells what the result of a query is for.
+type queryUse struct {
+	// needsNames is true if the binder refers to the result columns by name.
+	needsNames      bool
+	isExistenceTest bool
+	// acceptColumns, if not nil, receives the result columns before the later operands of a set operation are resolved.
+	acceptColumns func([]Column)
+	// extendBlock, if not nil, may add items to a query that is one block.
+	extendBlock func(scope)
+}
+
+func (s scope) resolveQuery(query sqlparser.SelectStatement, use queryUse) []Column {
+	switch query := query.(type) {
+	case *sqlparser.ParenSelect:
+		return s.resolveQuery(query.Select, use)
+	case *sqlparser.SetOp:
+		return s.defineCommonTables(&query.With).resolveSetOperation(query, use)
+	case *sqlparser.Select:
+		return s.defineCommonTables(&query.With).resolveSelect(query, use)
+	}
+	refuseIf(true, "this kind of query")
+	return nil
+}
+
+func (s scope) resolveSelect(query *sqlparser.Select, use queryUse) []Column {
+	s.block = &block{isQuery: true, windows: query.Window, hasGroupBy: len(query.GroupBy) > 0}
+	s.visible = s.resolveFrom(query.From)
+	s.applyLock(query.Lock)
+	query.With, query.Lock, s.clause = s.block.with, nil, clauseSelect
+	if use.isExistenceTest && query.Having == nil {
+		s.dropWildcards(query.SelectExprs)
+	}
+	s.resolveSelectList(query.SelectExprs)
+	s.resolveCondition(query.Where, clauseWhere)
+	query.GroupBy = normalizeRollup(query.GroupBy)
+	s.resolveGroupBy(query.GroupBy)
+	s.resolveCondition(query.Having, clauseHaving)
+	s.resolveNamedWindows()
+	s.resolveOrderBy(query.OrderBy, query.QueryOpts.Distinct)
+	s.resolveLimit(query.Limit)
+	s.block.checkRecursion(query)
+	if use.extendBlock != nil {
+		use.extendBlock(s)
+	}
+	var columns []Column
+	query.SelectExprs, columns = s.finishSelectList(use.needsNames)
+	for i := range columns {
+		columns[i].isMergeable = hasMergeableForm(query) && s.block.aggregateCount+s.block.windowCount == 0
+	}
+	if use.acceptColumns != nil {
+		use.acceptColumns(columns)
+	}
+	return columns
+}
+
+func hasMergeableForm(query *sqlparser.Select) bool {
+	return !query.QueryOpts.Distinct && query.GroupBy == nil && query.Having == nil && query.Limit == nil && query.From != nil
+}
+
+// dropWildcards replaces each * of an EXISTS subquery by a constant, as MySQL does.
+func (s *scope) dropWildcards(nodes sqlparser.SelectExprs) {
+	for i, node := range nodes {
+		if star, ok := node.(*sqlparser.StarExpr); ok && star.TableName.IsEmpty() {
+			nodes[i] = &sqlparser.AliasedExpr{Expr: newInteger(1), InputExpression: "1"}
+		}
+	}
+}
+
+func (s scope) resolveCondition(condition *sqlparser.Where, position clause) {
+	if s.clause = position; condition != nil {
+		condition.Expr = s.resolveExpression(condition.Expr)
+	}
+}
+
+// resolveLimit resolves the variables of a stored program.
+func (s *scope) resolveLimit(limit *sqlparser.Limit) {
+	mysqlcompat.ReplaceOperands(limit, func(count sqlparser.Expr) sqlparser.Expr {
+		name, isName := count.(*sqlparser.ColName)
+		if !isName {
+			return count
+		}
+		variable := s.resolveVariable(name)
+		if _, isParameter := variable.(*sqlparser.SQLVal); !isParameter {
+			fail(1327, "Undeclared variable: %s", name.Name.String())
+		}
+		return variable
+	})
+}
+
+func (s scope) resolveSetOperation(operation *sqlparser.SetOp, use queryUse) []Column {
+	if last, ok := operation.Right.(*sqlparser.Select); ok && operation.Lock != nil && operation.Lock.Type != "" {
+		last.Lock = operation.Lock
+	}
+	operation.Lock = nil
+	later := s.withholdCommonTables(operation.Left)
+	columns := slices.Clone(s.resolveQuery(operation.Left, queryUse{needsNames: true, acceptColumns: use.acceptColumns}))
+	others := later.resolveQuery(operation.Right, queryUse{needsNames: true})
+	if len(others) != len(columns) {
+		fail(1222, "The used SELECT statements have a different number of columns")
+	}
+	for i := range columns {
+		columns[i].Table, columns[i].isMergeable, columns[i].IsNullSupplied = "", false, columns[i].IsNullSupplied || others[i].IsNullSupplied
+	}
+	s.resolveResultOrder(operation.OrderBy, columns)
+	s.resolveLimit(operation.Limit)
+	s.isolateLeftOperand(operation, columns)
+	return columns
+}
+
+// isolateLeftOperand handles a left operand that is a set operation, whose ORDER BY and LIMIT the binder would move to operation.
+func (s *scope) isolateLeftOperand(operation *sqlparser.SetOp, columns []Column) {
+	inner, ok := unwrapQuery(operation.Left).(*sqlparser.SetOp)
+	switch {
+	case !ok:
+	case inner.Limit == nil:
+		inner.OrderBy = nil
+	default:
+		name := s.generateName("operand")
+		operation.Left = selectAll(&sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent(name)}, columns)
+	}
+}
+
+// selectAll returns a query for the columns of source, which must have an alias.
+func selectAll(source *sqlparser.AliasedTableExpr, columns []Column) *sqlparser.Select {
+	query := &sqlparser.Select{From: sqlparser.TableExprs{source}}
+	for _, shown := range columns {
+		name := &sqlparser.ColName{Qualifier: sqlparser.TableName{Name: source.As}, Name: sqlparser.NewColIdent(shown.internalName)}
+		query.SelectExprs = append(query.SelectExprs, &sqlparser.AliasedExpr{Expr: name})
+	}
+	return query
+}
+
+func unwrapQuery(query sqlparser.SelectStatement) sqlparser.SelectStatement {
+	if parenthesized, ok := query.(*sqlparser.ParenSelect); ok {
+		return unwrapQuery(parenthesized.Select)
+	}
+	return query
+}
+
+func (s *scope) applyLock(lock *sqlparser.Lock) {
+	if lock == nil || lock.Type == "" {
+		return
+	}
+	isShared, names := lock.Type == sqlparser.ShareModeStr, lock.Tables
+	if len(names) > 0 && names[0].Name.String() == syntax.ShareLockMarker {
+		isShared, names = true, names[1:]
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(s.visible.tables, func(candidate *table) bool { return candidate.matches(name) }) {
+			fail(3568, "Unresolved table name %s in locking clause.", sqlparser.String(name))
+		}
+	}
+	for _, locked := range s.visible.tables {
+		if len(names) == 0 || slices.ContainsFunc(names, locked.matches) {
+			locked.lock(isShared, lock.Type)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package resolve
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+)
+
+func failMisplacedWindow(name string) {
+	fail(3593, "You cannot use the window function '%s' in this context.'", name)
+}
+
+func (s *scope) resolveWindowCall(call *sqlparser.FuncExpr) {
+	if s.isInAggregate || !s.block.isQuery || s.clause != clauseSelect && s.clause != clauseOrder {
+		failMisplacedWindow(call.Name.Lowered())
+	}
+	windowCount := s.block.windowCount
+	if mysqlcompat.ReplaceOperands(call.Exprs, s.resolveExpression); s.block.windowCount > windowCount {
+		failMisplacedWindow(call.Name.Lowered())
+	}
+	s.resolveWindow((*sqlparser.WindowDef)(call.Over))
+	s.block.windowCount++
+}
+
+// resolveWindow resolves the keys of a window, and checks what it inherits.
+func (s *scope) resolveWindow(window *sqlparser.WindowDef) {
+	inner := s.enterClause(clauseWindow)
+	resolveKey := func(key sqlparser.Expr) sqlparser.Expr {
+		if literal, ok := removeParentheses(key).(*sqlparser.SQLVal); ok && literal.Type == sqlparser.IntVal {
+			fail(3592, "Window '%s': ORDER BY or PARTITION BY uses legacy position indication which is not supported, use expression.", getWindowName(window))
+		}
+		return inner.resolveExpression(key)
+	}
+	mysqlcompat.ReplaceOperands(window.PartitionBy, resolveKey)
+	mysqlcompat.ReplaceOperands(window.OrderBy, resolveKey)
+	mysqlcompat.ReplaceOperands(window.Frame, inner.resolveExpression)
+	s.block.checkInheritance(window)
+}
+
+func getWindowName(window *sqlparser.WindowDef) string {
+	return cmp.Or(window.Name.String(), "<unnamed window>")
+}
+
+func (b *block) checkInheritance(window *sqlparser.WindowDef) {
+	// The parser gives OVER w and OVER (w) the same form.
+	isPlainReference := window.Name.IsEmpty() && window.PartitionBy == nil && window.OrderBy == nil && window.Frame == nil
+	for child, count := window, 0; !child.NameRef.IsEmpty(); count++ {
+		index := slices.IndexFunc(b.windows, func(candidate *sqlparser.WindowDef) bool { return candidate.Name.Equal(child.NameRef) })
+		switch {
+		case index < 0:
+			fail(3579, "Window name '%s' is not defined.", child.NameRef.String())
+		case count == len(b.windows):
+			fail(3580, "There is a circularity in the window dependency graph.")
+		case isPlainReference:
+			return
+		case len(window.PartitionBy) > 0:
+			fail(3581, "A window which depends on another cannot define partitioning.")
+		case b.windows[index].Frame != nil:
+			fail(3582, "Window '%s' has a frame definition, so cannot be referenced by another window.", child.NameRef.String())
+		case len(window.OrderBy) > 0 && len(b.windows[index].OrderBy) > 0:
+			fail(3583, "Window '%s' cannot inherit '%s' since both contain an ORDER BY clause.", getWindowName(window), child.NameRef.String())
+		}
+		child = b.windows[index]
+	}
+}
+
+func (s *scope) resolveNamedWindows() {
+	for i, window := range s.block.windows {
+		if slices.ContainsFunc(s.block.windows[:i], func(earlier *sqlparser.WindowDef) bool { return earlier.Name.Equal(window.Name) }) {
+			fail(3591, "Window '%s' is defined twice.", window.Name.String())
+		}
+		s.resolveWindow(window)
+	}
+}

@@ -1,0 +1,77 @@
+package sqlengine
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+)
+
+// planBytesPerCopiedNode estimates the memory of a plan for each node that views, common table expressions and aliases add.
+const planBytesPerCopiedNode = 400
+
+// boundStatement is a statement that go-mysql-server's binder has turned into a plan.
+type boundStatement struct {
+	*resolve.Statement
+	// node is the plan of Statement.Tree, and upsertValues that of Insert.Upsert.Values or nil.
+	node, upsertValues sql.Node
+	flags              *sql.QueryFlags
+}
+
+// getNamedSchema returns the result columns with the names that the client sees.
+func (b *boundStatement) getNamedSchema(ctx *sql.Context) sql.Schema {
+	schema := b.node.Schema(ctx).Copy()
+	for i, column := range b.Columns {
+		schema[i].Name, schema[i].Source, schema[i].Nullable = column.Name, column.Table, schema[i].Nullable || column.IsNullSupplied
+	}
+	return schema
+}
+
+// bindQuery resolves the names of a query, and adds the variables of a stored program that it uses to target.
+func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *queryPlan, tree sqlparser.Statement) (*boundStatement, error) {
+	parameterTypes := slices.Clone(target.parameterTypes)
+	environment := resolve.Environment{Database: s.database, IsBuiltInFunction: s.engine.isBuiltInFunction, OnlyFullGroupBy: s.values.Mode.OnlyFullGroupBy}
+	environment.FindRelation = func(database, name string, isInView bool) (resolve.Relation, error) {
+		return s.findRelation(ctx, database, name, isInView)
+	}
+	if program != nil {
+		environment.FindVariable = func(qualifier, name string) (int, bool) {
+			reference := syntax.Variable{Qualifier: qualifier, Name: name}
+			variable := program.findVariable(reference)
+			if variable == nil {
+				return 0, false
+			}
+			if !slices.Contains(target.variables, reference) {
+				target.variables, parameterTypes = append(target.variables, reference), append(parameterTypes, variable.valueType)
+			}
+			return len(target.parameterTypes) + slices.Index(target.variables, reference), true
+		}
+	}
+	resolved, err := resolve.Resolve(&environment, tree)
+	if err == nil {
+		err = s.values.Memory.Reserve(resolved.CopiedNodeCount * planBytesPerCopiedNode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.binding.references = resolved.References
+	bindings := make(map[string]sql.Expression, len(parameterTypes))
+	for i, t := range parameterTypes {
+		name := mysqlcompat.GetParameterName(i)
+		bindings[name] = &expression.BindVar{Name: name, Typ: t}
+	}
+	binder, bound := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil), &boundStatement{Statement: resolved}
+	binder.SetBindingsWithExpr(bindings)
+	bound.node, bound.flags, err = mysqlcompat.Bind(ctx, binder, resolved.Tree)
+	if insert := resolved.Insert; err == nil && insert != nil && insert.Upsert != nil {
+		insert.Upsert.SourceSchema = bound.node.Schema(ctx)
+		bound.upsertValues, bound.flags, err = mysqlcompat.Bind(ctx, binder, insert.Upsert.Values)
+	}
+	return bound, err
+}

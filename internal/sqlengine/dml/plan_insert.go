@@ -1,0 +1,87 @@
+package dml
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+// PlanInsert plans INSERT or REPLACE from its bound source, and the bound values of its upsert if it has one.
+func (p *Planner) PlanInsert(ctx *sql.Context, resolved *resolve.Insert, source, upsertValues sql.Node) (_ Statement, err error) {
+	insert := &Insert{Table: resolved.Table, Columns: resolved.Columns, Replaces: resolved.Replaces, Ignores: resolved.Ignores}
+	p.Targets = append(p.Targets, resolved.Table)
+	if resolved.RowCount > 0 {
+		insert.Source, err = p.planValues(ctx, resolved, resolved.ListRows(source))
+	} else if source, err = p.analyze(ctx, source); err == nil {
+		insert.Source = NewQuerySource(source)
+	}
+	if resolved.Upsert != nil && err == nil {
+		insert.operands = resolved.Upsert.Operands
+		insert.onDuplicate, err = p.planUpsert(ctx, resolved.Upsert, upsertValues.(*plan.Project))
+	}
+	return insert, err
+}
+
+func (p *Planner) planValues(ctx *sql.Context, resolved *resolve.Insert, tuples [][]sql.Expression) (_ Source, err error) {
+	source := &valuesSource{tuples: tuples}
+	for i, tuple := range tuples {
+		// Only a subquery needs the analyzer, whose cost would dominate a long list of literals.
+		if slices.ContainsFunc(tuple, func(e sql.Expression) bool { return e != nil && mysqlcompat.HasSubquery(ctx, e) }) {
+			if resolved.ReadsColumns {
+				return nil, sqlerror.NewUnsupported("a subquery in an INSERT whose values read its columns")
+			}
+			dual := plan.NewResolvedDualTable()
+			source.outer = make(sql.Row, len(dual.Schema(ctx)))
+			if _, tuples[i], err = p.analyzeOver(ctx, dual, tuple); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		for j, e := range tuple {
+			if e == nil {
+				continue
+			}
+			if tuple[j], err = mysqlcompat.PrepareExpression(ctx, e); err != nil {
+				return nil, err
+			}
+			p.IsStateful = p.IsStateful || !mysqlcompat.IsReusableExpression(ctx, tuple[j])
+		}
+	}
+	for i := 0; i < len(tuples)*len(resolved.Columns) && resolved.ReadsColumns; i++ {
+		var computed *RowExpression
+		if e := tuples[i/len(resolved.Columns)][i%len(resolved.Columns)]; e != nil {
+			computed = NewRowExpression(ctx, resolved.Table, e)
+		}
+		source.computed = append(source.computed, computed)
+	}
+	source.keepsPreviousRow = !resolved.HasColumnList && !resolved.ReadsColumns
+	return source, nil
+}
+
+// planUpsert returns assignments that are evaluated on a row of the upsert's operands.
+func (p *Planner) planUpsert(ctx *sql.Context, upsert *resolve.Upsert, bound *plan.Project) ([]assignment, error) {
+	values := make([]sql.Expression, len(upsert.Assignments))
+	for i, resolved := range upsert.Assignments {
+		if values[i] = bound.Projections[i]; resolved.IsDefault {
+			values[i] = nil
+		} else if alias, ok := values[i].(*expression.Alias); ok {
+			values[i] = alias.Child
+		}
+	}
+	plans := p.Plans
+	_, values, err := p.analyzeOver(ctx, bound.Child, values)
+	if p.Plans = plans; err != nil {
+		return nil, err
+	}
+	assignments := make([]assignment, len(values))
+	for i, resolved := range upsert.Assignments {
+		assignments[i] = assignment{position: resolved.Position, index: resolved.Operand, value: values[i]}
+	}
+	return assignments, nil
+}
