@@ -48,8 +48,9 @@ So parsing charges 100 bytes and planning 400. Counting all tokens instead overc
 An operator spills at an eighth of the pool. Waiting until the pool is empty would let one sort fail every hash join beside it.
 
 On a node with `--memory 256MiB`, on a shared machine: sorting 3 million rows took 6.6 s, 2 million groups 4.8 s, `DISTINCT` of 2 million
-rows 6.6 s. The last two stayed under 170 MB of resident memory. 60 sessions that each ran three statements beyond the budget peaked at
-289 MB, with the heap's soft limit then equal to the budget.
+rows 6.6 s. Of 30 statements that each exceed the budget in another way, one reached 266 MiB of resident memory (`GROUP_CONCAT`, whose text
+doubles) and the others at most 222 MiB, as did 60 sessions that ran three of them at once. A node killed during a sort had removed its
+22 MB of runs when it served again.
 
 ## Not covered
 

@@ -124,6 +124,9 @@ func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error
 			return nil, sqlerror.New(1271, "Illegal mix of collations for operation 'UNION'")
 		}
 	}
+	if first, isOperation := branches[0].(*plan.SetOp); isOperation && operation.SetOpType == plan.UnionType {
+		branches = []sql.Node{retargetUnion(ctx, first, merged), branches[1]}
+	}
 	unified, err := operation.WithChildren(ctx, newCoercion(branches[0], merged, false), newCoercion(branches[1], merged, false))
 	if err != nil {
 		return nil, err
@@ -137,6 +140,21 @@ func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error
 		return e, transform.SameTree, nil
 	})
 	return unified, err
+}
+
+// retargetUnion converts the operands of a chain of unions directly to targets, as MySQL does. 1, 1.00 and 'a' then give '1', not '1.00'.
+func retargetUnion(ctx *sql.Context, union *plan.SetOp, targets []*sqlvalue.Type) sql.Node {
+	left, isUnified := union.Left().(*coercion)
+	if !isUnified || union.SetOpType != plan.UnionType || union.Limit != nil || len(union.SortConditions) > 0 ||
+		slices.EqualFunc(left.targets, targets, func(a, b *sqlvalue.Type) bool { return a.Class() == b.Class() }) {
+		return union
+	}
+	first := left.Child
+	if inner, isOperation := first.(*plan.SetOp); isOperation {
+		first = retargetUnion(ctx, inner, targets)
+	}
+	retargeted, _ := union.WithChildren(ctx, newCoercion(first, targets, false), newCoercion(union.Right().Children()[0], targets, false)) // It has two children.
+	return retargeted
 }
 
 // dependsOnWidth reports whether MySQL would pad or round values of type a to the width of a column that also holds b.
