@@ -38,6 +38,8 @@ type call struct {
 	name     string
 	function *builtin.Function
 	known    *sqlvalue.Value
+	// readsInvalidDate says that computing known met a date that sql_mode rejects.
+	readsInvalidDate bool
 }
 
 // volatileCall is a call that the binder must not cache. It recognizes one by the method, whatever that returns.
@@ -85,12 +87,16 @@ func (c *call) wrapIfVolatile() sql.Expression {
 func (c *call) computeKnown(ctx *sql.Context) {
 	const maxKnownLength = 256
 	arguments := c.function.Arguments()
-	if !c.function.IsConstant() || c.function.Type.Length > maxKnownLength ||
+	if !c.function.IsConstant() || c.function.Type.Length > maxKnownLength && c.name != "cast as json" ||
 		slices.ContainsFunc(arguments, func(argument builtin.Argument) bool { return argument.Known == nil }) {
 		return
 	}
 	state := GetState(ctx)
 	environment := &builtin.Environment{Context: sqlvalue.Context{Settings: state.Settings, Now: state.Now}}
+	c.readsInvalidDate = slices.ContainsFunc(arguments, func(argument builtin.Argument) bool { return argument.ReadsInvalidDate })
+	environment.ReportWarning = func(warning sqlvalue.Warning) {
+		c.readsInvalidDate = c.readsInvalidDate || strings.HasPrefix(warning.Message, "Incorrect datetime value")
+	}
 	if datum := new(builtin.Call).Evaluate(environment, c.function, knownOperands(arguments)); environment.Err() == nil {
 		c.known = &sqlvalue.Value{Type: c.function.Type, Datum: datum}
 	}
@@ -137,6 +143,10 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 			argument.IsParameter = GetState(ctx).ParameterContexts != nil
 		case *call:
 			argument.Known, argument.IsComputed, argument.ReadsClock = operand.known, argument.IsConstant, operand.function.ReadsClock
+			argument.ReadsInvalidDate = operand.readsInvalidDate
+			argument.ReadsTables = slices.ContainsFunc(operand.function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
+		case *plan.Subquery:
+			argument.ReadsTables = true
 		}
 		arguments[i] = argument
 	}

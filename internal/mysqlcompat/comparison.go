@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/builtin"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -139,23 +139,47 @@ func newInList(ctx *sql.Context, value sql.Expression, list expression.Tuple) (_
 	}
 	equalities := make([]sql.Expression, len(list))
 	for i, row := range list {
-		if equalities[i], err = newComparison(ctx, Equal, value, row); err != nil {
+		if equalities[i], err = newRowComparison(ctx, "row =", Equal, value, row); err != nil {
 			return nil, err
 		}
 	}
 	return newCall(ctx, "or", equalities...)
 }
 
-// comparison compares two rows.
+// comparison compares two rows that are nested or come from a subquery.
 type comparison struct {
 	predicate
 	operator Operator
 	rows     rowComparator
 }
 
-func newComparison(ctx *sql.Context, operator Operator, left, right sql.Expression) (sql.Expression, error) {
+func newComparison(ctx *sql.Context, operator Operator, left, right sql.Expression) (_ sql.Expression, err error) {
 	if !types.IsTuple(left.Type(ctx)) {
 		return newCall(ctx, string(operator), left, right)
+	}
+	leftTuple, _ := left.(expression.Tuple)
+	rightTuple, _ := right.(expression.Tuple)
+	if operator != Equal && operator != NullSafeEqual || len(leftTuple) != len(rightTuple) || leftTuple == nil {
+		return newRowComparison(ctx, "row "+string(operator), operator, left, right)
+	}
+	// MySQL's parser splits an equality of rows into equalities of their elements.
+	equalities := make([]sql.Expression, len(leftTuple))
+	for i := range equalities {
+		if equalities[i], err = newComparison(ctx, operator, leftTuple[i], rightTuple[i]); err != nil {
+			return nil, err
+		}
+		equalities[i] = GetState(ctx).Facts.record(equalities[i])
+	}
+	return newCall(ctx, "and", equalities...)
+}
+
+// newRowComparison returns a call of the named function, unless a row comes from a subquery.
+func newRowComparison(ctx *sql.Context, name string, operator Operator, left, right sql.Expression) (sql.Expression, error) {
+	leftTuple, _ := left.(expression.Tuple)
+	rightTuple, _ := right.(expression.Tuple)
+	elements := slices.Concat(leftTuple, rightTuple)
+	if len(leftTuple) == len(rightTuple) && leftTuple != nil && !slices.ContainsFunc(elements, func(e sql.Expression) bool { return isRow(ctx, e) }) {
+		return newCall(ctx, name, elements...)
 	}
 	rows, err := newRowComparator(ctx, string(operator), left, right)
 	return &comparison{predicate: newPredicate(left, right), operator: operator, rows: rows}, err
@@ -170,17 +194,6 @@ func (c *comparison) WithChildren(ctx *sql.Context, children ...sql.Expression) 
 }
 
 func (c *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	leftTuple, _ := c.operands[0].(expression.Tuple)
-	rightTuple, _ := c.operands[1].(expression.Tuple)
-	if len(leftTuple) == len(c.rows) && len(rightTuple) == len(c.rows) {
-		// Elements after the deciding pair are not evaluated, so their errors do not occur.
-		return c.rows.compareElements(ctx, c.operator, func(index int) (left, right any, err error) {
-			if left, err = leftTuple[index].Eval(ctx, row); err == nil {
-				right, err = rightTuple[index].Eval(ctx, row)
-			}
-			return left, right, err
-		})
-	}
 	left, err := c.operands[0].Eval(ctx, row)
 	if err != nil {
 		return nil, err
@@ -215,12 +228,10 @@ func listColumns(ctx *sql.Context, e sql.Expression) []sql.Expression {
 	return columns
 }
 
-// ComparesAlikeInRow reports whether two elements of rows compare as they do alone. Within rows, MySQL does not convert a
-// constant to the type of a TIME or YEAR column.
+// ComparesAlikeInRow reports whether all elements of two rows compare as they do alone.
 func ComparesAlikeInRow(ctx *sql.Context, left, right sql.Expression) bool {
 	return !slices.ContainsFunc(slices.Concat(listColumns(ctx, left), listColumns(ctx, right)), func(e sql.Expression) bool {
-		kind := GetType(e.Type(ctx)).Kind
-		return kind == catalog.KindTime || kind == catalog.KindYear
+		return !builtin.ComparesAlikeInRow(GetType(e.Type(ctx)))
 	})
 }
 
@@ -262,17 +273,14 @@ func (r rowComparator) evaluate(ctx *sql.Context, operator Operator, left, right
 		order, err := r[0].Compare(ctx, left, right)
 		return sqlvalue.NewBoolean(operator.Accepts(order)), err
 	}
+	// In MySQL, the missing row of a subquery does not equal a row of NULLs.
+	if operator == NullSafeEqual && len(r) > 1 && (left == nil || right == nil) {
+		return sqlvalue.NewBoolean(false), nil
+	}
 	leftValues, rightValues := r.flatten(nil, left), r.flatten(nil, right)
-	return r.compareElements(ctx, operator, func(index int) (any, any, error) { return leftValues[index], rightValues[index], nil })
-}
-
-// compareElements calls getPair for each index until a pair decides the result.
-func (r rowComparator) compareElements(ctx *sql.Context, operator Operator, getPair func(index int) (left, right any, err error)) (any, error) {
 	result := sqlvalue.NewBoolean(operator.Accepts(0))
 	for i := range r {
-		switch left, right, err := getPair(i); {
-		case err != nil:
-			return nil, err
+		switch left, right := leftValues[i], rightValues[i]; {
 		case left != nil && right != nil:
 			if order, err := r[i].Compare(ctx, left, right); order != 0 || err != nil {
 				return sqlvalue.NewBoolean(operator.Accepts(order)), err

@@ -69,7 +69,7 @@ func (r PlanRewriter) rewriteOneExpression(ctx *sql.Context, e sql.Expression) (
 var BoundRewriter = PlanRewriter{Node: rewriteBoundNode, Expression: rewriteBoundExpression}
 
 // ExactRewriter replaces the expressions that the analyzer had to recognize by ones that follow MySQL.
-var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: replacePredicate, Subquery: addSubqueryRoot}
+var ExactRewriter = PlanRewriter{Node: rewriteAnalyzedNode, Expression: rewriteAnalyzedExpression, Subquery: addSubqueryRoot}
 
 // GetParameterName returns the bind variable that the parser gives to the placeholder with the given index.
 func GetParameterName(index int) string { return "v" + strconv.Itoa(index+1) }
@@ -83,6 +83,8 @@ func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 			return removeRepeatedAssignments(ctx, node)
 		}
 		return reuseComputedAliases(ctx, node)
+	case *plan.JoinNode:
+		return node, refuseNullableIntersectAll(ctx, node)
 	case *plan.Filter:
 		return copyConditions(ctx, node)
 	case *plan.SubqueryAlias:
@@ -96,6 +98,24 @@ func rewriteBoundNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		}
 	}
 	return node, nil
+}
+
+// refuseNullableIntersectAll refuses INTERSECT ALL on the nullable side of an outer join. MySQL loses its row if the
+// first operand has at most one.
+func refuseNullableIntersectAll(ctx *sql.Context, join *plan.JoinNode) (err error) {
+	nullable := join.Right()
+	if join.Op == plan.JoinTypeRightOuter {
+		nullable = join.Left()
+	} else if !join.Op.IsLeftOuter() {
+		return nil
+	}
+	transform.InspectWithOpaque(ctx, nullable, func(_ *sql.Context, node sql.Node) bool {
+		if operation, isSet := node.(*plan.SetOp); isSet && operation.SetOpType == plan.IntersectType && !operation.Distinct {
+			err = sqlerror.NewUnsupported("INTERSECT ALL in the nullable operand of an outer join")
+		}
+		return err == nil
+	})
+	return err
 }
 
 // referToAliases corrects a sort that the binder has moved above DISTINCT, where the operands of an alias are out of scope.
@@ -170,6 +190,7 @@ func convertConditions(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) 
 func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	switch node := node.(type) {
 	case *plan.Filter, *plan.Having, *plan.JoinNode:
+		markConditions(ctx, node.(sql.Expressioner).Expressions())
 		return convertConditions(ctx, node)
 	case *plan.Project, *plan.Sort, *plan.TopN, *plan.GroupBy, *plan.Values, *expressionHolder:
 		if slices.ContainsFunc(node.(sql.Expressioner).Expressions(), func(e sql.Expression) bool { return isRow(ctx, e) }) {

@@ -23,7 +23,9 @@ type State struct {
 	Parameters []any
 	// ParameterContexts is filled while a prepared statement is planned, and is nil otherwise.
 	ParameterContexts ParameterContexts
-	Memory            MemoryAccount
+	// Facts is filled while a statement is planned, and is nil otherwise.
+	Facts  *PlanFacts
+	Memory MemoryAccount
 	// Builder executes subqueries.
 	Builder sql.NodeExecBuilder
 

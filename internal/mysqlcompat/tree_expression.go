@@ -236,7 +236,7 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 		return &sqlparser.ComparisonExpr{Left: e.Left, Operator: sqlparser.NotInStr, Right: subquery}
 	}
 	// value < ALL (q) is NOT (value >= ANY (q)).
-	operator := Operator(e.Operator)
+	operator := Operator(strings.Replace(e.Operator, sqlparser.NotEqualStr, string(notEqual), 1))
 	if isAll {
 		operator = map[Operator]Operator{Equal: notEqual, Less: GreaterOrEqual, LessOrEqual: Greater, Greater: LessOrEqual, GreaterOrEqual: Less}[operator]
 	}

@@ -246,5 +246,5 @@ func (s *Session) executeText(ctx *sql.Context, f *frame, text string) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	return s.executeCommand(ctx, &frame{plans: &statement.plans, writer: f.writer}, statement.command)
+	return s.executeCommand(ctx, &frame{plans: statement.plans, writer: f.writer}, statement.command)
 }

@@ -50,6 +50,7 @@ type queryPlan struct {
 	// The plan's parameters are the query's placeholders, whose types are parameterTypes, followed by variables.
 	parameterTypes []sql.Type
 	contexts       mysqlcompat.ParameterContexts
+	facts          mysqlcompat.PlanFacts
 	variables      []syntax.Variable
 	isReusable     bool
 	expiresAt      time.Time
@@ -69,6 +70,17 @@ type planCache []*queryPlan
 // getPlan returns the plan of query and sets the parameters for its execution.
 func (s *Session) getPlan(ctx *sql.Context, f *frame, query *syntax.Query) (*queryPlan, error) {
 	parameters := f.parameters[query.FirstParameter:][:query.ParameterCount]
+	planned, err := s.getPlanForParameters(ctx, f, query, parameters)
+	if err != nil || f.history == nil || len(parameters) != len(f.parameters) || f.history.IsUnchanged(parameters) {
+		return planned, err
+	}
+	if parameters, err = f.history.Convert(&s.values, &planned.facts, parameters); err != nil {
+		return nil, err
+	}
+	return s.getPlanForParameters(ctx, f, query, parameters)
+}
+
+func (s *Session) getPlanForParameters(ctx *sql.Context, f *frame, query *syntax.Query, parameters []sql.TypedValue) (*queryPlan, error) {
 	index := slices.IndexFunc(*f.plans, func(cached *queryPlan) bool { return cached.query == query })
 	var previous *queryPlan
 	if index >= 0 {
@@ -110,8 +122,8 @@ func (s *Session) replacePlan(ctx *sql.Context, f *frame, query *syntax.Query, p
 			built.parameterTypes[i] = previous.parameterTypes[i]
 		}
 	}
-	s.values.ParameterContexts = built.contexts
-	defer func() { s.values.ParameterContexts = nil }()
+	s.values.ParameterContexts, s.values.Facts = built.contexts, &built.facts
+	defer func() { s.values.ParameterContexts, s.values.Facts = nil, nil }()
 	return built, s.buildPlan(ctx, f, built, parameters)
 }
 

@@ -36,6 +36,9 @@ func (s *Session) runPlan(ctx *sql.Context, f *frame, query *syntax.Query, run f
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
 		planned, err := s.getPlan(ctx, f, query)
+		if err == nil && !query.Writes { // A write checks them once it is known to be strict.
+			err = planned.facts.CheckConstants(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -83,6 +86,9 @@ func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error)
 		Transaction: s.transaction, Catalog: s.statement.catalog}
 	writer.CountsFoundRows = s.options.Client.Capabilities&mysql.CapabilityClientFoundRows != 0
 	s.values.IsStrict = s.values.Mode.Strict && !planned.write.IgnoresErrors()
+	if err := planned.facts.CheckConstants(ctx); err != nil {
+		return Result{}, err
+	}
 	previousID := s.lastQuery.LastInsertId.Load()
 	outcome, err := planned.write.Execute(ctx, &writer)
 	if err != nil {
@@ -242,7 +248,7 @@ func (s *Session) executePrepare(ctx *sql.Context, f *frame, command *syntax.Pre
 		})
 	}
 	if err == nil {
-		s.prepared[command.Name] = statement
+		s.prepared[command.Name] = statement.NewHandle()
 	}
 	return err
 }
@@ -257,7 +263,7 @@ func (s *Session) executePrepared(ctx *sql.Context, f *frame, command *syntax.Ex
 	case statement.ParameterCount != len(command.Arguments):
 		return Result{}, sqlerror.New(1210, "Incorrect arguments to EXECUTE")
 	}
-	inner := frame{parameterSources: command.Arguments, plans: &statement.plans, writer: f.writer}
+	inner := frame{parameterSources: command.Arguments, plans: statement.plans, history: statement.history, writer: f.writer}
 	for _, argument := range command.Arguments {
 		value, exists := s.userVariables[argument.Name]
 		if !exists {

@@ -126,6 +126,7 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 			if s.prepared[name], _, err = s.parse(string(text)); err != nil {
 				return err
 			}
+			s.prepared[name] = s.prepared[name].NewHandle()
 		}
 	}
 	if state.Roles != nil && (s.roles == nil || !slices.Equal(*s.roles, *state.Roles)) {

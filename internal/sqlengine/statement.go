@@ -34,7 +34,16 @@ type Statement struct {
 	// HasLiteralParameters says that the placeholders stand for literals, so their types do not derive from their context.
 	HasLiteralParameters bool
 	command              syntax.Command
-	plans                planCache
+	plans                *planCache
+	// history is nil unless the statement comes from NewHandle.
+	history *mysqlcompat.ParameterHistory
+}
+
+// NewHandle returns the statement for one PREPARE. Handles share their plans, but not the types of earlier parameters.
+func (s *Statement) NewHandle() *Statement {
+	handle := *s
+	handle.history = &mysqlcompat.ParameterHistory{}
+	return &handle
 }
 
 // Parse parses the first statement of text and returns the remaining text, which is empty after the last statement.
@@ -51,7 +60,7 @@ func (s *Session) parse(text string) (statement *Statement, remainder string, er
 	defer memory.Reset()
 	err = s.runRecovering(func() error {
 		parsed, rest, err := syntax.ParseWithBudget(text, s.settings.syntaxMode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
-		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command}, rest
+		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command, plans: &planCache{}}, rest
 		return err
 	})
 	return statement, remainder, err
@@ -104,6 +113,7 @@ func (s *Session) NeedsLeader(statement *Statement) bool {
 type frame struct {
 	parameters           []sql.TypedValue
 	hasLiteralParameters bool
+	history              *mysqlcompat.ParameterHistory
 	plans                *planCache
 	writer               ResultWriter
 	// parameterSources are the variables of EXECUTE ... USING.
@@ -136,7 +146,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 				statement.ParameterCount, len(parameters))
 		}
 		top := frame{parameters: make([]sql.TypedValue, len(parameters)), hasLiteralParameters: statement.HasLiteralParameters,
-			plans: &statement.plans, writer: writer}
+			plans: statement.plans, history: statement.history, writer: writer}
 		for i, parameter := range parameters {
 			if top.parameters[i].Value, top.parameters[i].Typ, err = mysqlcompat.ConvertParameter(sqlContext, parameter); err != nil {
 				return err

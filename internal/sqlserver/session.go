@@ -114,7 +114,9 @@ func (s *session) parse(text string, isPrepared bool) (parsed statement, remaind
 			err = plancache.NewMultipleStatementsError()
 		}
 	case isPrepared:
-		parsed.engine, err = s.plans.Prepare(text)
+		if parsed.engine, err = s.plans.Prepare(text); err == nil {
+			parsed.engine = parsed.engine.NewHandle()
+		}
 	default:
 		parsed.engine, parsed.parameters, remainder, err = s.plans.Parse(text)
 	}

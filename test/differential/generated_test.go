@@ -3,8 +3,11 @@
 package differential
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,15 +71,15 @@ var sessionSettings = []string{
 func TestGeneratedStatements(t *testing.T) {
 	both, total := startServers(t), &tally{}
 	t.Cleanup(func() {
-		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d differences",
-			total.totalCount, total.refusedCount, len(total.diagnostics), len(total.differences))
+		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d on which MySQL contradicts itself, %d differences",
+			total.totalCount, total.refusedCount, len(total.diagnostics), len(total.contradictions), len(total.differences))
 		require.LessOrEqual(t, len(total.diagnostics), total.totalCount/500)
 		require.LessOrEqual(t, total.refusedCount, total.totalCount/40)
 	})
 	for index, current := range families {
 		t.Run(current.symbol, func(t *testing.T) {
 			t.Parallel()
-			s, counts := both.openSession(t, fmt.Sprint("generated", index)), &tally{toleratesDiagnostics: true}
+			s, counts := both.openSession(t, fmt.Sprintf("generated_%d_%d", *seed, index)), &tally{toleratesDiagnostics: true}
 			s.prepare(schemaStatements...)
 			// Only Transload has these indexes: its index lookups must agree with MySQL's scans.
 			for _, statement := range indexStatements {
@@ -99,6 +102,7 @@ func TestGeneratedStatements(t *testing.T) {
 			total.mutex.Lock()
 			defer total.mutex.Unlock()
 			total.differences = append(total.differences, counts.differences...)
+			total.contradictions = append(total.contradictions, counts.contradictions...)
 			total.diagnostics = append(total.diagnostics, counts.diagnostics...)
 			total.totalCount, total.refusedCount = total.totalCount+counts.totalCount, total.refusedCount+counts.refusedCount
 		})
@@ -115,5 +119,32 @@ func (s session) compareGenerated(counts *tally, settings, statement, changedTab
 		expectedTable, actualTable := s.run("SELECT * FROM " + changedTable)
 		expected.rows, actual.rows = expectedTable.rows, actualTable.rows
 	}
-	counts.add(settings, statement, expected, actual)
+	if s.contradictsItself(statement, expected, actual) {
+		counts.addContradiction(settings, statement, expected, actual)
+	} else {
+		counts.add(settings, statement, expected, actual)
+	}
+}
+
+// rowwisePattern matches the queries whose result for a row of v must not depend on the other rows.
+var rowwisePattern = regexp.MustCompile(`^(SELECT id, .* AS r FROM v)( WHERE id > \?0)?$`)
+
+// contradictsItself reports whether MySQL gives another outcome than Transload, but Transload's outcome if it evaluates
+// the same expression for one row at a time. Some of its functions overwrite a constant, which corrupts the later rows.
+func (s session) contradictsItself(statement string, expected, actual outcome) bool {
+	const rowCount = 7
+	match := rowwisePattern.FindStringSubmatch(statement)
+	if kind, _ := findDifference(expected, actual); match == nil || kind != "rows" && kind != "error" || actual.errorNumber != 0 {
+		return false
+	}
+	var rows []string
+	for id := 1; id <= rowCount; id++ {
+		// The addition keeps MySQL from treating the row's columns as constants.
+		single, err := execute(s.mysql, fmt.Sprintf("%s%s AND id + 0 = %d", match[1], cmp.Or(match[2], " WHERE TRUE"), id))
+		if require.NoError(s, err); single.errorNumber != 0 || !slices.Equal(single.types, actual.types) {
+			return false
+		}
+		rows = append(rows, single.rows...)
+	}
+	return slices.Equal(rows, actual.rows)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,6 +48,15 @@ type tally struct {
 	// depend on MySQL's plan. Such statements are listed in diagnostics, and their share is limited.
 	toleratesDiagnostics bool
 	diagnostics          []string
+	// contradictions lists the statements for which MySQL gave both Transload's outcome and another one.
+	contradictions []string
+}
+
+func (l *tally) addContradiction(label, statement string, expected, actual outcome) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, details := findDifference(expected, actual)
+	l.totalCount, l.contradictions = l.totalCount+1, append(l.contradictions, fmt.Sprintf("contradiction: %s\t%s\t%s", statement, details, label))
 }
 
 func (l *tally) add(label, statement string, expected, actual outcome) (isRefused bool) {
@@ -72,9 +82,9 @@ func (l *tally) add(label, statement string, expected, actual outcome) (isRefuse
 }
 
 func (l *tally) report(t *testing.T) {
-	t.Logf("%d statements: %d equal results, %d equal errors, %d refused, %d with other diagnostics, %d differences\n%s", l.totalCount,
-		l.totalCount-l.errorCount-l.refusedCount-len(l.diagnostics)-len(l.differences), l.errorCount, l.refusedCount,
-		len(l.diagnostics), len(l.differences), strings.Join(l.diagnostics, "\n"))
+	t.Logf("%d statements: %d equal results, %d equal errors, %d refused, %d with other diagnostics, %d contradictions, %d differences\n%s", l.totalCount,
+		l.totalCount-l.errorCount-l.refusedCount-len(l.diagnostics)-len(l.contradictions)-len(l.differences), l.errorCount, l.refusedCount,
+		len(l.diagnostics), len(l.contradictions), len(l.differences), strings.Join(slices.Concat(l.diagnostics, l.contradictions), "\n"))
 	if len(l.differences) > 0 {
 		t.Errorf("differences from MySQL:\n%s", strings.Join(l.differences, "\n"))
 	}

@@ -141,6 +141,19 @@ func execute(connection *client.Conn, statement string) (outcome, error) {
 	return answer, nil
 }
 
+// shortenRow drops the start of row if it has a long prefix in common with other.
+func shortenRow(row, other string) string {
+	const keptLength = 30
+	length := 0
+	for length < min(len(row), len(other)) && row[length] == other[length] {
+		length++
+	}
+	if length <= 2*keptLength {
+		return row
+	}
+	return "..." + row[length-keptLength:]
+}
+
 // findDifference returns the kind and the details of the first difference, or two empty strings.
 func findDifference(expected, actual outcome) (kind, details string) {
 	describe := func(kind string, expected, actual any) (string, string) {
@@ -154,7 +167,7 @@ func findDifference(expected, actual outcome) (kind, details string) {
 	case !slices.Equal(expected.rows, actual.rows):
 		for i := range min(len(expected.rows), len(actual.rows)) {
 			if len(expected.rows) == len(actual.rows) && expected.rows[i] != actual.rows[i] {
-				return describe("rows", expected.rows[i], actual.rows[i])
+				return describe("rows", shortenRow(expected.rows[i], actual.rows[i]), shortenRow(actual.rows[i], expected.rows[i]))
 			}
 		}
 		return describe("rows", expected.rows, actual.rows)

@@ -141,7 +141,7 @@ func (s *doubleSum) GetResult(c *sqlvalue.Context) datum {
 // bindExtremeAggregate compares ENUM and SET as text, unlike ORDER BY.
 func bindExtremeAggregate(b *binder, sign int) *Aggregate {
 	resultType := b.types[0].With(func(t *sqlvalue.Type) {
-		t.IsColumn, t.IsBitLiteral, t.ZeroFill, t.ShowsOwnScale = false, false, false, false
+		t.IsColumn, t.IsBitLiteral, t.ZeroFill, t.ShowsOwnScale, t.IsBoolean, t.IsRegexpResult = false, false, false, false, false, false
 	})
 	if resultType.Coercibility == sqlvalue.CoercibilityNone {
 		b.FailWith(sqlvalue.NewCollationError(b.name, []*sqlvalue.Type{resultType, resultType}))

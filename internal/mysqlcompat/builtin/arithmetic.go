@@ -103,6 +103,24 @@ func divideDecimals(c *sqlvalue.Context, a, b sqlvalue.Decimal) sqlvalue.Decimal
 	return quotient
 }
 
+// multiplyDecimals refuses a product of more than nine groups, for which MySQL drops digits of the factors.
+func multiplyDecimals(c *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal {
+	const maxGroupCount, safeGroupCount = 9, 2
+	countGroups := func(number sqlvalue.Decimal) (count int) {
+		count = (int(-number.Exponent()) + groupSize - 1) / groupSize
+		for integerGroups := 1; ; integerGroups++ {
+			if sqlvalue.FitsDecimal(number, integerGroups*groupSize) {
+				return count + integerGroups
+			}
+		}
+	}
+	product := a.Mul(b)
+	if product.Exponent() < -safeGroupCount*groupSize && countGroups(a)+countGroups(b) > maxGroupCount && !product.IsZero() {
+		c.Refuse("a DECIMAL product of more than %d digits", maxGroupCount*groupSize)
+	}
+	return product
+}
+
 func (c *Call) warnDivisionByZero() datum {
 	if c.Mode.ErrorForDivisionByZero {
 		c.Warn(1365, "Division by 0")
@@ -148,7 +166,7 @@ var (
 			high, low := bits.Mul64(a.magnitude, b.magnitude)
 			return signedMagnitude{low, a.isNegative != b.isNegative, high != 0}
 		},
-		onDecimals: func(_ *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal { return a.Mul(b) },
+		onDecimals: multiplyDecimals,
 		onDoubles:  func(a, b float64) float64 { return a * b },
 	}
 	division = &operator{
@@ -162,9 +180,8 @@ var (
 		divides:   true,
 	}
 	remainder = &operator{
-		getDigits: func(b *binder, left, right *sqlvalue.Type) (precision, scale int) {
-			precision, scale = getSumDigits(b, left, right)
-			return precision - 1, scale
+		getDigits: func(_ *binder, left, right *sqlvalue.Type) (precision, scale int) {
+			return max(left.Precision, right.Precision), max(left.Scale, right.Scale)
 		},
 		onIntegers: func(a, b signedMagnitude) signedMagnitude {
 			return signedMagnitude{magnitude: a.magnitude % b.magnitude, isNegative: a.isNegative}
@@ -198,19 +215,31 @@ func isZeroDouble(number float64) bool           { return number == 0 }
 func bindArithmetic(b *binder, operation *operator) *Function {
 	left, right := b.types[0].AsNumber(), b.types[1].AsNumber()
 	precision, scale := operation.getDigits(b, left, right)
-	switch class := max(left.Class(), right.Class()); {
+	class := max(left.Class(), right.Class())
+	isUnsigned := left.Unsigned && right.Unsigned
+	switch {
+	case operation == remainder:
+		isUnsigned = left.Unsigned
+	case operation == subtraction && b.Mode.NoUnsignedSubtraction:
+		isUnsigned = false
+	case class == sqlvalue.ClassInteger && operation != division:
+		isUnsigned = left.Unsigned || right.Unsigned
+	}
+	switch {
 	case class == sqlvalue.ClassDouble:
 		if scale = max(left.Scale, right.Scale); operation == division {
 			scale += b.DivisionScaleIncrement
 		}
-		return newLazy(sqlvalue.NewDouble(scale), func(c *Call) datum {
+		resultType := sqlvalue.NewDouble(scale)
+		resultType.Unsigned = isUnsigned && operation == remainder
+		return newLazy(resultType, func(c *Call) datum {
 			return applyOperator(c, (*Call).getDouble, isZeroDouble, operation.divides, func(a, b float64) datum {
 				return c.checkDouble(operation.onDoubles(a, b))
 			})
 		})
 	case class == sqlvalue.ClassDecimal || operation.onIntegers == nil:
 		resultType := sqlvalue.NewDecimal(precision, scale)
-		resultType.Unsigned = left.Unsigned && right.Unsigned && operation != subtraction
+		resultType.Unsigned = isUnsigned
 		return newStrict(resultType, func(c *Call) datum {
 			return applyOperator(c, (*Call).getDecimal, isZeroDecimal, operation.divides, func(a, b sqlvalue.Decimal) datum {
 				result := operation.onDecimals(c, a, b)
@@ -218,13 +247,12 @@ func bindArithmetic(b *binder, operation *operator) *Function {
 				if result.IsZero() && (operation != addition || !a.IsZero()) {
 					return decimal.Zero
 				}
+				if isUnsigned && result.Sign() < 0 {
+					return c.failOutOfRange("DECIMAL UNSIGNED")
+				}
 				return c.checkDecimal(result)
 			})
 		})
-	}
-	isUnsigned := left.Unsigned || right.Unsigned && operation != remainder
-	if operation == subtraction && b.Mode.NoUnsignedSubtraction {
-		isUnsigned = false
 	}
 	return newLazy(sqlvalue.NewInteger(precision, isUnsigned), func(c *Call) datum {
 		return applyOperator(c, (*Call).getInteger, isZeroInteger, operation.divides, func(a, b sqlvalue.Integer) datum {
@@ -245,7 +273,7 @@ func bindIntegerDivision(b *binder) *Function {
 			})
 		})
 	}
-	return newStrict(resultType, func(c *Call) datum {
+	return newOrdered(resultType, listSteps(2, asDecimal), func(c *Call) datum {
 		return applyOperator(c, (*Call).getDecimal, isZeroDecimal, true, func(a, b sqlvalue.Decimal) datum {
 			quotient, _ := a.QuoRem(b, 0)
 			magnitude, isInRange := sqlvalue.RoundToInteger(quotient.Abs(), true)
@@ -272,7 +300,8 @@ func bindNegation(b *binder) *Function {
 	if resultType.Class() == sqlvalue.ClassInteger {
 		resultType = sqlvalue.NewInteger(resultType.Precision, false)
 		// MySQL negates a constant as a DECIMAL if its highest bit is set.
-		if known := b.arguments[0].Known; known != nil && !b.arguments[0].ReadsClock && b.ToInteger(*known).Bits >= 1<<63 && known.Datum != uint64(1<<63) {
+		if known := b.arguments[0].Known; known != nil && !b.arguments[0].ReadsClock && b.ToInteger(*known).Bits >= 1<<63 &&
+			(known.Datum != uint64(1<<63) || b.arguments[0].IsComputed) {
 			resultType = sqlvalue.NewDecimal(resultType.Precision, 0)
 		}
 	}
@@ -312,10 +341,12 @@ func refuseBinaryString(b *binder, t *sqlvalue.Type) {
 
 func defineBitOperator(operandCount int, apply func(a, b uint64) uint64) definition {
 	return definition{operandCount, operandCount, func(b *binder) *Function {
-		for _, t := range b.types {
-			refuseBinaryString(b, t)
+		for i, t := range b.types {
+			if refuseBinaryString(b, t); t.Kind == sqlvalue.KindNull && !b.arguments[i].isNullLiteral() && !b.arguments[i].IsParameter {
+				b.Refuse("the bit operation %s on a computed NULL without a type", b.name)
+			}
 		}
-		return newStrict(sqlvalue.TypeUnsigned, func(c *Call) datum {
+		return newOrdered(sqlvalue.TypeUnsigned, listSteps(operandCount, asInteger), func(c *Call) datum {
 			left := c.getInteger(0).Bits
 			if operandCount == 1 {
 				return apply(left, 0)

@@ -55,7 +55,7 @@ func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 	return newCast(resultType, func(c *Call) datum {
 		v := c.get(0)
 		if source, isDecimal := v.GetExactDatum().(sqlvalue.Decimal); isDecimal && resultType.Unsigned && source.Sign() >= 0 {
-			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.Unsigned = true })
+			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.Unsigned, t.TruncatesToInteger = true, false })
 		}
 		number := c.ToInteger(v)
 		if source, isString := v.Datum.(string); isString {
@@ -94,13 +94,7 @@ func bindDecimalCast(b *binder) *Function {
 	case scale > sqlvalue.MaxScale:
 		b.Fail(1425, "Too big scale %d specified for column 'CAST'. Maximum is %d.", scale, sqlvalue.MaxScale)
 	}
-	source := b.arguments[0]
-	isComputedString := source.Type.Class() == sqlvalue.ClassString && !source.Type.IsColumn && (!source.IsConstant || source.IsComputed)
 	return newCast(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
-		// Some string functions of MySQL ignore text after the number, and others fail in strict mode.
-		if isComputedString && c.IsStrict && !c.Try(func(trial *sqlvalue.Context) { trial.ToDecimal(c.get(0)) }) {
-			return c.Refuse("CAST of a computed string that is not a number to DECIMAL in a strict write")
-		}
 		number := c.getDecimal(0).Round(int32(scale))
 		if sqlvalue.FitsDecimal(number, precision-scale) {
 			return number
@@ -142,6 +136,9 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 			return c.Refuse("converting a binary string to %s", collation.CharsetName())
 		}
 		text, _ := sqlvalue.Transcode(original, collation, from)
+		if text != original {
+			c.RefuseMislabeledASCII(c.get(0).Type, original, collation)
+		}
 		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
 			c.Advise(1300, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
 			if text = text[:validLength]; c.Mode.Strict {

@@ -2,6 +2,8 @@ package builtin
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
@@ -35,9 +37,15 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if left.IsConstant && !right.IsConstant {
 		left, right, m.constantIndex = right, left, 0
 	}
-	if left.Type.IsColumn && left.Type.Kind == catalog.KindBigInt && right.IsConstant && right.Type.Class() == sqlvalue.ClassJSON {
-		return m, sqlerror.NewUnsupported("comparing a BIGINT column with a constant JSON value")
+	if left.Type.IsColumn && (left.Type.Kind == catalog.KindBigInt || left.Type.Kind == catalog.KindYear || left.Type.Kind == catalog.KindTime) &&
+		right.IsConstant && right.Type.Class() == sqlvalue.ClassJSON {
+		return m, sqlerror.NewUnsupported("comparing a %s column with a constant JSON value", left.Type.Kind)
 	}
+	// MySQL evaluates the constant under an sql_mode that accepts the date.
+	if convertsConstant(left.Type, right.Type) && right.ReadsInvalidDate {
+		return m, sqlerror.NewUnsupported("comparing a %s column with a constant that is computed from an invalid date", left.Type.Kind)
+	}
+	m.general.DateText = getDateTextRule(left, right)
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
 	}
@@ -48,7 +56,7 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	case !left.Type.IsColumn, kind == catalog.KindYear && (right.IsParameter || right.ReadsClock): // Neither is a two-digit year.
 	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
 		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal(),
-		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && right.Type.Scale > left.Type.Scale:
+		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && !right.ReadsClock && right.Type.Scale > left.Type.Scale:
 		m.column = &catalog.Column{Type: catalog.Type{Kind: kind, Unsigned: left.Type.Unsigned && kind.IsInteger()}}
 		if kind.IsTemporal() {
 			m.column.Type.Scale = left.Type.Scale
@@ -56,6 +64,32 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 		m.inColumnType, err = settings.NewComparison(operation, left.Type, left.Type)
 	}
 	return m, err
+}
+
+// convertsConstant reports whether MySQL tries to store a constant in the type of the other operand before it compares the two.
+func convertsConstant(other, constant *sqlvalue.Type) bool {
+	return other.IsColumn && (other.Kind == catalog.KindBigInt || other.Kind == catalog.KindYear || other.Kind == catalog.KindTime ||
+		other.Kind.IsTemporal() && constant.IsNumber())
+}
+
+// getDateTextRule returns how the text of operand is read if it is compared with the date other.
+func getDateTextRule(other, operand Argument) sqlvalue.DateTextRule {
+	switch {
+	case operand.IsParameter:
+		return sqlvalue.DateTextParameter
+	case operand.IsConstant && !operand.IsComputed && other.Type.IsColumn && (other.Type.Kind == catalog.KindDateTime || other.Type.Kind == catalog.KindTimestamp):
+		return sqlvalue.DateTextLiteral
+	default:
+		return sqlvalue.DateTextComputed
+	}
+}
+
+// getListedDateTextRule is getDateTextRule for an operand of IN, BETWEEN or CASE, or an element of a row.
+func getListedDateTextRule(operand Argument) sqlvalue.DateTextRule {
+	if operand.IsParameter {
+		return sqlvalue.DateTextParameter
+	}
+	return sqlvalue.DateTextComputed
 }
 
 // GetGeneralComparison returns the comparison of operands that are not constant.
@@ -69,12 +103,17 @@ func (m *Comparator) HasKeys() bool { return m.column == nil && m.general.IsExac
 
 // Compare orders two operands that are not NULL.
 func (m *Comparator) Compare(c *sqlvalue.Context, left, right sqlvalue.Value) int {
+	sign := 1
 	if m.constantIndex == 0 {
-		order, _ := m.Prepare(c, left).Compare(c, right)
-		return -order
+		left, right, sign = right, left, -1
 	}
-	order, _ := m.Prepare(c, right).Compare(c, left)
-	return order
+	prepared := m.Prepare(c, right)
+	converted := prepared.Comparison.Convert(c, left)
+	if converted == nil || prepared.Datum == nil {
+		c.Refuse("comparing the date from a subquery with a parameter that is no date")
+		return 0
+	}
+	return prepared.Comparison.Compare(c, converted, prepared.Datum) * sign
 }
 
 // Prepare converts the operand that is constant, or else the right one. The result says how to convert the other.
@@ -88,8 +127,10 @@ func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 }
 
 func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
-	if v.Datum == "" && m.column.Type.Kind == catalog.KindTime {
-		return nil, false
+	if m.column.Type.Kind == catalog.KindTime && v.Type.Class() == sqlvalue.ClassString {
+		if _, isValid := c.ParseTemporal(v, true, sqlvalue.DateRules{AllowInvalidDates: true}); !isValid {
+			return nil, false
+		}
 	}
 	fits = c.Try(func(trial *sqlvalue.Context) {
 		trial.Mode.NoZeroDate, trial.Mode.NoZeroInDate, trial.Mode.AllowInvalidDates = false, false, true
@@ -105,6 +146,10 @@ func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) 
 			trial.Note(0, "")
 		}
 	})
+	if text, isText := v.Datum.(string); isText && !fits && m.column.Type.Kind != catalog.KindBigInt && !v.Type.IsBitLiteral &&
+		strings.IndexFunc(strings.TrimLeft(text, " -"), unicode.IsDigit) == 0 {
+		c.Refuse("comparing a %s column with the string '%.32s'", m.column.Type.Kind, text)
+	}
 	return converted, fits
 }
 
@@ -116,34 +161,50 @@ func (o Operand) Compare(c *sqlvalue.Context, v sqlvalue.Value) (order int, isKn
 	return o.Comparison.Compare(c, o.Comparison.Convert(c, v), o.Datum), true
 }
 
-// compareArguments orders two arguments of a call. It reports false if either is NULL.
+// compareArguments orders two arguments of a call. It reports false if either is NULL. As in MySQL, the left one is
+// converted before the right one is evaluated, and the right one is not evaluated if the left one is NULL.
 func (m *Comparator) compareArguments(c *Call, leftIndex, rightIndex int) (order int, isKnown bool) {
-	sign := 1
-	if m.constantIndex == 0 {
-		leftIndex, rightIndex, sign = rightIndex, leftIndex, -1
+	comparison, left := m.convertArgument(c, leftIndex, rightIndex, 0)
+	if left == nil {
+		return 0, false
 	}
-	left := c.get(leftIndex)
-	var right Operand
-	switch argument := &c.function.arguments[rightIndex]; {
-	case argument.IsConstant && (m.column != nil || argument.Type.Class() != m.general.Type.Class()):
-		// The key includes both indexes, because one constant may be compared with several arguments.
-		right = deriveKeyed(c, rightIndex, leftIndex, func() Operand { return m.prepareConstant(c, rightIndex) })
-	case !left.IsNull() || sign < 0:
-		right = m.Prepare(&c.Context, c.get(rightIndex))
+	_, right := m.convertArgument(c, rightIndex, leftIndex, 1)
+	if right == nil {
+		return 0, false
 	}
-	order, isKnown = right.Compare(&c.Context, left)
-	return order * sign, isKnown
+	return comparison.Compare(&c.Context, left, right), true
 }
 
-// compareMember orders the first argument and a member of the list of IN or CASE. It refuses unequal
-// integers with the same 64 bits, which MySQL takes as equal in some lists. A column is
-// compared by value, so that a scan agrees with an index lookup.
+// convertArgument converts the argument at index for a comparison with the one at otherIndex. side is 0 for the left operand.
+func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sqlvalue.Comparison, datum) {
+	// The key includes both indexes, because one constant may be compared with several arguments.
+	prepare := func(index, otherIndex int) Operand {
+		return deriveKeyed(c, index, otherIndex, func() Operand { return m.prepareConstant(c, index) })
+	}
+	comparison := &m.general
+	switch argument := &c.function.arguments[index]; {
+	case m.column != nil && side != m.constantIndex:
+		if c.get(index).IsNull() {
+			return comparison, nil
+		}
+		comparison = prepare(otherIndex, index).Comparison
+	case m.column != nil || argument.IsConstant && argument.Type.Class() != comparison.Type.Class():
+		prepared := prepare(index, otherIndex)
+		return prepared.Comparison, prepared.Datum
+	}
+	return comparison, comparison.Convert(&c.Context, c.get(index))
+}
+
+// compareMember orders the first argument and a member of the list of IN or CASE. As in MySQL, two integers are equal if
+// their 64 bits are, except in a list of only constant integers. For a column and a constant in a condition, MySQL's scan
+// and index lookup disagree, and this follows the lookup.
 func (m *Comparator) compareMember(c *Call, index int) (order int, isKnown bool) {
 	order, isKnown = m.compareArguments(c, 0, index)
 	left, right := c.function.arguments[0].Type, c.function.arguments[index].Type
-	if order != 0 && !left.IsColumn && left.Unsigned != right.Unsigned && left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger &&
-		c.getInteger(0).Bits == c.getInteger(index).Bits && !m.isInIntegerList {
-		c.Refuse("IN or CASE of a negative integer and the unsigned integer with the same bits")
+	if order != 0 && left.Unsigned != right.Unsigned && left.Class() == sqlvalue.ClassInteger && right.Class() == sqlvalue.ClassInteger &&
+		c.getInteger(0).Bits == c.getInteger(index).Bits && !m.isInIntegerList &&
+		(!c.function.isCondition || !left.IsColumn || !c.function.arguments[index].IsConstant) {
+		return 0, true
 	}
 	return order, isKnown
 }
@@ -151,13 +212,38 @@ func (m *Comparator) compareMember(c *Call, index int) (order int, isKnown bool)
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := c.get(index)
-	if m.general.Type.Class() == sqlvalue.ClassDateTime && c.function.rejectsInvalidDates &&
-		v.Type.Class() == sqlvalue.ClassString && !v.IsNull() {
-		if _, isValid := c.ToComparedDateTime(v); !isValid {
+	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter {
+		rule := m.general.DateText
+		if !c.function.isCondition {
+			rule = sqlvalue.DateTextComputed
+		}
+		if _, isValid := c.ToComparedDateTime(v, rule); !isValid && c.function.rejectsInvalidDates {
+			c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
 			c.Fail(1525, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
 		}
 	}
 	return m.Prepare(&c.Context, v)
+}
+
+// newOperatorComparator returns the comparator of a comparison operator, and checks the constants that MySQL converts
+// while it resolves the statement.
+func (b *binder) newOperatorComparator(leftIndex, rightIndex int) *Comparator {
+	m := b.newComparator(leftIndex, rightIndex)
+	indexes := [2]int{leftIndex, rightIndex}
+	for side, index := range indexes {
+		otherIndex := indexes[1-side]
+		if m.general.Type.Class() == sqlvalue.ClassDateTime && b.types[index].Class() == sqlvalue.ClassString {
+			b.checkConstants(step{index, func(c *Call, _ int) { m.convertArgument(c, index, otherIndex, side) }})
+		} else if convertsConstant(b.types[otherIndex], b.types[index]) {
+			b.checkConstants(asIs(index))
+		}
+	}
+	return m
+}
+
+// isNullLiteral reports whether the argument is NULL itself, as opposed to an expression whose value is NULL.
+func (a *Argument) isNullLiteral() bool {
+	return a.Type.Kind == sqlvalue.KindNull && a.IsConstant && !a.IsComputed
 }
 
 // treatJSONAsText is for CASE, which compares the text of documents.
@@ -196,6 +282,12 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 	if b.name == "in" && joint.Type.Class() == sqlvalue.ClassDateTime && isString(types[0]) && slices.ContainsFunc(types[1:], isString) {
 		b.Refuse("IN of a string and a list of both dates and strings")
 	}
+	if b.name == "case of" && isString(types[0]) && slices.ContainsFunc(types[1:], func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassDateTime }) {
+		b.Refuse("CASE that compares a string with a date")
+	}
+	if isVariableList && types[0].Kind == catalog.KindTime && slices.ContainsFunc(types[1:], isString) {
+		b.Refuse("IN of a TIME and a list of strings that is not constant")
+	}
 	isIntegerList := b.name == "in" && joint.Type.Class() == sqlvalue.ClassInteger &&
 		!slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	comparators := make([]*Comparator, len(indexes))
@@ -206,6 +298,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 			comparators[i] = b.newComparator(0, index)
 		}
 		comparators[i].isInIntegerList = isIntegerList
+		comparators[i].general.DateText = getListedDateTextRule(b.arguments[index])
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil

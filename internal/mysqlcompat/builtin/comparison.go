@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"slices"
+	"strings"
 
 	"vitess.io/vitess/go/mysql/collations/colldata"
 
@@ -10,20 +11,29 @@ import (
 )
 
 var comparisonDefinitions = map[string]definition{
-	"=":        defineComparison(func(order int) bool { return order == 0 }),
-	"<>":       defineComparison(func(order int) bool { return order != 0 }),
-	"<":        defineComparison(func(order int) bool { return order < 0 }),
-	"<=":       defineComparison(func(order int) bool { return order <= 0 }),
-	">":        defineComparison(func(order int) bool { return order > 0 }),
-	">=":       defineComparison(func(order int) bool { return order >= 0 }),
-	"<=>":      {2, 2, bindNullSafeEqual},
+	"=":   defineComparison(func(order int) bool { return order == 0 }),
+	"<>":  defineComparison(func(order int) bool { return order != 0 }),
+	"<":   defineComparison(func(order int) bool { return order < 0 }),
+	"<=":  defineComparison(func(order int) bool { return order <= 0 }),
+	">":   defineComparison(func(order int) bool { return order > 0 }),
+	">=":  defineComparison(func(order int) bool { return order >= 0 }),
+	"<=>": {2, 2, bindNullSafeEqual},
+	// The arguments are the elements of the left row, followed by those of the right one. "row =" is for members of IN.
+	"row =":    {4, anyCount, bindRowComparison},
+	"row <":    {4, anyCount, bindRowComparison},
+	"row <=":   {4, anyCount, bindRowComparison},
+	"row >":    {4, anyCount, bindRowComparison},
+	"row >=":   {4, anyCount, bindRowComparison},
 	"between":  {3, 3, bindBetween},
 	"in":       {2, anyCount, bindIn},
 	"like":     {2, 3, bindLike},
 	"greatest": {2, anyCount, func(b *binder) *Function { return bindExtreme(b, true) }},
 	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, false) }},
 	"strcmp": {2, 2, func(b *binder) *Function {
-		collation := b.mergeCollations(true, b.types...).Collation
+		collation := catalog.CollationBinary
+		if !slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) {
+			collation = b.mergeCollations(true, b.types...).Collation
+		}
 		if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() || t.Class() == sqlvalue.ClassDouble }) {
 			return b.refuse("STRCMP of a date, time or floating-point number")
 		}
@@ -41,7 +51,7 @@ var comparisonDefinitions = map[string]definition{
 
 func defineComparison(accepts func(order int) bool) definition {
 	return definition{2, 2, func(b *binder) *Function {
-		comparator := b.newComparator(0, 1)
+		comparator := b.newOperatorComparator(0, 1)
 		function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 			if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
 				return sqlvalue.NewBoolean(accepts(order))
@@ -54,15 +64,59 @@ func defineComparison(accepts func(order int) bool) definition {
 }
 
 func bindNullSafeEqual(b *binder) *Function {
-	comparator := b.newComparator(0, 1)
+	comparator := b.newOperatorComparator(0, 1)
 	function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown {
 			return sqlvalue.NewBoolean(order == 0)
 		}
-		return sqlvalue.NewBoolean(c.get(0).IsNull() && c.get(1).IsNull())
+		if !c.get(0).IsNull() || c.HasFailed() {
+			return sqlvalue.NewBoolean(false)
+		}
+		return sqlvalue.NewBoolean(c.isNull(1))
 	})
 	function.rejectsInvalidDates = true
 	return function
+}
+
+// bindRowComparison compares the elements of two rows until a pair decides the result.
+func bindRowComparison(b *binder) *Function {
+	b.name, b.arguments = strings.TrimPrefix(b.name, "row "), slices.Clone(b.arguments)
+	width := len(b.arguments) / 2
+	for _, start := range []int{0, width} { // MySQL evaluates the constants at the start of each row.
+		for i := start; i < start+width && b.arguments[i].isResolvable(); i++ {
+			b.checkConstants(asIs(i))
+		}
+	}
+	comparators := make([]*Comparator, width)
+	for i := range comparators {
+		if !ComparesAlikeInRow(b.types[i]) || !ComparesAlikeInRow(b.types[width+i]) {
+			b.arguments[i].IsConstant, b.arguments[width+i].IsConstant = false, false
+		}
+		comparators[i] = b.newOperatorComparator(i, width+i)
+		comparators[i].general.DateText = max(getListedDateTextRule(b.arguments[i]), getListedDateTextRule(b.arguments[width+i]))
+	}
+	function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
+		result := sqlvalue.NewBoolean(strings.HasSuffix(b.name, "="))
+		for i, comparator := range comparators {
+			switch order, isKnown := comparator.compareArguments(c, i, width+i); {
+			case order != 0:
+				return sqlvalue.NewBoolean(b.name[0] == '<' && order < 0 || b.name[0] == '>' && order > 0)
+			case !isKnown && b.name != "=":
+				return nil
+			case !isKnown:
+				result = nil
+			}
+		}
+		return result
+	})
+	function.rejectsInvalidDates = b.name != "="
+	return function
+}
+
+// ComparesAlikeInRow reports whether an element of a row compares as it does alone. Within rows, MySQL does not convert a
+// constant to the type of a TIME or YEAR column.
+func ComparesAlikeInRow(t *sqlvalue.Type) bool {
+	return t.Kind != catalog.KindTime && t.Kind != catalog.KindYear
 }
 
 func (b *binder) refuseJSON() {
@@ -76,8 +130,17 @@ func bindBetween(b *binder) *Function {
 	b.refuseJSON()
 	joint, err := b.NewComparison(b.name, b.types...)
 	b.FailWith(err)
-	jointComparator := &Comparator{general: joint, constantIndex: 1}
-	comparators := []*Comparator{jointComparator, jointComparator}
+	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
+	for i, comparator := range comparators {
+		comparator.general.DateText = getListedDateTextRule(b.arguments[i+1])
+		if bound := b.arguments[i+1].Known; bound != nil && b.types[0].IsColumn && !b.arguments[2-i].IsConstant && joint.Type.Class() == sqlvalue.ClassDouble &&
+			bound.Type.Class() == sqlvalue.ClassInteger && b.ToInteger(*bound).GetMagnitude() > 1<<53 {
+			return b.refuse("BETWEEN with a floating-point bound and an integer bound above 2^53")
+		}
+		if convertsConstant(b.types[0], b.types[i+1]) {
+			b.checkConstants(asIs(i + 1))
+		}
+	}
 	// Strings beside a number are compared as numbers, so their collations need not agree.
 	if b.types[0].Class() != sqlvalue.ClassString || joint.Type.Class() == sqlvalue.ClassString {
 		if separate := b.newListComparators([]int{1, 2}); separate[0].column != nil || separate[1].column != nil {
@@ -113,10 +176,29 @@ func bindIn(b *binder) *Function {
 	comparators := b.newListComparators(indexes)
 	isConstant := len(indexes) >= minSortedCount && !b.arguments[0].IsConstant &&
 		!slices.ContainsFunc(b.arguments[1:], func(argument Argument) bool { return !argument.IsConstant })
+	// MySQL sorts a list of constants that compare in one type before it evaluates the first argument. It evaluates the
+	// members of any other list even if that argument is NULL, unless they compare as strings.
+	isSorted := !slices.ContainsFunc(indexes, func(i int) bool {
+		return !b.arguments[i].IsConstant || !b.arguments[i].isNullLiteral() && comparators[i-1].general.Type.Class() != comparators[0].general.Type.Class()
+	})
+	isResolvable := !slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.isResolvable() })
+	var stepsAfterNull []step
+	for i, comparator := range comparators {
+		member := step{i + 1, func(c *Call, index int) { comparator.convertArgument(c, index, 0, 1) }}
+		class := comparator.general.Type.Class()
+		if isSorted && class == sqlvalue.ClassString && !b.arguments[i+1].IsComputed {
+			continue
+		}
+		if isSorted && isResolvable {
+			b.checkConstants(member)
+		} else if isSorted && b.arguments[i+1].IsComputed || isSorted && b.types[i+1].Class() == sqlvalue.ClassString || !isSorted && !b.arguments[0].isNullLiteral() && class != sqlvalue.ClassString && class != sqlvalue.ClassJSON {
+			stepsAfterNull = append(stepsAfterNull, member)
+		}
+	}
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		left := c.get(0)
 		if left.IsNull() {
-			return nil
+			return c.runSteps(stepsAfterNull)
 		}
 		var list *constantList
 		if isConstant {
@@ -143,7 +225,7 @@ func bindIn(b *binder) *Function {
 func sortConstants(c *Call, comparators []*Comparator) *constantList {
 	list := &constantList{}
 	for i, comparator := range comparators {
-		switch member := comparator.Prepare(&c.Context, c.get(i+1)); {
+		switch member := comparator.prepareConstant(c, i+1); {
 		case member.Datum == nil:
 			list.hasNull = true
 		case list.comparison != nil && (member.Comparison.Type.Class() != list.comparison.Type.Class() ||
@@ -210,10 +292,13 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			comparedType = b.mergeTypes(dateTypes...)
 		}
 	}
-	return newStrict(resultType, func(c *Call) datum {
+	return newLazy(resultType, func(c *Call) datum {
 		var best datum
 		for i := range c.count() {
 			v := c.get(i)
+			if v.IsNull() {
+				return nil
+			}
 			if len(dateTypes) > 0 && !v.Type.Kind.IsTemporal() {
 				if parsed, isValid := c.ParseTemporal(v, false, c.GetDateRules()); !isValid || parsed.Scale > comparedType.Scale ||
 					parsed.HasTime && comparedType.Kind == catalog.KindDate {

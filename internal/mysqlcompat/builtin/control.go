@@ -11,7 +11,8 @@ var controlDefinitions = map[string]definition{
 	"and": defineJunction(false),
 	"or":  defineJunction(true),
 	"xor": {2, 2, func(*binder) *Function {
-		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0) != c.isTrue(1)) })
+		steps := []step{{0, func(c *Call, index int) { c.isTrue(index) }}, asIs(1)}
+		return newOrdered(sqlvalue.TypeBoolean, steps, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0) != c.isTrue(1)) })
 	}},
 	"not": {1, 1, func(*binder) *Function {
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(!c.isTrue(0)) })
@@ -20,7 +21,7 @@ var controlDefinitions = map[string]definition{
 	"truth": {1, 1, func(*binder) *Function {
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0)) })
 	}},
-	"isnull":    defineTest(func(c *Call) bool { return c.get(0).IsNull() }),
+	"isnull":    {1, 1, bindIsNull},
 	"is true":   defineTest(func(c *Call) bool { return c.isTrue(0) }),
 	"is false":  defineTest(func(c *Call) bool { return !c.get(0).IsNull() && !c.isTrue(0) }),
 	"any_value": {1, 1, bindCoalesce},
@@ -66,13 +67,31 @@ func defineTest(test func(*Call) bool) definition {
 	}}
 }
 
+func bindIsNull(b *binder) *Function {
+	b.checkConstants(step{0, func(c *Call, index int) { c.isNull(index) }})
+	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isNull(0)) })
+}
+
 func markQuietAsDouble(t *sqlvalue.Type) { t.IsQuietAsDouble = true }
+
+// mayGiveBinaryText reports whether MySQL may label the text of the argument as binary, as it does for a literal such as 1e0.
+func (a *Argument) mayGiveBinaryText() bool {
+	return a.Type.MayBeBinary || a.IsConstant && !a.IsComputed && a.Type.Class() == sqlvalue.ClassDouble
+}
 
 func bindCoalesce(b *binder) *Function {
 	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
+	resultType.HasMixedSources = resultType.HasMixedSources || resultType.Kind == catalog.KindJSON
+	// MySQL returns an argument's text with the character set that the argument gave it.
+	resultType.MayBeBinary = resultType.Kind.IsString() && slices.ContainsFunc(b.arguments, func(a Argument) bool {
+		return a.mayGiveBinaryText() || a.Type.Kind != sqlvalue.KindNull && a.Type.IsBinaryString() != resultType.IsBinaryString()
+	})
 	return newLazy(resultType, func(c *Call) datum {
 		for i := range c.count() {
 			if v := c.get(i); !v.IsNull() {
+				if resultType.MayBeBinary && v.Type.IsBinaryString() != resultType.IsBinaryString() && !sqlvalue.IsASCII(c.getBytes(i)) {
+					return c.Refuse("%s of binary strings and text that is not ASCII", b.name)
+				}
 				return c.Coerce(v, resultType)
 			}
 		}
@@ -81,7 +100,7 @@ func bindCoalesce(b *binder) *Function {
 }
 
 func bindNullIf(b *binder) *Function {
-	comparator, resultType := b.newComparator(0, 1), b.mergeTypes(b.types[0]).With(func(t *sqlvalue.Type) { t.ShowsOwnScale = b.types[0].ShowsOwnScale })
+	comparator, resultType := b.newOperatorComparator(0, 1), b.mergeTypes(b.types[0]).With(func(t *sqlvalue.Type) { t.ShowsOwnScale = b.types[0].ShowsOwnScale })
 	if t := b.types[0]; t.Kind.IsTemporal() {
 		resultType = b.newASCIIType(t.Length)
 	} else if t.Kind == catalog.KindYear || b.types[1].Kind == catalog.KindYear {
@@ -90,6 +109,13 @@ func bindNullIf(b *binder) *Function {
 		return b.refuse("NULLIF of a constant and a BIGINT column")
 	} else if t.IsBinaryString() && other.Kind.IsText() && other.Collation.CharsetName() != "utf8mb4" {
 		return b.refuse("NULLIF of a binary string and %s text", other.Collation.CharsetName())
+	}
+	if t := b.types[0]; t.Kind.IsText() && comparator.general.Type.Class() == sqlvalue.ClassString && b.arguments[0].IsConstant &&
+		t.Collation.CharsetName() != comparator.general.Type.Collation.CharsetName() && !comparator.general.Type.IsBinaryString() {
+		return b.refuse("NULLIF of a constant and text in another character set")
+	}
+	if resultType.Kind.IsString() {
+		resultType.HasMixedSources, resultType.IsQuietAsDouble = hasNumberOfItsOwn(b.types[0]), b.types[0].IsQuietAsDouble
 	}
 	function := newLazy(resultType, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
@@ -114,6 +140,9 @@ func bindCase(b *binder, firstIndex int) *Function {
 		b.treatJSONAsText(append([]int{0}, conditionIndexes...)...)
 		comparators := b.newListComparators(conditionIndexes)
 		matches = func(c *Call, branch int) bool {
+			if b.arguments[conditionIndexes[branch]].isNullLiteral() {
+				return false
+			}
 			order, isKnown := comparators[branch].compareMember(c, conditionIndexes[branch])
 			return isKnown && order == 0
 		}
@@ -132,9 +161,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 			return t.Kind != sqlvalue.KindNull && (t.Scale > 0 || t.Precision > maxPlainDigitCount || resultType.Scale != sqlvalue.VariableScale)
 		})
 	} else if resultType.Kind.IsString() {
-		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool {
-			return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.IsBitLiteral || t.HasMixedSources
-		})
+		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, hasNumberOfItsOwn)
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		for branch, index := range conditionIndexes {
@@ -144,6 +171,12 @@ func bindCase(b *binder, firstIndex int) *Function {
 		}
 		return c.getBranchResult(elseIndex)
 	})
+}
+
+// hasNumberOfItsOwn reports whether a value of type t converts to another number than its text does. A function that
+// returns one of its arguments as a string leaves the conversion to that argument in MySQL.
+func hasNumberOfItsOwn(t *sqlvalue.Type) bool {
+	return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.IsBitLiteral || t.HasMixedSources
 }
 
 // getBranchResult converts an argument to the result type. The text of a DECIMAL keeps the argument's fractional digits.

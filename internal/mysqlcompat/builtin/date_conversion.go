@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math"
 	"time"
 
 	"vitess.io/vitess/go/mysql/decimal"
@@ -114,7 +115,10 @@ func bindFromUnixTime(b *binder) *Function {
 	if len(b.arguments) == 2 {
 		resultType = b.newFormattedType(1)
 	}
-	return newStrict(resultType, func(c *Call) datum {
+	return newOrdered(resultType, []step{asDecimal(0), asIs(1)}, func(c *Call) datum {
+		if c.IsStrict && math.Abs(c.getDouble(0)) >= 1<<63 {
+			return c.Refuse("FROM_UNIXTIME of 2^63 or more in a strict write")
+		}
 		microseconds := c.getMicroseconds(0)
 		if c.getDouble(0) <= -1e-9 || microseconds/1000000 > maxUnixTime {
 			return nil
@@ -170,7 +174,7 @@ func bindFromDays(*binder) *Function {
 }
 
 func bindMakeDate(*binder) *Function {
-	return newStrict(sqlvalue.TypeDate, func(c *Call) datum {
+	return newOrdered(sqlvalue.TypeDate, []step{asInteger(1), asInteger(0)}, func(c *Call) datum {
 		year, day := c.getInt(0), c.getInt(1)
 		if year < 0 || year > 9999 || day < 1 || day > sqlvalue.MaxDayNumber {
 			return nil
@@ -189,7 +193,7 @@ func bindMakeDate(*binder) *Function {
 const maxHourCount = 100000
 
 func bindMakeTime(b *binder) *Function {
-	return newStrict(sqlvalue.NewTemporal(catalog.KindTime, b.types[2].Scale), func(c *Call) datum {
+	return newOrdered(sqlvalue.NewTemporal(catalog.KindTime, b.types[2].Scale), []step{asInteger(0), asInteger(1), asIs(2)}, func(c *Call) datum {
 		hours, minutes, seconds := c.getInt(0), c.getInt(1), c.getDecimal(2)
 		if !sqlvalue.FitsDecimal(seconds, 18) {
 			return c.WarnTruncated("DECIMAL", seconds.String())

@@ -16,7 +16,7 @@ var dateFormatDefinitions = map[string]definition{
 		})
 	}},
 	"time_format": {2, 2, func(b *binder) *Function {
-		return newStrict(b.newFormattedType(1), func(c *Call) datum {
+		return newOrdered(b.newFormattedType(1), []step{asTime(0), asIs(1)}, func(c *Call) datum {
 			if duration, isValid := c.ToTime(c.get(0)); isValid {
 				return c.formatTemporal(sqlvalue.Temporal{Duration: duration}, 1)
 			}
@@ -163,7 +163,8 @@ func bindDateParser(b *binder) *Function {
 			resultType = sqlvalue.NewTemporal(catalog.KindTime, scale)
 		}
 	}
-	return newStrict(resultType, func(c *Call) datum {
+	b.checkConstants(asIs(1))
+	return newExhaustive(resultType, listSteps(2, asIs), func(c *Call) datum {
 		text := c.getUTF8(0)
 		parser := dateParser{call: c, rest: text}
 		isValid := parser.parse(c.getUTF8(1)) && parser.finish(resultType.Kind == catalog.KindTime)

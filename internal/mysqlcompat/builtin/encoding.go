@@ -77,7 +77,7 @@ func bindBaseConversion(b *binder, fixedBase int) *Function {
 	if t := b.types[0]; t.Kind.IsTemporal() || t.HasMixedSources && t.Kind.IsString() {
 		return b.refuse("%s of a value that may be a date or time", b.name)
 	}
-	return newStrict(b.newASCIIType(65).With(markNonASCII), func(c *Call) datum {
+	return newOrdered(b.newASCIIType(65).With(markNonASCII), []step{asIs(0), asInteger(1), asInteger(2)}, func(c *Call) datum {
 		from, to := 10, fixedBase
 		if fixedBase == 0 {
 			from, to = int(int32(c.getInteger(1).Bits)), int(int32(c.getInteger(2).Bits))
@@ -115,7 +115,9 @@ func (c *Call) parseInBase(text string, base int) uint64 {
 		}
 	}
 	if err != nil || number > limit {
-		c.WarnTruncated("DECIMAL", text)
+		if c.WarnTruncated("DECIMAL", text); isNegative && base > 0 && strings.Trim(digits[:len(digits)-len(strings.TrimLeft(digits, "0123456789"))], "0") != "" {
+			return 0
+		}
 		return min(number, limit)
 	}
 	if isNegative {
@@ -141,11 +143,7 @@ func bindFormat(b *binder) *Function {
 	if locale, _ := b.getKnownText(2); len(b.arguments) == 3 && !strings.EqualFold(locale, "en_US") {
 		return b.refuse("FORMAT with a locale other than en_US")
 	}
-	return newLazy(b.newASCIIType(b.types[0].Length*4/3+32), func(c *Call) datum {
-		// MySQL evaluates the scale first, so a NULL scale hides an error of the number.
-		if c.get(1).IsNull() || c.get(0).IsNull() {
-			return nil
-		}
+	return newOrdered(b.newASCIIType(b.types[0].Length*4/3+32), []step{asInteger(1), asIs(0)}, func(c *Call) datum {
 		scale := min(max(int(int32(c.getInteger(1).Bits)), 0), sqlvalue.MaxScale)
 		var text string
 		if class := c.get(0).Type.Class(); class == sqlvalue.ClassInteger || class == sqlvalue.ClassDecimal {
@@ -197,6 +195,7 @@ func defineDigest(newDigest func() hash.Hash) definition {
 
 func bindSHA2(b *binder) *Function {
 	digests := map[int]func() hash.Hash{0: sha256.New, 224: sha256.New224, 256: sha256.New, 384: sha512.New384, 512: sha512.New}
+	b.checkConstants(asInteger(1))
 	return newStrict(b.newASCIIType(2*sha512.Size), func(c *Call) datum {
 		if newDigest := digests[c.getInt(1)]; newDigest != nil {
 			return computeDigest(newDigest(), c.getBytes(0))

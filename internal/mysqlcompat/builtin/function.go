@@ -36,6 +36,15 @@ type Argument struct {
 	IsParameter bool
 	// IsUserVariable is true for @name, whose coercibility does not depend on its value.
 	IsUserVariable bool
+	// ReadsTables marks a value that depends on a subquery.
+	ReadsTables bool
+	// ReadsInvalidDate marks a known value that was computed from a date that sql_mode rejects.
+	ReadsInvalidDate bool
+}
+
+// isComputedString reports whether the argument is a string that is neither a column, a literal nor a parameter.
+func (a *Argument) isComputedString() bool {
+	return a.Type.Class() == sqlvalue.ClassString && !a.Type.IsColumn && (!a.IsConstant || a.IsComputed)
 }
 
 // Function is an operator or function that is bound to its arguments. It is immutable.
@@ -52,11 +61,17 @@ type Function struct {
 	strictCount int
 	// rejectsInvalidDates makes it an error to compare a date with a constant that is not one.
 	rejectsInvalidDates bool
-	evaluate            func(*Call) datum
+	// isCondition is set by MarkCondition.
+	isCondition    bool
+	constantChecks []step
+	evaluate       func(*Call) datum
 }
 
 // IsConstant reports whether the function has one value during a statement.
 func (f *Function) IsConstant() bool { return f.isConstant }
+
+// MarkCondition says that the function is part of a WHERE, ON or HAVING clause. It must be called before execution.
+func (f *Function) MarkCondition() { f.isCondition = true }
 
 // Arguments returns what the function was bound to.
 func (f *Function) Arguments() []Argument { return f.arguments }
@@ -112,7 +127,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 	if err := b.Err(); err != nil {
 		return nil, err
 	}
-	function.arguments = arguments
+	function.arguments, function.constantChecks = arguments, b.constantChecks
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
 	return function, nil
@@ -124,6 +139,8 @@ type binder struct {
 	name      string
 	arguments []Argument
 	types     []*sqlvalue.Type
+	// constantChecks is filled by checkConstants.
+	constantChecks []step
 }
 
 func newBinder(settings *sqlvalue.Settings, name string, arguments []Argument) *binder {
@@ -164,6 +181,11 @@ func (b *binder) mergeCollations(isComparison bool, types ...*sqlvalue.Type) sql
 		return b.getConnectionRule()
 	}
 	b.checkConversions(rule.Collation, types)
+	if rule.Collation == catalog.CollationBinary && slices.ContainsFunc(b.arguments, func(a Argument) bool {
+		return a.IsComputed && a.Known != nil && a.Type.Kind.IsText() && slices.Contains(types, a.Type) && !sqlvalue.IsASCII(b.ToUTF8(*a.Known))
+	}) { // MySQL computes such a constant again, on bytes instead of characters.
+		b.Refuse("%s of a binary string and constant text that is computed and not ASCII", b.name)
+	}
 	return rule
 }
 
@@ -172,9 +194,15 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 	if collation == 0 || collation == catalog.CollationBinary {
 		return
 	}
-	for _, argument := range b.arguments {
+	for i, argument := range b.arguments {
 		t := argument.Type
-		if !slices.Contains(types, t) || t.IsASCII || t.Collation == 0 || t.Collation == catalog.CollationBinary || t.Collation.Charset().Name() == collation.Charset().Name() {
+		if !slices.Contains(types, t) || t.Collation == 0 || t.Collation.Charset().Name() == collation.Charset().Name() {
+			continue
+		}
+		if argument.IsComputed {
+			b.checkConstants(asIs(i))
+		}
+		if t.IsASCII || t.Collation == catalog.CollationBinary {
 			continue
 		}
 		isKnown := argument.Known != nil && !argument.ReadsClock
@@ -258,8 +286,7 @@ type Call struct {
 
 // Evaluate returns the function's result. The caller then checks environment.Err.
 func (c *Call) Evaluate(environment *Environment, function *Function, operands Operands) sqlvalue.Datum {
-	c.Environment, c.function, c.operands = environment, function, operands
-	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
+	c.start(environment, function, operands)
 	defer clear(c.values)
 	for i := range min(function.strictCount, len(c.values)) {
 		if c.get(i).IsNull() {
@@ -267,6 +294,12 @@ func (c *Call) Evaluate(environment *Environment, function *Function, operands O
 		}
 	}
 	return function.evaluate(c)
+}
+
+// start prepares an evaluation, after which the caller must clear c.values.
+func (c *Call) start(environment *Environment, function *Function, operands Operands) {
+	c.Environment, c.function, c.operands = environment, function, operands
+	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
 }
 
 func (c *Call) count() int { return len(c.values) }
@@ -292,9 +325,17 @@ func (c *Call) evaluateArgument(index int) value {
 }
 
 func (c *Call) getDouble(index int) float64           { return c.ToDouble(c.get(index)) }
-func (c *Call) getDecimal(index int) sqlvalue.Decimal { return c.ToDecimal(c.get(index)) }
 func (c *Call) getInteger(index int) sqlvalue.Integer { return c.ToInteger(c.get(index)) }
 func (c *Call) getUTF8(index int) string              { return c.ToUTF8(c.get(index)) }
+
+func (c *Call) getDecimal(index int) sqlvalue.Decimal {
+	v := c.get(index)
+	// Some string functions of MySQL ignore text after the number, and others fail in strict mode.
+	if c.IsStrict && c.function.arguments[index].isComputedString() && !c.Try(func(trial *sqlvalue.Context) { trial.ToDecimal(v) }) {
+		c.Refuse("a DECIMAL from a computed string that is not a number in a strict write")
+	}
+	return c.ToDecimal(v)
+}
 
 // getInt returns an argument that counts or indexes, saturated so that sums of a few do not overflow.
 func (c *Call) getInt(index int) int {

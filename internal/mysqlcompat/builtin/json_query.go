@@ -123,6 +123,14 @@ func (c *Call) getPath(index int, mustBeSingular bool) (path jsonpath.Path, isVa
 	return path, !c.HasFailed()
 }
 
+// findAll is Path.Find for a tree whose nodes may share their children, which Find would take for one value reached twice.
+func findAll(path jsonpath.Path, root *node) []*node {
+	if slices.ContainsFunc(path, func(s jsonpath.Step) bool { return s.Kind == jsonpath.StepDescendants }) {
+		root = new(cloneTree(*root))
+	}
+	return path.Find(root)
+}
+
 // findOne returns the value at the path in the argument at index, or root if there is no such argument.
 func (c *Call) findOne(root *node, index int) *node {
 	if root == nil || index >= c.count() {
@@ -163,7 +171,7 @@ func (c *Call) extractJSON(root *node) *node {
 			return nil
 		}
 		isSingular = isSingular && path.IsSingular()
-		for _, match := range path.Find(root) {
+		for _, match := range findAll(path, root) {
 			matches = append(matches, *match)
 		}
 	}
@@ -213,7 +221,7 @@ func bindJSONValue(b *binder) *Function {
 		if root == nil || !isValid {
 			return nil
 		}
-		if matches := path.Find(root); len(matches) == 1 && matches[0].Kind != binaryjson.KindNull {
+		if matches := findAll(path, root); len(matches) == 1 && matches[0].Kind != binaryjson.KindNull {
 			if text := c.unquoteNode(matches[0]); sqlvalue.CountCharacters(text, catalog.CollationUTF8MB4Binary) <= length {
 				return text
 			}
@@ -257,6 +265,8 @@ func bindJSONValid(*binder) *Function {
 			return sqlvalue.NewBoolean(false)
 		case c.get(0).IsNull():
 			return nil
+		case c.get(0).Type.MayBeBinary:
+			return c.Refuse("JSON_VALID of a string that may be binary or text")
 		case !kind.IsText():
 			return sqlvalue.NewBoolean(kind == catalog.KindJSON)
 		}

@@ -59,7 +59,7 @@ func defineRealFunction(isInDomain func(float64) bool, compute func(float64) flo
 }
 
 func bindArcTan(*binder) *Function {
-	return newStrict(sqlvalue.TypeDouble, func(c *Call) datum {
+	return newOrdered(sqlvalue.TypeDouble, listSteps(2, asDouble), func(c *Call) datum {
 		if c.count() == 1 {
 			return computeArcTan(c.getDouble(0), 1)
 		}
@@ -68,7 +68,9 @@ func bindArcTan(*binder) *Function {
 }
 
 func bindPower(*binder) *Function {
-	return newStrict(sqlvalue.TypeDouble, func(c *Call) datum { return c.checkDouble(computePower(c.getDouble(0), c.getDouble(1))) })
+	return newExhaustive(sqlvalue.TypeDouble, listSteps(2, asDouble), func(c *Call) datum {
+		return c.checkDouble(computePower(c.getDouble(0), c.getDouble(1)))
+	})
 }
 
 func defineLogarithm(maximumCount int, base float64) definition {
@@ -120,7 +122,7 @@ func bindRound(b *binder, truncates bool) *Function {
 	}
 	switch t := b.types[0]; t.Class() {
 	case sqlvalue.ClassInteger:
-		return newStrict(sqlvalue.NewInteger(20, t.Unsigned), func(c *Call) datum {
+		return newExhaustive(sqlvalue.NewInteger(20, t.Unsigned), listSteps(2, asInteger), func(c *Call) datum {
 			return c.checkInteger(roundInteger(splitSign(c.getInteger(0)), getDigitCount(c), truncates))
 		})
 	case sqlvalue.ClassDecimal:
@@ -132,23 +134,22 @@ func bindRound(b *binder, truncates bool) *Function {
 		if !truncates && (scale < t.Scale || scale == 0) {
 			precision++
 		}
-		return newStrict(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
+		b.checkConstants(asInteger(1))
+		return newExhaustive(sqlvalue.NewDecimal(precision, scale), []step{asIs(0), asInteger(1)}, func(c *Call) datum {
 			const maxDigitCount = 100
 			digitCount, number := int32(min(max(getDigitCount(c), -maxDigitCount), scale)), c.getDecimal(0)
 			if truncates {
 				number = number.Truncate(digitCount)
 			}
+			if number = number.Round(digitCount); digitCount < 0 && number.IsZero() {
+				return decimal.New(0, 0)
+			}
 			// Adding zero removes a positive exponent.
-			return c.checkDecimal(number.Round(digitCount).Add(decimal.New(0, 0)))
+			return c.checkDecimal(number.Add(decimal.New(0, 0)))
 		})
 	default:
-		return newLazy(sqlvalue.TypeDouble, func(c *Call) datum {
-			// The conversion gives its warning even if the digit count is NULL.
-			number := c.getDouble(0)
-			if c.get(0).IsNull() || c.count() > 1 && c.get(1).IsNull() {
-				return nil
-			}
-			return c.checkDouble(roundDouble(number, getDigitCount(c), truncates))
+		return newExhaustive(sqlvalue.TypeDouble, []step{asDouble(0), asInteger(1)}, func(c *Call) datum {
+			return c.checkDouble(roundDouble(c.getDouble(0), getDigitCount(c), truncates))
 		})
 	}
 }

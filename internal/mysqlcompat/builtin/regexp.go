@@ -77,6 +77,38 @@ func (f *regexpFunction) compile(c *Call) *icuregex.Pattern {
 	return pattern
 }
 
+func (f *regexpFunction) getPattern(c *Call) *icuregex.Pattern {
+	if f.flagsIndex < c.count() && !c.function.arguments[f.flagsIndex].IsConstant {
+		return f.compile(c)
+	}
+	return deriveOnce(c, 1, func() *icuregex.Pattern { return f.compile(c) })
+}
+
+// newFunction returns a strict function that, as in MySQL, evaluates its text only after all other arguments.
+func (f *regexpFunction) newFunction(resultType *sqlvalue.Type, evaluate func(*Call) datum) *Function {
+	steps := []step{{1, func(c *Call, index int) {
+		if !c.get(index).IsNull() {
+			f.getPattern(c)
+		}
+	}}}
+	for i := 2; i <= f.flagsIndex; i++ {
+		if steps = append(steps, asIs(i)); i >= f.positionIndex && i < f.flagsIndex {
+			steps[i-1] = asInteger(i)
+		}
+	}
+	return newExhaustive(resultType, steps, func(c *Call) datum {
+		if f.getPattern(c); c.get(0).IsNull() {
+			return c.runSteps(steps[1:])
+		}
+		return evaluate(c)
+	})
+}
+
+// newTextType returns the type of a result that converts to a number without a warning.
+func (f *regexpFunction) newTextType(length int) *sqlvalue.Type {
+	return f.rule.NewString(length).With(func(t *sqlvalue.Type) { t.IsQuietAsDouble, t.IsRegexpResult = true, true })
+}
+
 // search is the state of matching one text.
 type search struct {
 	*icuregex.Matcher
@@ -88,12 +120,7 @@ type search struct {
 
 // startSearch returns nil after an error.
 func (f *regexpFunction) startSearch(c *Call, defaultOccurrence int) *search {
-	var pattern *icuregex.Pattern
-	if f.flagsIndex < c.count() && !c.function.arguments[f.flagsIndex].IsConstant {
-		pattern = f.compile(c)
-	} else {
-		pattern = deriveOnce(c, 1, func() *icuregex.Pattern { return f.compile(c) })
-	}
+	pattern := f.getPattern(c)
 	s := &search{call: c, text: []rune(c.getUTF8(0)), occurrence: defaultOccurrence}
 	if f.positionIndex > 0 && f.positionIndex < c.count() {
 		switch s.start = c.getInt(f.positionIndex) - 1; {
@@ -152,7 +179,7 @@ func (c *Call) convertFromUTF8(text string) datum {
 
 func bindRegexpLike(b *binder) *Function {
 	f := newRegexpFunction(b, 0, 2)
-	return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
+	return f.newFunction(keepTextRule(sqlvalue.TypeBoolean, f.rule), func(c *Call) datum {
 		s := f.startSearch(c, 1)
 		return sqlvalue.NewBoolean(s != nil && s.findOccurrence())
 	})
@@ -161,7 +188,7 @@ func bindRegexpLike(b *binder) *Function {
 func bindRegexpPosition(b *binder) *Function {
 	const returnOptionIndex = 4
 	f := newRegexpFunction(b, 2, 5)
-	return newStrict(sqlvalue.TypeSigned, func(c *Call) datum {
+	return f.newFunction(keepTextRule(sqlvalue.TypeSigned, f.rule), func(c *Call) datum {
 		returnOption := 0
 		if c.count() > returnOptionIndex {
 			if returnOption = c.getInt(returnOptionIndex); returnOption != 0 && returnOption != 1 {
@@ -181,7 +208,7 @@ func bindRegexpPosition(b *binder) *Function {
 
 func bindRegexpSubstring(b *binder) *Function {
 	f := newRegexpFunction(b, 2, 4)
-	return newStrict(f.rule.NewString(b.types[0].Length), func(c *Call) datum {
+	return f.newFunction(f.newTextType(b.types[0].Length), func(c *Call) datum {
 		if s := f.startSearch(c, 1); s != nil && s.findOccurrence() {
 			return c.convertFromUTF8(string(s.text[s.start+s.Start() : s.start+s.End()]))
 		}
@@ -191,7 +218,7 @@ func bindRegexpSubstring(b *binder) *Function {
 
 func bindRegexpReplace(b *binder) *Function {
 	f := newRegexpFunction(b, 3, 5)
-	return newStrict(f.rule.NewString(maxBlobWidth).With(markQuietAsDouble), func(c *Call) datum {
+	return f.newFunction(f.newTextType(maxBlobWidth), func(c *Call) datum {
 		s := f.startSearch(c, 0)
 		if s == nil {
 			return nil

@@ -51,10 +51,9 @@ func defineTrim(maximumCount int, trimsStart, trimsEnd bool) definition {
 
 func bindReplace(b *binder) *Function {
 	length := min(b.types[0].Length, maxBlobWidth) * min(max(b.types[2].Length, 1), maxBlobWidth)
-	return newLazy(b.requireSearchable(b.newTextType(length)), func(c *Call) datum {
-		if !c.hasTexts(0, 1, 2) {
-			return nil
-		}
+	resultType := b.requireSearchable(b.newTextType(length))
+	b.checkConvertedConstant(1, resultType.Collation)
+	return newOrdered(resultType, listSteps(3, asText), func(c *Call) datum {
 		text, searched, replacement := c.getText(0), c.getText(1), c.getText(2)
 		if searched == "" {
 			return text
@@ -71,11 +70,7 @@ const stringHeaderSize = 16
 
 func bindSubstringIndex(b *binder) *Function {
 	resultType := b.requireSearchable(b.newTextType(b.types[0].Length))
-	return newLazy(resultType, func(c *Call) datum {
-		// MySQL evaluates the count before the delimiter.
-		if c.get(0).IsNull() || c.get(2).IsNull() || c.get(1).IsNull() {
-			return nil
-		}
+	return newOrdered(resultType, []step{asIs(0), asInteger(2), asIs(1)}, func(c *Call) datum {
 		text, delimiter, count := c.getText(0), c.getText(1), c.getInt(2)
 		if delimiter == "" || count == 0 {
 			return ""
@@ -101,10 +96,18 @@ func bindSubstringIndex(b *binder) *Function {
 	})
 }
 
+// keepTextRule returns the type of a number that has the collation of its function's arguments where it is used as text.
+func keepTextRule(t *sqlvalue.Type, rule sqlvalue.TextRule) *sqlvalue.Type {
+	return t.With(func(t *sqlvalue.Type) {
+		t.NumberCollation, t.Coercibility, t.IsASCII = rule.Collation, rule.Coercibility, rule.IsASCII
+	})
+}
+
 // bindLocate compares, as MySQL does, the searched text with each part that has its size in bytes.
 func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
-	collation := b.mergeCollations(false, b.types[textIndex]).Collation
-	return newLazy(sqlvalue.NewInteger(10, false), func(c *Call) datum {
+	rule := b.mergeCollations(false, b.types[textIndex])
+	collation := rule.Collation
+	return newLazy(keepTextRule(sqlvalue.NewInteger(10, false), rule), func(c *Call) datum {
 		if c.get(textIndex).IsNull() || c.get(searchedIndex).IsNull() {
 			return nil
 		}
@@ -130,13 +133,20 @@ func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 	})
 }
 
+// getUnconvertedText returns an argument of a function that MySQL does not convert to collation reliably. It refuses
+// text that a conversion would change or reject.
+func (c *Call) getUnconvertedText(name string, index int, collation catalog.Collation) string {
+	text, from := c.GetText(c.get(index))
+	if converted, _ := sqlvalue.Transcode(text, collation, from); converted != text || sqlvalue.GetValidLength(text, collation) < len(text) {
+		c.Refuse("%s of text that is not ASCII in two character sets", name)
+	}
+	return text
+}
+
 func bindFindInSet(b *binder) *Function {
 	collation := b.requireSearchable(b.mergeCollations(true, b.types...).NewString(0)).Collation
 	return newStrict(sqlvalue.NewInteger(2, false), func(c *Call) datum {
-		searched, list := c.ToString(c.get(0), collation), c.ToString(c.get(1), collation)
-		if searched != c.getBytes(0) || list != c.getBytes(1) {
-			return c.Refuse("FIND_IN_SET of text that is not ASCII in two character sets")
-		}
+		searched, list := c.getUnconvertedText("FIND_IN_SET", 0, collation), c.getUnconvertedText("FIND_IN_SET", 1, collation)
 		if !c.FitsMemory(stringHeaderSize * strings.Count(list, ",")) {
 			return nil
 		}
@@ -170,10 +180,19 @@ func bindField(b *binder) *Function {
 	}
 	comparison, err := b.NewComparison(b.name, append(types, types[0], types[0])...)
 	b.FailWith(err)
-	return newLazy(sqlvalue.NewInteger(2, false), func(c *Call) datum {
+	resultType, isText := sqlvalue.NewInteger(2, false), comparison.Type.Class() == sqlvalue.ClassString
+	isInteger := comparison.Type.Class() == sqlvalue.ClassInteger // MySQL ignores the signedness.
+	if isText {
+		resultType = keepTextRule(resultType, b.mergeCollations(true, b.types[0]))
+	}
+	return newLazy(resultType, func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))
 		for i := 1; i < c.count() && searched != nil; i++ {
-			if member := comparison.Convert(&c.Context, c.get(i)); member != nil && comparison.Compare(&c.Context, searched, member) == 0 {
+			if isText && b.types[0].Collation == 0 {
+				c.getUnconvertedText("FIELD", i, comparison.Type.Collation)
+			}
+			if member := comparison.Convert(&c.Context, c.get(i)); member != nil &&
+				(comparison.Compare(&c.Context, searched, member) == 0 || isInteger && c.getInteger(0).Bits == c.getInteger(i).Bits) {
 				return int64(i)
 			}
 		}

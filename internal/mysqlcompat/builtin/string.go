@@ -73,12 +73,16 @@ func dropCharacters(text string, collation catalog.Collation, count int) string 
 
 // newTextType returns the type of a result that has the collation of the first argument.
 func (b *binder) newTextType(length int) *sqlvalue.Type {
-	return b.mergeCollations(false, b.types[0]).NewString(length)
+	t := b.mergeCollations(false, b.types[0]).NewString(length)
+	t.MayBeBinary = b.arguments[0].mayGiveBinaryText()
+	return t
 }
 
-// hasTexts converts arguments in the given order, as getText does, until one is NULL.
-func (c *Call) hasTexts(indexes ...int) bool {
-	return !slices.ContainsFunc(indexes, func(index int) bool { return c.getText(index) == "" && c.get(index).IsNull() })
+// checkConvertedConstant is for an argument that MySQL converts to collation while it resolves the statement, if it is constant.
+func (b *binder) checkConvertedConstant(index int, collation catalog.Collation) {
+	if t := b.types[index]; t.Collation != 0 && collation != catalog.CollationBinary && t.Collation.CharsetName() != collation.CharsetName() {
+		b.checkConstants(asText(index))
+	}
 }
 
 func sumLengths(types []*sqlvalue.Type) (length int) {
@@ -89,7 +93,7 @@ func sumLengths(types []*sqlvalue.Type) (length int) {
 }
 
 func bindConcat(b *binder) *Function {
-	return newStrict(b.mergeCollations(false, b.types...).NewString(sumLengths(b.types)), func(c *Call) datum {
+	return newOrdered(b.mergeCollations(false, b.types...).NewString(sumLengths(b.types)), listSteps(len(b.types), asText), func(c *Call) datum {
 		var result strings.Builder
 		for i := range c.count() {
 			text := c.getText(i)
@@ -156,11 +160,13 @@ func isUTF8(collation catalog.Collation) bool {
 }
 
 func bindLeft(b *binder) *Function {
+	b.checkConstants(asInteger(1))
 	resultType := b.newTextType(min(b.types[0].Length, b.getKnownLength(1, math.MaxInt)))
 	return newStrict(resultType, func(c *Call) datum { return takeCharacters(c.getText(0), resultType.Collation, c.getInt(1)) })
 }
 
 func bindRight(b *binder) *Function {
+	b.checkConstants(asInteger(1))
 	resultType := b.newTextType(min(b.types[0].Length, b.getKnownLength(1, math.MaxInt)))
 	return newStrict(resultType, func(c *Call) datum {
 		text := c.getText(0)
@@ -170,7 +176,10 @@ func bindRight(b *binder) *Function {
 
 func bindSubstring(b *binder) *Function {
 	resultType := b.newTextType(min(b.types[0].Length, b.getKnownLength(2, math.MaxInt)))
-	return newStrict(resultType, func(c *Call) datum {
+	if b.checkConstants(asInteger(1)); b.arguments[1].Known == nil || !b.arguments[1].Known.IsNull() {
+		b.checkConstants(asInteger(2))
+	}
+	return newOrdered(resultType, []step{asIs(0), asInteger(1), asInteger(2)}, func(c *Call) datum {
 		text, position, length := c.getText(0), c.getInt(1), math.MaxInt
 		if c.count() == 3 {
 			length = c.getInt(2)
@@ -187,10 +196,8 @@ func bindSubstring(b *binder) *Function {
 
 func bindInsert(b *binder) *Function {
 	resultType := b.newTextType(b.types[0].Length + b.types[3].Length)
-	return newLazy(resultType, func(c *Call) datum {
-		if !c.hasTexts(0, 3) || c.get(1).IsNull() || c.get(2).IsNull() {
-			return nil
-		}
+	b.checkConvertedConstant(3, resultType.Collation)
+	return newOrdered(resultType, []step{asText(0), asText(3), asInteger(1), asInteger(2)}, func(c *Call) datum {
 		text, position, length, inserted := c.getText(0), c.getInt(1), c.getInt(2), c.getText(3)
 		prefix := takeCharacters(text, resultType.Collation, position-1)
 		if position < 1 || position > len(text) || sqlvalue.CountCharacters(prefix, resultType.Collation) < position-1 {
@@ -213,10 +220,10 @@ func bindPad(b *binder) *Function {
 	if filler := b.arguments[2]; !filler.IsConstant && !filler.Type.IsASCII && filler.Type.Collation.CharsetName() != collation.CharsetName() {
 		return b.refuse("%s with padding from a column of another character set", b.name)
 	}
-	return newLazy(resultType, func(c *Call) datum {
-		if !c.hasTexts(0, 2) || c.get(1).IsNull() {
-			return nil
-		}
+	b.checkConvertedConstant(2, collation)
+	b.checkConstants(asInteger(1))
+	isComputedASCII := b.types[0].IsASCII && b.arguments[0].isComputedString()
+	return newOrdered(resultType, []step{asText(0), asText(2), asInteger(1)}, func(c *Call) datum {
 		text, length, filler := c.getText(0), min(c.getInt(1), math.MaxInt32), c.getText(2)
 		missingCount := length - sqlvalue.CountCharacters(text, collation)
 		switch {
@@ -230,6 +237,9 @@ func bindPad(b *binder) *Function {
 			return ""
 		}
 		padding := takeCharacters(strings.Repeat(filler, missingCount/sqlvalue.CountCharacters(filler, collation)+1), collation, missingCount)
+		if isComputedASCII && !sqlvalue.IsASCII(padding) { // If the text stems from a number, MySQL labels the result as latin1.
+			return c.Refuse("%s of computed ASCII text with other characters", b.name)
+		}
 		if b.name == "lpad" {
 			return padding + text
 		}
@@ -246,10 +256,13 @@ func (c *Call) repeatText(name, text string, count int) datum {
 
 func bindRepeat(b *binder) *Function {
 	resultType := b.newTextType(min(b.types[0].Length, maxBlobWidth) * b.getKnownLength(1, maxBlobWidth))
-	return newStrict(resultType, func(c *Call) datum { return c.repeatText("repeat", c.getText(0), c.getInt(1)) })
+	b.checkConstants(asInteger(1))
+	resultType.MayBeBinary = resultType.MayBeBinary || resultType.IsBinaryString()
+	return newOrdered(resultType, []step{asInteger(1), asIs(0)}, func(c *Call) datum { return c.repeatText("repeat", c.getText(0), c.getInt(1)) })
 }
 
 func bindSpace(b *binder) *Function {
+	b.checkConstants(asInteger(0))
 	return newStrict(b.newASCIIType(b.getKnownLength(0, maxBlobWidth)), func(c *Call) datum { return c.repeatText("space", " ", c.getInt(0)) })
 }
 
@@ -269,7 +282,9 @@ func bindReverse(b *binder) *Function {
 
 func bindElement(b *binder) *Function {
 	longest := slices.MaxFunc(b.types[1:], func(a, b *sqlvalue.Type) int { return a.Length - b.Length })
-	return newLazy(b.mergeCollations(false, b.types[1:]...).NewString(longest.Length), func(c *Call) datum {
+	resultType := b.mergeCollations(false, b.types[1:]...).NewString(longest.Length)
+	resultType.HasMixedSources = slices.ContainsFunc(b.types[1:], hasNumberOfItsOwn)
+	return newLazy(resultType, func(c *Call) datum {
 		if index := c.getInt(0); index >= 1 && index < c.count() && !c.get(index).IsNull() {
 			return c.getText(index)
 		}
@@ -281,8 +296,12 @@ var quoteEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\x1a
 
 func bindQuote(b *binder) *Function {
 	resultType := b.requireSearchable(b.newTextType(2*b.types[0].Length + 4))
-	if resultType.Collation == catalog.CollationBinary {
+	switch t := b.types[0]; {
+	case t.Collation == 0:
+		resultType = sqlvalue.GetTextRule(t).NewString(resultType.Length)
+	case t.Collation == catalog.CollationBinary:
 		resultType = b.newASCIIType(resultType.Length)
+		resultType.Coercibility, resultType.IsASCII = t.Coercibility, t.IsASCII
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		if c.get(0).IsNull() {

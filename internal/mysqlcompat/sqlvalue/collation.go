@@ -115,9 +115,9 @@ func (r TextRule) String() string {
 // MergeCollations returns the collation in which the operation takes the text of all types. An
 // operation that compares needs a definite one. Numbers alone take connection.
 func MergeCollations(connection catalog.Collation, operation string, isComparison bool, types ...*Type) (TextRule, error) {
-	result, canMerge := getTextRule(types[0]), true
+	result, canMerge := GetTextRule(types[0]), true
 	for i := 1; i < len(types) && canMerge; i++ {
-		result, canMerge = mergeTextRules(result, getTextRule(types[i]))
+		result, canMerge = mergeTextRules(result, GetTextRule(types[i]))
 	}
 	switch {
 	case !canMerge && !isComparison && result.Coercibility == CoercibilityLiteral && result.Collation.Implementation().IsBinary():
@@ -131,18 +131,19 @@ func MergeCollations(connection catalog.Collation, operation string, isCompariso
 	}
 }
 
-func getTextRule(t *Type) TextRule {
+// GetTextRule returns the collation that a value of type t has as text.
+func GetTextRule(t *Type) TextRule {
 	const numberCollation = 8 // latin1_swedish_ci
-	return TextRule{cmp.Or(t.Collation, numberCollation), t.Coercibility, t.IsASCII}
+	return TextRule{cmp.Or(t.Collation, t.NumberCollation, numberCollation), t.Coercibility, t.IsASCII}
 }
 
 // NewCollationError returns MySQL's error for operands whose collations conflict.
 func NewCollationError(operation string, types []*Type) error {
 	switch len(types) {
 	case 2:
-		return sqlerror.New(1267, "Illegal mix of collations %s and %s for operation '%s'", getTextRule(types[0]), getTextRule(types[1]), operation)
+		return sqlerror.New(1267, "Illegal mix of collations %s and %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), operation)
 	case 3:
-		return sqlerror.New(1270, "Illegal mix of collations %s, %s, %s for operation '%s'", getTextRule(types[0]), getTextRule(types[1]), getTextRule(types[2]), operation)
+		return sqlerror.New(1270, "Illegal mix of collations %s, %s, %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), GetTextRule(types[2]), operation)
 	default:
 		return sqlerror.New(1271, "Illegal mix of collations for operation '%s'", operation)
 	}

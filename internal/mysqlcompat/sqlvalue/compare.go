@@ -96,7 +96,20 @@ type Comparison struct {
 	Type *Type
 	// tolerance is the difference below which two floating-point numbers with fixed digits are equal.
 	tolerance float64
+	DateText  DateTextRule
 }
+
+// DateTextRule says where a string that is compared with a date comes from. That decides how MySQL reads it.
+type DateTextRule uint8
+
+const (
+	// DateTextComputed is any other string. Whether MySQL applies its time zone offset depends on the plan, so one is refused.
+	DateTextComputed DateTextRule = iota
+	// DateTextLiteral is a literal beside a DATETIME or TIMESTAMP column in a condition. Its offset is applied.
+	DateTextLiteral
+	// DateTextParameter is a parameter. Its offset is applied, sql_mode does not restrict it, and it is NULL if it is no date.
+	DateTextParameter
+)
 
 var (
 	typeComparedDecimal  = NewDecimal(MaxPrecision, MaxScale)
@@ -116,6 +129,8 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 	switch {
 	case counts[ClassJSON] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Coercibility == CoercibilityNone }):
 		return Comparison{Type: TypeJSON}, sqlerror.NewUnsupported("comparing JSON with a string of mixed collations")
+	case counts[ClassDateTime] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Coercibility == CoercibilityNone }):
+		return Comparison{Type: typeComparedDateTime}, sqlerror.NewUnsupported("comparing a date with a string of mixed collations")
 	case counts[ClassJSON] > 0:
 		return Comparison{Type: TypeJSON}, nil
 	case counts[ClassDateTime]+counts[ClassTime] > 0 && slices.ContainsFunc(types, func(t *Type) bool { return t.Kind == catalog.KindYear }):
@@ -141,7 +156,7 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 // IsExact reports whether equality is transitive, so that keys can stand for values.
 func (m Comparison) IsExact() bool { return m.tolerance == 0 }
 
-// Convert returns v as a datum of m.Type. Only NULL gives NULL.
+// Convert returns v as a datum of m.Type. Only NULL gives NULL, except as DateTextRule says.
 func (m Comparison) Convert(c *Context, v Value) Datum {
 	if v.IsNull() {
 		return nil
@@ -169,9 +184,13 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 		duration, _ := c.ToTime(v)
 		return duration
 	}
-	converted, isValid := c.ToComparedDateTime(v)
+	converted, isValid := c.ToComparedDateTime(v, m.DateText)
 	if !isValid {
-		c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
+		if c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v)); m.DateText == DateTextParameter {
+			return nil
+		} else if v.Type.HasMixedSources {
+			c.Refuse("comparing a date with a string that is no date and may stand for a value of another type")
+		}
 	} else {
 		c.adviseDeprecatedForm(v, true)
 	}
@@ -179,10 +198,19 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 }
 
 // ToComparedDateTime converts v for a comparison with a date. Input that is no date gives the zero date.
-func (c *Context) ToComparedDateTime(v Value) (converted DateTime, isValid bool) {
-	parsed := c.readTemporal(v, false, c.GetDateRules())
+func (c *Context) ToComparedDateTime(v Value, textRule DateTextRule) (converted DateTime, isValid bool) {
+	rules := c.GetDateRules()
+	if textRule == DateTextParameter {
+		rules = DateRules{AllowInvalidDates: true}
+	}
+	parsed := c.readTemporal(v, false, rules)
 	if !parsed.isValid {
 		return 0, false
+	}
+	if textRule == DateTextParameter && !c.Mode.AllowInvalidDates && (DateRules{}).check(parsed.Fields) != problemNone {
+		c.Refuse("comparing a date with the parameter '%.32s', which is not in the calendar", c.ToUTF8(v))
+	} else if parsed.isShifted && textRule == DateTextComputed {
+		c.Refuse("this comparison of a date with a string that has a time zone offset; CAST the string to DATETIME")
 	}
 	if parsed.problem != problemNone {
 		c.WarnTruncated("date", c.ToUTF8(v))

@@ -80,6 +80,9 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 	case float64:
 		return binaryjson.Node{Kind: binaryjson.KindDouble, Bits: math.Float64bits(datum)}
 	case Decimal:
+		if -datum.Exponent() > MaxScale {
+			c.Refuse("a DECIMAL of more than %d fractional digits in JSON", MaxScale)
+		}
 		scale := min(max(-int(datum.Exponent()), 0), MaxScale)
 		text := datum.StringFixed(int32(scale))
 		precision := max(len(strings.TrimLeft(text, "-"))-min(scale, 1), 1)
@@ -108,6 +111,9 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 		return binaryjson.Node{}
 	case t.IsBinaryString() && !t.IsColumn && (t.Kind == catalog.KindBlob || t.Length > MaxVarCharSize/4):
 		c.Refuse("a computed BLOB in JSON")
+		return binaryjson.Node{}
+	case t.MayBeBinary:
+		c.Refuse("a string that may be binary or text in JSON")
 		return binaryjson.Node{}
 	case t.Collation == catalog.CollationBinary:
 		return newOpaque(getBinaryFieldType(t), c.AppendText(nil, v))
@@ -168,8 +174,11 @@ func (c *Context) GetJSONScalar(node *binaryjson.Node) Value {
 }
 
 // getJSONNumber returns the value that stands for a document where a number is expected.
-func (c *Context) getJSONNumber(document *JSON, typeName string) Value {
-	root := document.GetRoot(c)
+func (c *Context) getJSONNumber(v Value, typeName string) Value {
+	root := v.Datum.(*JSON).GetRoot(c)
+	if v.Type.HasMixedSources && root.Kind != binaryjson.KindInt && root.Kind != binaryjson.KindUint { // MySQL converts its text.
+		c.Refuse("a number from COALESCE or IFNULL of JSON values")
+	}
 	if root.Kind == binaryjson.KindTrue || root.Kind == binaryjson.KindFalse {
 		return Value{TypeBoolean, NewBoolean(root.Kind == binaryjson.KindTrue)}
 	}

@@ -29,7 +29,7 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 	case operation == "UNION" && hasKind(catalog.KindYear) && hasKind(catalog.KindTinyInt):
 		return nil, sqlerror.NewUnsupported("UNION of a YEAR and a TINYINT")
 	case isEvery((*Type).IsNumber):
-		return mergeNumberTypes(present, scale).With(func(t *Type) { t.IsBoolean = t.IsBoolean && len(present) == len(types) }), nil
+		return mergeNumberTypes(present, scale), nil
 	case isSameKind && first.Kind.IsTemporal():
 		return NewTemporal(first.Kind, scale), nil
 	case isEvery(func(t *Type) bool { return t.Kind.IsTemporal() }):
@@ -57,9 +57,9 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 func mergeNumberTypes(types []*Type, scale int) *Type {
 	var integerDigits int
 	var hasDouble, hasFloat, hasDecimal, hasSigned, hasUnsigned, hasUnsignedBigInt, needsDouble bool
-	kind, isBoolean := catalog.KindTinyInt, true
+	kind := catalog.KindTinyInt
 	for _, t := range types {
-		integerDigits, isBoolean = max(integerDigits, t.GetIntegerDigits()), isBoolean && t.IsBoolean
+		integerDigits = max(integerDigits, t.GetIntegerDigits())
 		hasDouble, hasFloat = hasDouble || t.Kind == catalog.KindDouble, hasFloat || t.Kind == catalog.KindFloat
 		hasDecimal, hasSigned, hasUnsigned = hasDecimal || t.Kind == catalog.KindDecimal, hasSigned || !t.Unsigned, hasUnsigned || t.Unsigned
 		needsDouble = needsDouble || t.Kind == catalog.KindInt || t.Kind == catalog.KindDecimal || t.Kind == catalog.KindBit ||
@@ -67,6 +67,8 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 		switch {
 		case t.Kind == catalog.KindBit:
 			kind, hasUnsignedBigInt = catalog.KindBigInt, true
+		case t.Kind == catalog.KindYear:
+			kind = max(kind, catalog.KindSmallInt)
 		case t.Kind.IsInteger():
 			kind, hasUnsignedBigInt = max(kind, t.Kind), hasUnsignedBigInt || t.Unsigned && t.Kind == catalog.KindBigInt
 		}
@@ -82,7 +84,7 @@ func mergeNumberTypes(types []*Type, scale int) *Type {
 	if hasSigned && slices.ContainsFunc(types, func(t *Type) bool { return t.Unsigned && t.Kind == kind }) {
 		kind++
 	}
-	return NewInteger(integerDigits, hasUnsigned && !hasSigned).With(func(t *Type) { t.Kind, t.IsBoolean = kind, isBoolean })
+	return NewInteger(integerDigits, hasUnsigned && !hasSigned).With(func(t *Type) { t.Kind = kind })
 }
 
 // Coerce returns v as a datum of a type that MergeTypes returned for v's type.

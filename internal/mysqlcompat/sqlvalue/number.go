@@ -144,9 +144,13 @@ func (c *Context) ToDouble(v Value) float64 {
 		return number
 	case DateTime, Time:
 		whole, microseconds := c.formatDigits(v)
+		if microseconds != 0 && !v.Type.IsColumn {
+			number, _ := c.ToDecimal(v).Float64()
+			return number
+		}
 		return float64(whole) + float64(microseconds)/1e6
 	case *JSON:
-		return c.ToDouble(c.getJSONNumber(datum, "DOUBLE"))
+		return c.ToDouble(c.getJSONNumber(v, "DOUBLE"))
 	default:
 		return 0
 	}
@@ -162,6 +166,9 @@ func (c *Context) ToDecimal(v Value) Decimal {
 	case uint64:
 		return decimal.NewFromUint(datum)
 	case float64:
+		if v.Type.HasMixedSources && math.Abs(datum) >= 1<<53 {
+			c.Refuse("a DECIMAL from a floating-point number that may stand for a number of another type")
+		}
 		text := strconv.FormatFloat(datum, 'e', -1, 64)
 		number, isInRange := ParseDecimal(text)
 		if !isInRange {
@@ -171,6 +178,9 @@ func (c *Context) ToDecimal(v Value) Decimal {
 	case string:
 		if v.Type.IsBitLiteral {
 			return decimal.NewFromUint(decodeBitLiteral(datum))
+		}
+		if v.Type.IsRegexpResult {
+			return decimal.NewFromInt(int64(c.parseInteger(v).Bits))
 		}
 		scanned := scanNumber(strings.TrimLeft(c.getNumberText(v), whiteSpace), false)
 		number, isInRange := scanned.toDecimal()
@@ -187,7 +197,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 		}
 		return decimal.NewFromInt(whole).Add(decimal.New(microseconds, -6))
 	case *JSON:
-		return c.ToDecimal(c.getJSONNumber(datum, "DECIMAL"))
+		return c.ToDecimal(c.getJSONNumber(v, "DECIMAL"))
 	default:
 		return decimal.NewFromInt(0)
 	}
@@ -238,7 +248,7 @@ func (c *Context) ToInteger(v Value) Integer {
 		whole, _ := c.formatDigits(Value{v.Type, c.roundToSeconds(v.Type, datum)})
 		return NewSigned(whole)
 	case *JSON:
-		return c.ToInteger(c.getJSONNumber(datum, "INTEGER"))
+		return c.ToInteger(c.getJSONNumber(v, "INTEGER"))
 	default:
 		return Integer{}
 	}
@@ -277,7 +287,7 @@ func (c *Context) parseInteger(v Value) Integer {
 	} else {
 		result.Bits, err = strconv.ParseUint(strings.TrimPrefix(scanned.mantissa, "+"), 10, 64)
 	}
-	if err != nil || scanned.hasTrailer {
+	if (err != nil || scanned.hasTrailer) && !v.Type.IsRegexpResult {
 		c.Warn(sqlerror.IncorrectValue, "Truncated incorrect INTEGER value: '%.128s'", c.ToUTF8(v))
 	}
 	return result

@@ -17,8 +17,8 @@ func (c *Context) Store(dst []byte, column *catalog.Column, v Value) rowcodec.Va
 		return nil
 	}
 	s, t := storer{c, column}, &column.Type
-	if document, isJSON := v.Datum.(*JSON); isJSON && t.Kind.IsNumeric() {
-		v = c.getJSONNumber(document, getJSONCastName(t.Kind))
+	if _, isJSON := v.Datum.(*JSON); isJSON && t.Kind.IsNumeric() {
+		v = c.getJSONNumber(v, getJSONCastName(t.Kind))
 	}
 	// What MySQL stores in these cases depends on how it copies the value.
 	isNumber := t.Kind.IsNumeric() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear
@@ -106,7 +106,7 @@ func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRang
 			}
 			return Integer{uint64(rounded), true}, true, scanned
 		}
-		return NewSigned(roundDouble(rounded)), math.Abs(rounded) <= 1<<63, scanned
+		return NewSigned(roundDouble(rounded)), rounded >= -1<<63 && rounded < 1<<63, scanned
 	case Decimal:
 		result, isInRange = RoundToInteger(datum, isUnsigned)
 		return result, isInRange && (!isUnsigned || datum.Sign() >= 0), scanned
@@ -255,6 +255,9 @@ func (s storer) convertYear(v Value) uint64 {
 	}
 	result, isInRange, scanned := s.roundInteger(v, false)
 	year := result.Saturate()
+	if number, isDecimal := v.GetExactDatum().(Decimal); isDecimal && number.Sign() < 0 {
+		isInRange = false
+	}
 	if !isInRange || year < 0 || year >= 100 && year <= 1900 || year > 2155 {
 		s.warnOutOfRange()
 		return 0

@@ -162,7 +162,7 @@ func (c *Context) splitNumber(v Value) splitNumber {
 		magnitude := datum.Abs()
 		whole, _ := RoundToInteger(magnitude.Truncate(0), true)
 		nanoseconds, _ := magnitude.Sub(magnitude.Truncate(0)).Mul(decimal.New(1, 9)).Int64()
-		return splitNumber{datum.Sign() < 0, whole.Bits, int(nanoseconds)}
+		return splitNumber{datum.Sign() < 0 && (whole.Bits > 0 || nanoseconds > 0), whole.Bits, int(nanoseconds)}
 	default:
 		integer := c.ToInteger(v)
 		return splitNumber{integer.IsNegative(), integer.GetMagnitude(), 0}
@@ -215,7 +215,8 @@ func (c *Context) finishTemporal(p *parsedTemporal) {
 	}
 	if p.isValid && p.zone != nil {
 		if p.isValid = p.IsValidDate(); p.isValid {
-			p.Fields = scalar.NewDateTime(p.ToTime(p.zone).In(c.TimeZone))
+			shifted := scalar.NewDateTime(p.ToTime(p.zone).In(c.TimeZone))
+			p.Fields, p.isShifted = shifted, shifted != p.Fields
 		}
 		if p.isValid = p.isValid && p.Year >= 0 && p.Year <= 9999; !p.isValid {
 			p.problem = problemOutOfRange

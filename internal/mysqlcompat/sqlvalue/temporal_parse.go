@@ -41,6 +41,8 @@ type parsedTemporal struct {
 	// roundsUp says that the seventh fractional digit was 5 or more.
 	roundsUp bool
 	zone     *time.Location
+	// isShifted says that the conversion from zone changed the fields.
+	isShifted bool
 }
 
 func (r DateRules) check(f Fields) problem {

@@ -139,9 +139,16 @@ func (c *Context) ToString(v Value, collation catalog.Collation) string {
 	converted, isExact := Transcode(text, collation, from)
 	if !isExact || from == catalog.CollationBinary && GetValidLength(text, collation) < len(text) {
 		c.Fail(3854, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
-	} else if v.Type.IsASCII && converted != text && !IsASCII(text) {
-		// MySQL takes RPAD('a', 2, 'é') for ASCII by its first argument, and copies its bytes unconverted.
-		c.Refuse("converting an ASCII string that a function extended with other characters to %s", collation.CharsetName())
+	} else if converted != text {
+		c.RefuseMislabeledASCII(v.Type, text, collation)
 	}
 	return converted
+}
+
+// RefuseMislabeledASCII is for text of type t that a conversion to collation changes. MySQL takes RPAD('a', 2, 'é') for
+// ASCII by its first argument, and copies its bytes unconverted.
+func (c *Context) RefuseMislabeledASCII(t *Type, text string, collation catalog.Collation) {
+	if t.IsASCII && !IsASCII(text) {
+		c.Refuse("converting an ASCII string that a function extended with other characters to %s", collation.CharsetName())
+	}
 }

@@ -85,6 +85,12 @@ type Type struct {
 	TruncatesToInteger bool
 	// ZeroMayBeNull marks a result of FROM_DAYS, whose zero date MySQL takes as NULL in some comparisons.
 	ZeroMayBeNull bool
+	// IsRegexpResult marks a string that converts to an integer without a warning, and to a DECIMAL through that integer.
+	IsRegexpResult bool
+	// MayBeBinary marks a string whose type in JSON depends, in MySQL, on the argument that it came from.
+	MayBeBinary bool
+	// NumberCollation is 0, or the collation that a number has where it is used as text.
+	NumberCollation catalog.Collation
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
 }

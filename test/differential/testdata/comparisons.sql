@@ -1,0 +1,53 @@
+-- Comparisons and parameters whose meaning in MySQL depends on their position.
+
+CREATE TABLE t (id INT PRIMARY KEY, bi BIGINT, u INT UNSIGNED, s VARCHAR(9), d DATE, dt DATETIME, ts TIMESTAMP NULL, INDEX (dt))
+INSERT INTO t VALUES (1, -2, 1, 'abc', '2024-02-29', '2024-02-29 12:00:00', '2024-02-29 12:00:00'), (2, 0, 3, '7', NULL, NULL, NULL)
+
+-- A time zone offset applies to a literal beside a column in a condition, and to a parameter. Elsewhere MySQL ignores it in some plans.
+SELECT id FROM t WHERE dt = '2024-02-29 14:00:00+02:00'
+SELECT id FROM t WHERE ts > '2024-02-29 13:00:00+02:00' AND NOT dt <> '2024-02-29 14:00:00+02:00'
+refused: SELECT id FROM t WHERE dt BETWEEN '2024-02-29 14:00:00+02:00' AND '2024-02-29 15:00:00+02:00'
+UPDATE t SET s = 'abd' WHERE dt = '2024-02-29 14:00:00+02:00'
+SELECT dt = ?'2024-02-29 14:00:00+02:00' AS a, dt IN (?'2024-02-29 14:00:00+02:00', ?'2020-01-01') AS b FROM t
+SELECT dt = '2024-02-29 12:00:00+00:00' AS a, dt = CAST('2024-02-29 14:00:00+02:00' AS DATETIME) AS b FROM t
+refused: SELECT dt = '2024-02-29 14:00:00+02:00' AS a FROM t
+refused: SELECT id FROM t WHERE dt IN ('2024-02-29 12:00:00+02:00', '2020-01-01')
+refused: SELECT id FROM t WHERE d = '2024-02-29 00:00:00+02:00'
+refused: SELECT id FROM t WHERE dt + INTERVAL 0 DAY = '2024-02-29 14:00:00+02:00'
+
+-- A literal that is no date fails before a row is read, also in a cached plan. A parameter is NULL.
+SELECT TRUE OR NOW() >= 'abc' AS a
+SELECT id FROM t WHERE id = 9 AND dt > '2024-01-01'
+SELECT id FROM t WHERE id = 9 AND dt > ''
+DELETE FROM t WHERE id = 9 AND dt > 'abc'
+SELECT id, dt > ?'' AS a, d > ?'0000-00-00' AS b FROM t
+refused: SELECT id, d > ?'2023-02-29' AS a FROM t
+SELECT id, dt > s AS a, d < s AS b FROM t
+
+SELECT (NULL, NULL) <=> (SELECT 1, 2 FROM t WHERE id = 9) AS a, (NULL, NULL) <=> (SELECT NULL, NULL) AS b
+SELECT id, id <> ANY (SELECT 1) AS a, id = ALL (SELECT 1) AS b FROM t
+SELECT bi IN (18446744073709551614, 5) AS a, bi IN (18446744073709551614, id) AS b, CASE bi WHEN 18446744073709551614 THEN 1 END AS c FROM t
+SELECT u / 2 - u AS a FROM t
+SELECT JSON_EXTRACT(JSON_EXTRACT('{"a": {"a": null}}', '$.a', '$.a'), '$.b', '$**.a') AS a
+refused: SELECT FIND_IN_SET(UNHEX('C9DF'), s) AS a FROM t
+refused: SELECT CONVERT(RPAD('42', 5, 'Éß') USING latin1) AS a
+refused: SELECT t.id, q.k FROM t LEFT JOIN (SELECT id AS k FROM t WHERE id = 1 INTERSECT ALL SELECT id FROM t) q ON q.k = t.id
+
+-- A parameter keeps the widest numeric type that it has had, until the statement is prepared again.
+SET @whole = 1, @double = 1.5e0, @digits = '7', @word = 'abc'
+PREPARE quotient FROM 'SELECT ? / 3 AS a'
+EXECUTE quotient USING @whole
+EXECUTE quotient USING @double
+EXECUTE quotient USING @whole
+EXECUTE quotient USING @digits
+PREPARE quotient FROM 'SELECT ? / 3 AS a'
+EXECUTE quotient USING @whole
+PREPARE lookup FROM 'SELECT id FROM t WHERE s = ? AND id = 1'
+EXECUTE lookup USING @word
+EXECUTE lookup USING @whole
+refused: EXECUTE lookup USING @word
+PREPARE store FROM 'UPDATE t SET s = ? WHERE id = ?'
+EXECUTE store USING @double, @whole
+EXECUTE store USING @word, @digits
+EXECUTE store USING @word, @whole
+SELECT s FROM t
