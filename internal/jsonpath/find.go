@@ -4,7 +4,14 @@ import "github.com/transload/transload/internal/rowcodec/binaryjson"
 
 // Find returns the values that p matches in root, each once. As in MySQL's functions, a value that
 // is not an array matches an array step as if it were the only element of one.
-func (p Path) Find(root *binaryjson.Node) []*binaryjson.Node {
+func (p Path) Find(root *binaryjson.Node) []*binaryjson.Node { return p.find(root, true) }
+
+// FindWithoutWrapping is like Find, but only an array matches an array step.
+func (p Path) FindWithoutWrapping(root *binaryjson.Node) []*binaryjson.Node {
+	return p.find(root, false)
+}
+
+func (p Path) find(root *binaryjson.Node, wrapsScalars bool) []*binaryjson.Node {
 	matches := []*binaryjson.Node{root}
 	// Only a descendants step can reach one value in two ways.
 	var isMatched map[*binaryjson.Node]bool
@@ -15,6 +22,9 @@ func (p Path) Find(root *binaryjson.Node) []*binaryjson.Node {
 		candidates := matches
 		matches = nil
 		for _, candidate := range candidates {
+			if !wrapsScalars && candidate.Kind != binaryjson.KindArray && (step.Kind == StepElement || step.Kind == StepRange) {
+				continue
+			}
 			step.visitMatches(candidate, func(match *binaryjson.Node) {
 				if !isMatched[match] {
 					matches = append(matches, match)

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/mysqlcompat/builtin"
@@ -146,11 +147,25 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 			argument.ReadsInvalidDate = operand.readsInvalidDate
 			argument.ReadsTables = slices.ContainsFunc(operand.function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
 		case *plan.Subquery:
-			argument.ReadsTables = true
+			// In JSON, the value of a subquery with a FROM clause is a number and not true or false.
+			if argument.ReadsTables = true; argument.Type.IsBoolean && hasFromClause(operand.Query) {
+				argument.Type = typeBooleanNumber
+			}
 		}
 		arguments[i] = argument
 	}
 	return arguments, nil
+}
+
+var typeBooleanNumber = sqlvalue.TypeBoolean.With(func(t *sqlvalue.Type) { t.IsBoolean = false })
+
+func hasFromClause(query sql.Node) (hasTable bool) {
+	transform.Inspect(query, func(node sql.Node) bool {
+		table, isTable := node.(sql.Table)
+		hasTable = hasTable || node != nil && len(node.Children()) == 0 && (!isTable || !plan.IsDualTable(table))
+		return !hasTable
+	})
+	return hasTable
 }
 
 // isConstant reports whether e has one value during a statement.

@@ -221,6 +221,10 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 	if subquery := findOnlySubquery(e.Right); subquery != nil && (e.Operator == sqlparser.InStr || e.Operator == sqlparser.NotInStr) {
 		e.Right = subquery
 	}
+	// The analyzer would evaluate the escape character before it has a value.
+	if escape, _ := e.Escape.(*sqlparser.SQLVal); escape != nil && escape.Type == sqlparser.ValArg {
+		return negateIf(strings.EqualFold(e.Operator, sqlparser.NotLikeStr), injectCall("like", e.Left, e.Right, e.Escape))
+	}
 	quantifier, _ := e.Right.(*sqlparser.FuncExpr)
 	if quantifier != nil && quantifier.Name.String() == syntax.MemberMarker {
 		return injectCall("member of", e.Left, p.listArguments(quantifier.Exprs)[0])

@@ -40,10 +40,10 @@ func (e *Engine) isBuiltInFunction(name string) bool {
 // libraryFunctions serves only as a list of names. None of go-mysql-server's functions runs.
 var libraryFunctions = sync.OnceValue(function.NewRegistry)
 
-var otherNativeFunctions = strings.Fields(`aes_decrypt aes_encrypt benchmark export_set extractvalue format_bytes format_pico_time
-	get_format grouping inet6_aton inet6_ntoa json_schema_valid json_schema_validation_report json_storage_free json_storage_size make_set
-	master_pos_wait period_add period_diff ps_current_thread_id ps_thread_id roles_graphml soundex source_pos_wait statement_digest
-	statement_digest_text updatexml uuid_short validate_password_strength`)
+var otherNativeFunctions = strings.Fields(`benchmark extractvalue format_bytes format_pico_time grouping json_schema_valid
+	json_schema_validation_report json_storage_free json_storage_size master_pos_wait ps_current_thread_id
+	ps_thread_id roles_graphml source_pos_wait statement_digest statement_digest_text updatexml uuid_short
+	validate_password_strength`)
 
 // newFunctions adds the functions that depend on the session or the cluster to those of package mysqlcompat.
 func newFunctions() map[string]sql.Function {

@@ -57,6 +57,9 @@ func bindIntegerCast(resultType *sqlvalue.Type) *Function {
 		if source, isDecimal := v.GetExactDatum().(sqlvalue.Decimal); isDecimal && resultType.Unsigned && source.Sign() >= 0 {
 			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.Unsigned, t.TruncatesToInteger = true, false })
 		}
+		if v.Type.IsRegexpResult { // CAST parses the text itself.
+			v.Type = v.Type.With(func(t *sqlvalue.Type) { t.IsRegexpResult = false })
+		}
 		number := c.ToInteger(v)
 		if source, isString := v.Datum.(string); isString {
 			isNegative := strings.HasPrefix(strings.TrimLeft(source, " \t"), "-")
@@ -169,6 +172,7 @@ func bindCollate(b *binder) *Function {
 	case !isSupported:
 		b.Fail(1273, "Unknown collation: '%.64s'", name)
 		return nil
+	case t.Kind == sqlvalue.KindNull && b.arguments[0].Known == nil: // a parameter without a value
 	case t.Collation != 0 && t.Collation.CharsetName() != collation.CharsetName():
 		b.Fail(1253, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, t.Collation.CharsetName())
 	}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"vitess.io/vitess/go/mysql/collations/colldata"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 )
@@ -27,6 +25,7 @@ var comparisonDefinitions = map[string]definition{
 	"between":  {3, 3, bindBetween},
 	"in":       {2, anyCount, bindIn},
 	"like":     {2, 3, bindLike},
+	"interval": {2, anyCount, bindInterval},
 	"greatest": {2, anyCount, func(b *binder) *Function { return bindExtreme(b, true) }},
 	"least":    {2, anyCount, func(b *binder) *Function { return bindExtreme(b, false) }},
 	"strcmp": {2, 2, func(b *binder) *Function {
@@ -242,42 +241,6 @@ func sortConstants(c *Call, comparators []*Comparator) *constantList {
 	return list
 }
 
-func bindLike(b *binder) *Function {
-	collation := b.mergeCollations(true, b.types[:2]...).Collation
-	if len(b.arguments) == 3 && !b.arguments[2].IsConstant {
-		b.Fail(1210, "Incorrect arguments to ESCAPE")
-	}
-	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		if c.get(0).IsNull() || c.get(1).IsNull() {
-			return nil
-		}
-		pattern := deriveOnce(c, 1, func() colldata.WildcardPattern {
-			return collation.Implementation().Wildcard([]byte(c.ToString(c.get(1), collation)), '_', '%', c.getEscape(collation))
-		})
-		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(c.ToString(c.get(0), collation))))
-	})
-}
-
-func (c *Call) getEscape(collation catalog.Collation) rune {
-	if c.count() < 3 || c.get(2).IsNull() {
-		if c.Mode.NoBackslashEscapes {
-			return -1
-		}
-		return '\\'
-	}
-	text := c.ToString(c.get(2), collation)
-	escape, size, _ := collation.Charset().DecodeRune(sqlvalue.ViewBytes(text))
-	switch {
-	case size < len(text):
-		c.Fail(1210, "Incorrect arguments to ESCAPE")
-	case text == "":
-		return -1
-	case collation.MaxBytesPerCharacter() == 1:
-		return rune(text[0])
-	}
-	return escape
-}
-
 // bindExtreme binds GREATEST, which prefers the last of equal values, or LEAST, which prefers the first.
 func bindExtreme(b *binder, isGreatest bool) *Function {
 	b.refuseJSON()
@@ -310,5 +273,40 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			}
 		}
 		return c.Coerce(value{Type: comparedType, Datum: best}, resultType)
+	})
+}
+
+// bindInterval returns the count of the arguments after the first that precede the first greater one.
+func bindInterval(b *binder) *Function {
+	const minSortedCount = 9
+	isExact := func(t *sqlvalue.Type) bool {
+		return t.Class() == sqlvalue.ClassInteger || t.Class() == sqlvalue.ClassDecimal
+	}
+	isSorted := len(b.arguments) >= minSortedCount && !slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
+	for i := 0; i < len(b.arguments) && b.arguments[i].isResolvable(); i++ { // The arguments are a row for MySQL.
+		b.checkConstants(asIs(i))
+	}
+	return newLazy(sqlvalue.NewInteger(2, false), func(c *Call) datum {
+		if c.get(0).IsNull() {
+			return int64(-1)
+		}
+		for i := 2; isSorted && i < c.count(); i++ {
+			if c.getDouble(i) < c.getDouble(i-1) { // MySQL bisects such a list.
+				return c.Refuse("INTERVAL with %d or more constants that do not ascend", minSortedCount-1)
+			}
+		}
+		number := c.getDouble(0)
+		for i := 1; i < c.count(); i++ {
+			switch {
+			case c.get(i).IsNull():
+			case isExact(b.types[0]) && isExact(b.types[i]):
+				if c.getDecimal(i).Cmp(c.getDecimal(0)) > 0 {
+					return int64(i - 1)
+				}
+			case c.getDouble(i) > number:
+				return int64(i - 1)
+			}
+		}
+		return int64(c.count() - 1)
 	})
 }

@@ -23,6 +23,17 @@ var dateArithmeticDefinitions = map[string]definition{
 	"subtime":       {2, 2, func(b *binder) *Function { return bindTimeAddition(b, -1) }},
 	"timestamp":     {1, 2, bindTimestamp},
 	"timediff":      {2, 2, bindTimeDifference},
+	"period_add": definePeriodFunction(func(c *Call, months int) datum {
+		switch months += c.getInt(1); {
+		case months <= 0 || months > math.MaxUint32:
+			return c.Refuse("PERIOD_ADD with a result outside the calendar")
+		case months < 100*12:
+			return int64(sqlvalue.ExpandYear(months/12)*100 + months%12 + 1)
+		default:
+			return int64(months/12*100 + months%12 + 1)
+		}
+	}),
+	"period_diff": definePeriodFunction(func(c *Call, months int) datum { return int64(months - c.getPeriod("period_diff", 1)) }),
 	"datediff": {2, 2, func(*binder) *Function {
 		return newLazy(sqlvalue.NewInteger(8, false), func(c *Call) datum {
 			end, isEndValid := c.ToDateTime(c.get(0), calendarDate)
@@ -33,6 +44,27 @@ var dateArithmeticDefinitions = map[string]definition{
 			return int64(sqlvalue.GetDayNumber(end.Fields) - sqlvalue.GetDayNumber(start.Fields))
 		})
 	}},
+}
+
+func definePeriodFunction(apply func(c *Call, months int) datum) definition {
+	return definition{2, 2, func(b *binder) *Function {
+		return newOrdered(sqlvalue.TypeSigned, listSteps(2, asInteger), func(c *Call) datum { return apply(c, c.getPeriod(b.name, 0)) })
+	}}
+}
+
+// getPeriod returns the months from year 0 to an argument of the form YYMM or YYYYMM.
+func (c *Call) getPeriod(name string, index int) int {
+	period := int(c.getInteger(index).Bits)
+	year, month := period/100, period%100
+	switch {
+	case period <= 0 || month < 1 || month > 12:
+		c.Fail(1210, "Incorrect arguments to %s", name)
+	case period > math.MaxUint32:
+		c.Refuse("%s of a period above 2^32", name)
+	case year < 100:
+		year = sqlvalue.ExpandYear(year)
+	}
+	return year*12 + month - 1
 }
 
 func (c *Call) warnDateOverflow() datum {

@@ -24,6 +24,28 @@ var dateFormatDefinitions = map[string]definition{
 		})
 	}},
 	"str_to_date": {2, 2, bindDateParser},
+	"get_format":  {2, 2, bindStandardFormat},
+}
+
+// standardFormats holds the formats of a date, a time and both, by the lowercase name of a standard.
+var standardFormats = map[string][3]string{
+	"usa":      {"%m.%d.%Y", "%h:%i:%s %p", "%Y-%m-%d %H.%i.%s"},
+	"jis":      {"%Y-%m-%d", "%H:%i:%s", "%Y-%m-%d %H:%i:%s"},
+	"iso":      {"%Y-%m-%d", "%H:%i:%s", "%Y-%m-%d %H:%i:%s"},
+	"eur":      {"%d.%m.%Y", "%H.%i.%s", "%Y-%m-%d %H.%i.%s"},
+	"internal": {"%Y%m%d", "%H%i%s", "%Y%m%d%H%i%s"},
+}
+
+// bindStandardFormat takes the keyword DATE, TIME, DATETIME or TIMESTAMP as a string.
+func bindStandardFormat(b *binder) *Function {
+	keyword, _ := b.getKnownText(0)
+	index := map[string]int{"time": 1, "datetime": 2, "timestamp": 2}[strings.ToLower(keyword)]
+	return newStrict(b.newASCIIType(17), func(c *Call) datum {
+		if formats, isKnown := standardFormats[strings.ToLower(c.getUTF8(1))]; isKnown {
+			return formats[index]
+		}
+		return nil
+	})
 }
 
 func (b *binder) newFormattedType(formatIndex int) *sqlvalue.Type {

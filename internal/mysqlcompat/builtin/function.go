@@ -101,7 +101,8 @@ type definition struct {
 var definitions = mergeDefinitions(
 	arithmeticDefinitions, mathDefinitions, comparisonDefinitions, controlDefinitions, castDefinitions, stringDefinitions,
 	searchDefinitions, encodingDefinitions, identifierDefinitions, regexpDefinitions, datePartDefinitions, dateArithmeticDefinitions,
-	dateConversionDefinitions, dateFormatDefinitions, jsonQueryDefinitions, jsonUpdateDefinitions,
+	dateConversionDefinitions, dateFormatDefinitions, jsonQueryDefinitions, jsonUpdateDefinitions, jsonSearchDefinitions,
+	networkDefinitions, encryptionDefinitions, stringSetDefinitions,
 )
 
 func mergeDefinitions(groups ...map[string]definition) map[string]definition {
@@ -211,7 +212,13 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 			text, _ := b.GetText(*argument.Known)
 			_, isConvertible = sqlvalue.Transcode(text, collation, t.Collation)
 		}
-		if !isConvertible && !isKnown {
+		if isConvertible && !isKnown && !charset.IsUnicode(collation.Charset()) { // The value of a literal in a cached plan.
+			b.checkConstants(step{i, func(c *Call, index int) {
+				if _, isExact := sqlvalue.Transcode(c.getBytes(index), collation, t.Collation); !isExact {
+					c.FailWith(sqlvalue.NewCollationError(b.name, types))
+				}
+			}})
+		} else if !isConvertible && !isKnown {
 			b.Refuse("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
 		} else if !isConvertible {
 			b.FailWith(sqlvalue.NewCollationError(b.name, types))

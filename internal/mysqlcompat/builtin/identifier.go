@@ -1,11 +1,7 @@
 package builtin
 
 import (
-	"encoding/binary"
-	"math"
-	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/google/uuid"
@@ -15,13 +11,11 @@ import (
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 )
 
-// identifierDefinitions are the functions on UUIDs, IP addresses and GTID sets.
+// identifierDefinitions are the functions on UUIDs and GTID sets.
 var identifierDefinitions = map[string]definition{
 	"uuid":          {0, 0, bindUUID},
 	"uuid_to_bin":   {1, 2, bindUUIDToBinary},
 	"bin_to_uuid":   {1, 2, bindBinaryToUUID},
-	"inet_aton":     {1, 1, bindAddressToNumber},
-	"inet_ntoa":     {1, 1, bindNumberToAddress},
 	"gtid_subset":   defineGTIDFunction(func(*binder) *sqlvalue.Type { return sqlvalue.TypeSigned }, isGTIDSubset),
 	"gtid_subtract": defineGTIDFunction(func(b *binder) *sqlvalue.Type { return b.newASCIIType(maxBlobWidth) }, subtractGTIDs),
 	"is_uuid": {1, 1, func(*binder) *Function {
@@ -77,37 +71,6 @@ func bindBinaryToUUID(b *binder) *Function {
 			id = slices.Concat(id[4:8], id[2:4], id[:2], id[8:])
 		}
 		return gtid.FormatUUID([16]byte(id))
-	})
-}
-
-// bindAddressToNumber also reads the short forms a.d and a.b.d.
-func bindAddressToNumber(*binder) *Function {
-	return newStrict(sqlvalue.TypeUnsigned, func(c *Call) datum {
-		text := c.getUTF8(0)
-		parts := strings.Split(text, ".")
-		var address uint64
-		for i, part := range parts {
-			isLast := i == len(parts)-1
-			number, err := strconv.ParseUint("0"+part, 10, 8)
-			if err != nil || len(parts) > 4 || isLast && part == "" {
-				return c.warnIncorrectString("inet_aton", text)
-			}
-			if !isLast {
-				number <<= 8 * (3 - i)
-			}
-			address |= number
-		}
-		return address
-	})
-}
-
-func bindNumberToAddress(b *binder) *Function {
-	return newStrict(b.newASCIIType(31), func(c *Call) datum {
-		number := c.getInteger(0).Bits
-		if number > math.MaxUint32 {
-			return c.Warn(1411, "Incorrect integer value: '%s' for function inet_ntoa", c.getUTF8(0))
-		}
-		return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(number)))).String()
 	})
 }
 

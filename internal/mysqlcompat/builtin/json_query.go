@@ -343,10 +343,7 @@ func bindJSONContainsPath(b *binder) *Function {
 		if root == nil || c.get(1).IsNull() {
 			return nil
 		}
-		needsAll := strings.EqualFold(c.getUTF8(1), "all")
-		if !needsAll && !strings.EqualFold(c.getUTF8(1), "one") {
-			return c.Fail(3154, "The oneOrAll argument to %s may take these values: 'one' or 'all'.", b.name)
-		}
+		needsAll := c.getSearchesAll(b.name, 1)
 		for i := 2; i < c.count(); i++ {
 			path, isValid := c.getPath(i, false)
 			if !isValid {

@@ -18,7 +18,13 @@ var jsonUpdateDefinitions = map[string]definition{
 	"json_array_append":   defineJSONEdit(2, jsonEdit.appendElement),
 	"json_array_insert":   defineJSONEdit(2, jsonEdit.insertElement),
 	"json_merge_preserve": {2, anyCount, bindJSONMergePreserve},
-	"json_merge_patch":    {2, anyCount, bindJSONMergePatch},
+	"json_merge": {2, anyCount, func(b *binder) *Function {
+		b.constantChecks = []step{{0, func(c *Call, _ int) {
+			c.Advise(1287, "'JSON_MERGE' is deprecated. Please use JSON_MERGE_PRESERVE instead")
+		}}}
+		return bindJSONMergePreserve(b)
+	}},
+	"json_merge_patch": {2, anyCount, bindJSONMergePatch},
 }
 
 // newDocument checks the depth of a result, which also bounds the recursion of later functions.

@@ -36,12 +36,23 @@ type regexpFunction struct {
 }
 
 func newRegexpFunction(b *binder, positionIndex, flagsIndex int) *regexpFunction {
-	for _, t := range b.types[:2] {
-		if t.IsBinaryString() {
-			b.Refuse("regular expressions on binary strings")
-		}
+	if isBinary := b.types[0].IsBinaryString(); isBinary != b.types[1].IsBinaryString() && b.types[0].Collation != 0 && b.types[1].Collation != 0 &&
+		b.types[0].Kind != sqlvalue.KindNull && b.types[1].Kind != sqlvalue.KindNull {
+		b.Fail(3995, "Character set '%s' cannot be used in conjunction with '%s' in call to %s.", b.types[0].Collation.Name(), b.types[1].Collation.Name(), b.name)
+	} else if (isBinary || b.types[1].IsBinaryString()) && b.name != "regexp_like" {
+		b.Refuse("%s of binary strings", b.name)
 	}
 	return &regexpFunction{b.name, b.mergeCollations(true, b.types[:2]...), flagsIndex, positionIndex}
+}
+
+// getRegexpText returns an argument in UTF-8. MySQL reads a binary string as latin1.
+func (c *Call) getRegexpText(index int) string {
+	if !c.get(index).Type.IsBinaryString() {
+		return c.getUTF8(index)
+	}
+	latin1, _ := catalog.LookupDefaultCollation("latin1")
+	text, _ := sqlvalue.Transcode(c.getBytes(index), catalog.CollationDefault, latin1)
+	return text
 }
 
 func (f *regexpFunction) compile(c *Call) *icuregex.Pattern {
@@ -63,7 +74,7 @@ func (f *regexpFunction) compile(c *Call) *icuregex.Pattern {
 			c.Fail(1210, "Incorrect arguments to %s", f.name)
 		}
 	}
-	text := c.getUTF8(1)
+	text := c.getRegexpText(1)
 	pattern, err := icuregex.CompileString(text, flags)
 	var compileError *icuregex.CompileError
 	switch {
@@ -121,7 +132,7 @@ type search struct {
 // startSearch returns nil after an error.
 func (f *regexpFunction) startSearch(c *Call, defaultOccurrence int) *search {
 	pattern := f.getPattern(c)
-	s := &search{call: c, text: []rune(c.getUTF8(0)), occurrence: defaultOccurrence}
+	s := &search{call: c, text: []rune(c.getRegexpText(0)), occurrence: defaultOccurrence}
 	if f.positionIndex > 0 && f.positionIndex < c.count() {
 		switch s.start = c.getInt(f.positionIndex) - 1; {
 		case s.start < 0 && f.name != "regexp_instr":

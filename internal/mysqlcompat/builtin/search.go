@@ -107,6 +107,7 @@ func keepTextRule(t *sqlvalue.Type, rule sqlvalue.TextRule) *sqlvalue.Type {
 func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 	rule := b.mergeCollations(false, b.types[textIndex])
 	collation := rule.Collation
+	b.checkConvertedConstant(searchedIndex, collation)
 	return newLazy(keepTextRule(sqlvalue.NewInteger(10, false), rule), func(c *Call) datum {
 		if c.get(textIndex).IsNull() || c.get(searchedIndex).IsNull() {
 			return nil
@@ -183,7 +184,7 @@ func bindField(b *binder) *Function {
 	resultType, isText := sqlvalue.NewInteger(2, false), comparison.Type.Class() == sqlvalue.ClassString
 	isInteger := comparison.Type.Class() == sqlvalue.ClassInteger // MySQL ignores the signedness.
 	if isText {
-		resultType = keepTextRule(resultType, b.mergeCollations(true, b.types[0]))
+		resultType = keepTextRule(resultType, b.mergeCollations(false, b.types[0]))
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))

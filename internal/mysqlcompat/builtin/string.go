@@ -81,7 +81,7 @@ func (b *binder) newTextType(length int) *sqlvalue.Type {
 // checkConvertedConstant is for an argument that MySQL converts to collation while it resolves the statement, if it is constant.
 func (b *binder) checkConvertedConstant(index int, collation catalog.Collation) {
 	if t := b.types[index]; t.Collation != 0 && collation != catalog.CollationBinary && t.Collation.CharsetName() != collation.CharsetName() {
-		b.checkConstants(asText(index))
+		b.checkConstants(step{index, func(c *Call, index int) { c.ToString(c.get(index), collation) }})
 	}
 }
 
@@ -297,9 +297,9 @@ var quoteEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\x1a
 func bindQuote(b *binder) *Function {
 	resultType := b.requireSearchable(b.newTextType(2*b.types[0].Length + 4))
 	switch t := b.types[0]; {
-	case t.Collation == 0:
+	case t.Collation == 0 && t.NumberCollation != catalog.CollationBinary:
 		resultType = sqlvalue.GetTextRule(t).NewString(resultType.Length)
-	case t.Collation == catalog.CollationBinary:
+	case t.Collation == 0 || t.Collation == catalog.CollationBinary:
 		resultType = b.newASCIIType(resultType.Length)
 		resultType.Coercibility, resultType.IsASCII = t.Coercibility, t.IsASCII
 	}

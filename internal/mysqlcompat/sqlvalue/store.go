@@ -2,6 +2,7 @@ package sqlvalue
 
 import (
 	"math"
+	"regexp"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -94,6 +95,8 @@ func isText(v Value) bool {
 	return isString && !v.Type.IsBitLiteral
 }
 
+var emptyExponentPattern = regexp.MustCompile(`^\s*[-+]?\d+\.?\d*[eE][-+]?$`)
+
 // roundInteger returns v rounded to an integer. Text is returned as scanned, for the caller's warnings.
 func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRange bool, scanned numberText) {
 	scanned.mantissa = "0"
@@ -117,7 +120,11 @@ func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRang
 			}
 			break
 		}
-		scanned = scanNumber(s.getNumberText(v), false)
+		text := s.getNumberText(v)
+		// An integer column accepts an exponent without digits.
+		if scanned = scanNumber(text, false); scanned.hasTrailer && emptyExponentPattern.MatchString(text) {
+			scanned.hasTrailer = false
+		}
 		number, _ := scanned.toDecimal()
 		result, isInRange = RoundToInteger(number, isUnsigned)
 		return result, isInRange, scanned
@@ -207,6 +214,9 @@ func (s storer) convertFloat(v Value) (number float64) {
 		number = math.Floor(number) + math.RoundToEven((number-math.Floor(number))*unit)/unit
 	}
 	if math.Abs(number) > limit {
+		if v.Type.IsColumn && v.Type.Kind == t.Kind && t.Precision > 0 { // MySQL may copy the bytes unchecked.
+			s.Refuse("copying a %s beyond the digits of the column '%s'", t.Kind, s.column.Name)
+		}
 		s.warnOutOfRange()
 		return math.Copysign(limit, number)
 	}

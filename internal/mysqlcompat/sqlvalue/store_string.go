@@ -23,13 +23,19 @@ func (s storer) convertString(v Value) string {
 	if v.Type.Kind == catalog.KindBit {
 		v.Type = TypeUnsigned
 	} else if v.Type.Kind == catalog.KindDecimal && !v.Type.IsColumn {
-		v = Value{Type: typeStoredDecimal, Datum: v.GetExactDatum()}
+		if v = (Value{Type: typeStoredDecimal, Datum: v.GetExactDatum()}); -v.Datum.(Decimal).Exponent() > MaxScale {
+			s.Refuse("storing a DECIMAL of more than %d fractional digits in the string column '%s'", MaxScale, s.column.Name)
+		}
 	} else if v.Type.Kind == catalog.KindDouble && !v.Type.IsColumn {
 		v.Type = TypeDouble
 	}
 	original, from := s.GetText(v)
 	if v.Type.Class() == ClassDouble && len(s.AppendText(nil, v)) > maxDoubleTextLength {
 		s.Refuse("storing a floating-point number of more than %d characters in the string column '%s'", maxDoubleTextLength, s.column.Name)
+	}
+	if from == catalog.CollationBinary { // MySQL completes the first character of UCS-2, UTF-16 and UTF-32 with zeros.
+		size := rowcodec.GetMinCharacterSize(t.Collation)
+		original = strings.Repeat("\x00", (size-len(original)%size)%size) + original
 	}
 	text, isExact := Transcode(original, t.Collation, from)
 	invalidOffset := -1

@@ -47,6 +47,9 @@ func (s storer) convertTime(v Value) Time {
 		if parsed.Duration = GetTimeOfDay(parsed.Fields); parsed.problem == problemNone && !v.Type.Kind.IsTemporal() {
 			s.noteTemporal(v)
 		}
+		if parsed.Month == 0 && !v.Type.Kind.IsTemporal() { // A day without a month counts as 24 hours.
+			parsed.Duration += Time(parsed.Day) * 24 * time.Hour
+		}
 	}
 	return min(max(s.RoundTime(parsed.Duration, s.column.Type.Scale), -scalar.MaxTime), scalar.MaxTime)
 }

@@ -196,7 +196,10 @@ func (c *Context) readTemporal(v Value, prefersTime bool, rules DateRules) (resu
 		result = convertNumberToDateTime(c.splitNumber(v), rules)
 		result.Scale = min(v.Type.Scale, MaxTemporalScale)
 	}
-	c.finishTemporal(&result)
+	day := result.Day
+	if c.finishTemporal(&result); prefersTime && result.roundsUp && result.Day != day {
+		c.Refuse("the time of a date that rounds up to midnight")
+	}
 	return result
 }
 

@@ -102,6 +102,8 @@ func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token sqllex
 		}
 		text.replace(token, token, formatMarkerStart(marker, token))
 		m.openDepths = append(m.openDepths, m.depth)
+	case token.Is("interval") && c.Token.Is("(") && startsList(*c):
+		text.replace(token, token, formatQuotedWord(token.Text))
 	case token.Is("member") && c.Token.Is("of"):
 		last := c.Advance()
 		text.replace(token, last, memberOperator+formatMarkerStart(MemberMarker, sqllexer.Token{Text: token.Text + " " + last.Text}))
@@ -137,4 +139,23 @@ func CutTypeAttributes(text string) (attributes, path string) {
 		return "", text
 	}
 	return string(decoded), path
+}
+
+// startsList reports whether the parentheses at c hold several expressions, as in the function INTERVAL.
+func startsList(c cursor) bool {
+	for depth := 0; c.Token.Kind != sqllexer.End; {
+		switch token := c.Advance(); {
+		case token.Is("("):
+			depth++
+		case token.Is(")"):
+			if depth--; depth == 0 {
+				return false
+			}
+		case depth == 1 && (token.Is("select") || token.Is("with")):
+			return false
+		case depth == 1 && token.Is(","):
+			return true
+		}
+	}
+	return false
 }

@@ -112,6 +112,8 @@ func listRespellings(text string, tokens []sqllexer.Token) []string {
 	switch {
 	case token.Is("int") && (previous.Is("signed") || previous.Is("unsigned")):
 		return replace(token, "INTEGER")
+	case token.Is("unknown") && (previous.Is("is") || previous.Is("not")):
+		return replace(token, "NULL")
 	case token.Is("inner") && previous.Is("natural"):
 		return replace(token, "")
 	case token.Is("all") && previous.Is("(") && len(tokens) > 2 && slices.ContainsFunc(aggregatesWithAll, tokens[len(tokens)-3].Is):

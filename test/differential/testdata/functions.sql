@@ -11,10 +11,10 @@ SELECT CAST(UNIX_TIMESTAMP(NOW(3) + INTERVAL 0.5 SECOND) AS SIGNED), FLOOR(UNIX_
 SELECT CAST('-0' AS DOUBLE), CAST(-0e0 AS DOUBLE), CAST(CAST(1.2345678 AS FLOAT) AS DOUBLE), 1 / 3 * 3, 0.1 + 0.2, 0.1e0 + 0.2e0, 5 DIV 0
 SELECT id, 'a' member of (j->'$.tags'), 2 MEMBER OF (j) FROM t
 SELECT CASE JSON_EXTRACT(j, '$.n') WHEN 'null' THEN NULL ELSE CAST(JSON_EXTRACT(j, '$.n') AS SIGNED INTEGER) END AS n FROM t
-refused: SELECT JSON_PRETTY(j) FROM t
-refused: SELECT JSON_SEARCH(j, 'one', 'a') FROM t
+SELECT JSON_PRETTY(j) FROM t
+SELECT JSON_SEARCH(j, 'one', 'a') FROM t
 SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (a INT PATH '$')) q
-refused: SELECT HEX(AES_ENCRYPT('a', 'b'))
+SELECT HEX(AES_ENCRYPT('a', 'b'))
 refused: SELECT UNCOMPRESS(COMPRESS('a'))
 refused: SELECT ST_AsText(POINT(1, 2))
 SELECT status, COUNT(*) FROM t GROUP BY status WITH ROLLUP
@@ -78,3 +78,25 @@ SELECT CONVERT(_utf8mb4 x'c3a9' USING utf8mb4) AS a, CHARSET('a') AS b, UPPER(st
 SET NAMES utf8mb4
 SELECT id FROM t ORDER BY id LIMIT 1
 SELECT ROW_COUNT(), DATABASE(), LAST_INSERT_ID(5), LAST_INSERT_ID()
+
+-- Cases that the grammar does not reach.
+SELECT JSON_SEARCH('{"a b": ["abc", {"k": "abc"}], "é": "abc", "1a": "abc", "a$_1": "abc", "": "abc", "q\\"": "abc"}', 'all', 'abc') AS a
+SELECT JSON_SEARCH('["abc", "abc"]', 'all', 'abc', NULL, '$[1]', '$[0]', '$') AS a, JSON_SEARCH('["a%", "ab"]', 'all', 'a|%', '|') AS b
+SELECT JSON_PRETTY('{"a": [1, {}, [], {"b": null}], "é": "<x>", "d": 1e300}') AS a
+SELECT JSON_MERGE('[1]', '2') AS a
+SELECT INTERVAL(5, 1, 2, 3, 4, 5, 5, 7, 8, 9), NOW() + INTERVAL (1 + 1) DAY, NOW() + INTERVAL (SELECT GREATEST(1, 2)) DAY AS a
+refused: SELECT INTERVAL(5, 9, 2, 3, 4, 5, 5, 7, 8, 9) AS a
+SELECT SOUNDEX('Tymczak') AS a, SOUNDEX('Quadratically') AS b, EXPORT_SET(5, 'Y', 'N') AS c, MAKE_SET(5, 'a', 'b', NULL) AS d
+SELECT HEX(AES_ENCRYPT('a', 'k', 'iviviviviviviviv')) AS a
+refused: SELECT AES_ENCRYPT('a', 'k', '', 'hkdf') AS a
+SELECT NULL IS UNKNOWN, 1 IS NOT UNKNOWN
+SELECT CAST('1a' AS BINARY) REGEXP '^1' AS a
+SELECT 'a' REGEXP BINARY 'A' AS a
+SELECT 'a%' LIKE 'a|%' ESCAPE ?'|' AS a, 'a' LIKE ?'A' COLLATE utf8mb4_bin AS b
+CREATE TABLE loose (i INT, t TIME, w VARCHAR(5) CHARSET utf16, l VARCHAR(5) CHARSET latin1)
+SELECT i FROM loose WHERE l = 'a'
+SELECT i FROM loose WHERE l = '😀'
+INSERT INTO loose (i, t, w) VALUES ('1e', '0000-00-01 10:20:30', 0xAAAAA), ('2e+', NULL, 0xA)
+SELECT i, t, HEX(w) FROM loose
+SELECT JSON_ARRAY(MAX(i = 2), (SELECT i = 2 FROM loose LIMIT 1)) AS a FROM loose
+SELECT JSON_ARRAY((SELECT MAX(i) = 2 FROM loose), (SELECT TRUE), (SELECT 1 = 1)) AS a

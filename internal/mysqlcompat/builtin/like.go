@@ -1,0 +1,49 @@
+package builtin
+
+import (
+	"vitess.io/vitess/go/mysql/collations/colldata"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+)
+
+func bindLike(b *binder) *Function {
+	collation := b.mergeCollations(true, b.types[:2]...).Collation
+	if len(b.arguments) == 3 && !b.arguments[2].IsConstant {
+		b.Fail(1210, "Incorrect arguments to ESCAPE")
+	}
+	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
+		if c.get(0).IsNull() || c.get(1).IsNull() {
+			return nil
+		}
+		pattern := c.getLikePattern(1, 2, collation)
+		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(c.ToString(c.get(0), collation))))
+	})
+}
+
+// getLikePattern compiles the argument at index. The one at escapeIndex must be constant or omitted.
+func (c *Call) getLikePattern(index, escapeIndex int, collation catalog.Collation) colldata.WildcardPattern {
+	return deriveOnce(c, index, func() colldata.WildcardPattern {
+		return collation.Implementation().Wildcard([]byte(c.ToString(c.get(index), collation)), '_', '%', c.getEscape(escapeIndex, collation))
+	})
+}
+
+func (c *Call) getEscape(index int, collation catalog.Collation) rune {
+	if c.count() <= index || c.get(index).IsNull() {
+		if c.Mode.NoBackslashEscapes {
+			return -1
+		}
+		return '\\'
+	}
+	text := c.ToString(c.get(index), collation)
+	escape, size, _ := collation.Charset().DecodeRune(sqlvalue.ViewBytes(text))
+	switch {
+	case size < len(text):
+		c.Fail(1210, "Incorrect arguments to ESCAPE")
+	case text == "":
+		return -1
+	case collation.MaxBytesPerCharacter() == 1:
+		return rune(text[0])
+	}
+	return escape
+}
