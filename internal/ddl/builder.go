@@ -66,7 +66,8 @@ var optionOrder = []string{
 func (b *tableBuilder) buildOptions() {
 	table := b.table
 	for _, name := range b.change.OrderColumns {
-		if b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.Name, name) }) {
+		// InnoDB ignores the clause for a table with a primary key.
+		if b.old.HasRowID() && b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.Name, name) }) {
 			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
 		}
 	}

@@ -221,6 +221,10 @@ func describeIndexes(l *listing, table *catalog.Table) {
 		kind := cmp.Or(map[catalog.IndexKind]string{catalog.IndexFullText: "FULLTEXT", catalog.IndexSpatial: "SPATIAL"}[index.Kind], "BTREE")
 		for i, part := range index.Parts {
 			column := &table.Columns[max(part.Column, 0)]
+			if index.Kind == catalog.IndexSpatial {
+				const boundingBoxSize = 32
+				part.PrefixLength = boundingBoxSize
+			}
 			getCardinality := lazyValue(func() (uint64, error) { return l.engine.planner.EstimateCardinality(table, index, i+1) })
 			l.add("def", table.Database, table.Name, choose(index.Unique, 0, 1), table.Database, index.Name, i+1,
 				choose[any](part.Expression == "", column.Name, nil), choose[any](kind == "FULLTEXT", nil, choose(part.Descending, "D", "A")), getCardinality,

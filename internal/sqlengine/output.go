@@ -122,7 +122,7 @@ func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row sql.
 }
 
 // parseColumnList returns the schema of a system table or listing. names is separated by commas. A name that ends with # is
-// an integer, one that ends with @ is a DATETIME, one that ends with = is case-sensitive text, and any other one is text that ignores case.
+// an unsigned integer, with - a signed one, with @ a DATETIME, with = case-sensitive text, and any other one is text that ignores case.
 func parseColumnList(databaseName, tableName, names string) sql.Schema {
 	var schema sql.Schema
 	caseSensitive, caseInsensitive := catalog.Collation(sql.Collation_utf8mb3_bin), catalog.CollationUTF8MB3General
@@ -135,6 +135,8 @@ func parseColumnList(databaseName, tableName, names string) sql.Schema {
 		switch name[len(name)-1] {
 		case '#':
 			column.Type = mysqlcompat.WrapType(sqlvalue.TypeUnsigned)
+		case '-':
+			column.Type = mysqlcompat.WrapType(sqlvalue.TypeSigned)
 		case '@':
 			column.Type = mysqlcompat.WrapType(sqlvalue.NewTemporal(catalog.KindDateTime, 0))
 		case '=':
@@ -147,7 +149,7 @@ func parseColumnList(databaseName, tableName, names string) sql.Schema {
 	return schema
 }
 
-func trimColumnMarker(name string) string { return strings.Trim(name, "#@= \n\t") }
+func trimColumnMarker(name string) string { return strings.Trim(name, "#-@= \n\t") }
 
 // sendListing sends rows as a result set with the columns that parseColumnList makes of names.
 func (s *Session) sendListing(ctx *sql.Context, f *frame, names string, rows ...sql.Row) error {

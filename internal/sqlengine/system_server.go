@@ -13,15 +13,15 @@ import (
 
 // This file has the system tables that describe the server instead of the catalog.
 
-// systemCatalog describes the columns of systemTables.
+// systemCatalog describes the columns of systemTables. It omits the database mysql, whose tables mysqldump would try to dump.
 var systemCatalog = sync.OnceValue(func() (tables []*catalog.Table) {
-	for _, databaseName := range slices.Sorted(maps.Keys(systemTables)) {
+	for _, databaseName := range []string{sql.InformationSchemaDatabaseName, "performance_schema"} {
 		for _, name := range slices.Sorted(maps.Keys(systemTables[databaseName])) {
 			table := &catalog.Table{Database: databaseName, Name: choose(databaseName == sql.InformationSchemaDatabaseName, strings.ToUpper(name), name)}
 			for marked := range strings.SplitSeq(systemTables[databaseName][name].columns, ",") {
 				t := catalog.Type{Kind: catalog.KindText, Length: catalog.BlobLength, Collation: catalog.CollationUTF8MB3General}
-				if strings.HasSuffix(marked, "#") {
-					t = catalog.Type{Kind: catalog.KindBigInt, Unsigned: true}
+				if strings.HasSuffix(marked, "#") || strings.HasSuffix(marked, "-") {
+					t = catalog.Type{Kind: catalog.KindBigInt, Unsigned: strings.HasSuffix(marked, "#")}
 				} else if strings.HasSuffix(marked, "@") {
 					t = catalog.Type{Kind: catalog.KindDateTime}
 				}

@@ -141,7 +141,9 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowI
 			case lazyValue:
 				projected[j], err = value()
 			case int:
-				projected[j], _ = mysqlcompat.ToUnsigned(value)
+				if projected[j] = int64(value); mysqlcompat.GetType(t.schema[j].Type).Unsigned {
+					projected[j] = uint64(value)
+				}
 			default:
 				projected[j] = value
 			}

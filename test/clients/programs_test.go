@@ -96,6 +96,7 @@ func testDumpAndRestore(t *testing.T, endpoint sqlclient.Endpoint) {
 	expected, err := tabledigest.ComputeDatabase(t.Context(), source, database)
 	require.NoError(t, err)
 	require.Len(t, expected, 2)
+	require.Contains(t, runMySQLProgram(t, endpoint, "mysqldump", "", "--all-databases", "--no-data", "--single-transaction"), "`parent_id` int")
 	for _, lockOption := range []string{"--single-transaction", "--lock-tables", "--source-data=2"} {
 		dump := runMySQLProgram(t, endpoint, "mysqldump", "", "--routines", "--events", "--set-gtid-purged=OFF", lockOption, database)
 		restored := database + "_copy"

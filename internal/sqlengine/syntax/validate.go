@@ -178,7 +178,11 @@ func (v *validator) check(statement Command) {
 			v.checkCondition(condition)
 			v.declare("handler", fmt.Sprint(condition), 1413)
 		}
-		v.check(statement.Body)
+		// A handler sees no label outside its body.
+		visible := v.visible
+		v.visible = slices.DeleteFunc(slices.Clone(visible), func(d declaredName) bool { return d.namespace == "label" || d.namespace == "loop" })
+		v.checkScope([]Command{statement.Body})
+		v.visible = visible
 	case *CursorOperation:
 		v.failIf(!v.isVisible("cursor", statement.Name), 1324, "Undefined CURSOR: %s", statement.Name)
 		v.checkTargets(statement.Into)
