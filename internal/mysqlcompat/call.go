@@ -148,7 +148,7 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 			argument.ReadsTables = slices.ContainsFunc(operand.function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
 		case *plan.Subquery:
 			// In JSON, the value of a subquery with a FROM clause is a number and not true or false.
-			if argument.ReadsTables = true; argument.Type.IsBoolean && hasFromClause(operand.Query) {
+			if argument.ReadsTables = true; argument.Type.IsBoolean && hasFromClause(ctx, operand.Query) {
 				argument.Type = typeBooleanNumber
 			}
 		}
@@ -159,8 +159,8 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 
 var typeBooleanNumber = sqlvalue.TypeBoolean.With(func(t *sqlvalue.Type) { t.IsBoolean = false })
 
-func hasFromClause(query sql.Node) (hasTable bool) {
-	transform.Inspect(query, func(node sql.Node) bool {
+func hasFromClause(ctx *sql.Context, query sql.Node) (hasTable bool) {
+	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
 		table, isTable := node.(sql.Table)
 		hasTable = hasTable || node != nil && len(node.Children()) == 0 && (!isTable || !plan.IsDualTable(table))
 		return !hasTable
