@@ -50,20 +50,18 @@ func appendCorrelatedFields(ctx *sql.Context, fields []*expression.GetField, sub
 	return fields
 }
 
-// passColumn reports whether node is, or is above, a grouping or window whose input has field. The result then has it too.
+// passColumn reports whether node is, or is above, a grouping or window that has field or reads it. The result then has it too.
 func passColumn(ctx *sql.Context, node sql.Node, field *expression.GetField) (_ sql.Node, isPassed bool, err error) {
+	isField := func(e sql.Expression) bool { other, ok := e.(sql.IdExpression); return ok && other.Id() == field.Id() }
 	addField := func(columns []sql.Expression) []sql.Expression {
-		if slices.ContainsFunc(columns, func(e sql.Expression) bool {
-			other, ok := e.(*expression.GetField)
-			return ok && other.Id() == field.Id()
-		}) {
+		if slices.ContainsFunc(columns, isField) {
 			return columns
 		}
 		return slices.Insert(slices.Clone(columns), 0, sql.Expression(field))
 	}
 	switch typed := node.(type) {
 	case *plan.GroupBy:
-		if hasInputColumn(ctx, typed.Child, field) {
+		if slices.ContainsFunc(typed.SelectDeps, isField) || hasInputColumn(ctx, typed.Child, field) {
 			return plan.NewGroupBy(addField(typed.SelectDeps), typed.GroupByExprs, typed.Child), true, nil
 		}
 	case *plan.Window:

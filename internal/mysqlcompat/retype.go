@@ -184,10 +184,12 @@ type coercion struct {
 	targets []*sqlvalue.Type
 	// mayNotFit says that the targets do not derive from the child's types.
 	mayNotFit bool
+	// schema is nil until Schema has computed it. Without it, each call would visit a whole chain of unions.
+	schema sql.Schema
 }
 
 func newCoercion(child sql.Node, targets []*sqlvalue.Type, mayNotFit bool) sql.Node {
-	return &coercion{plan.UnaryNode{Child: child}, targets, mayNotFit}
+	return &coercion{plan.UnaryNode{Child: child}, targets, mayNotFit, nil}
 }
 
 func (c *coercion) String() string   { return c.Child.String() }
@@ -198,11 +200,13 @@ func (c *coercion) WithChildren(_ *sql.Context, children ...sql.Node) (sql.Node,
 }
 
 func (c *coercion) Schema(ctx *sql.Context) sql.Schema {
-	schema := c.Child.Schema(ctx).Copy()
-	for i, column := range schema {
-		column.Type = exactType{c.targets[i]}
+	if c.schema == nil {
+		c.schema = c.Child.Schema(ctx).Copy()
+		for i, column := range c.schema {
+			column.Type = exactType{c.targets[i]}
+		}
 	}
-	return schema
+	return c.schema.Copy()
 }
 
 type coercionIterator struct {

@@ -105,12 +105,15 @@ func readRollupColumns(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) 
 		alias := column.(*expression.Alias)
 		reader.fields = append(reader.fields, expression.NewGetField(0, alias.Type(ctx), alias.Name(), true).WithId(alias.Id()))
 	}
-	if child, err = reader.passFields(ctx, child); err != nil {
-		return nil, err
-	}
 	expressions := slices.Clone(node.(sql.Expressioner).Expressions())
 	for i := 0; i < len(expressions) && err == nil; i++ {
 		expressions[i], err = reader.replaceKeys(ctx, expressions[i])
+	}
+	for _, field := range reader.fields {
+		id := field.(*expression.GetField).Id()
+		if err == nil && slices.ContainsFunc(expressions, func(e sql.Expression) bool { return ListColumns(ctx, e).Contains(id) }) {
+			child, _, err = passColumn(ctx, child, field.(*expression.GetField))
+		}
 	}
 	if err == nil {
 		node, err = node.WithChildren(ctx, child)
@@ -125,14 +128,6 @@ type rollupReader struct {
 	keys []sql.Expression
 	// fields read the columns of addColumns.
 	fields []sql.Expression
-}
-
-// passFields adds the fields to the projection in which the binder computes aliases.
-func (r rollupReader) passFields(ctx *sql.Context, node sql.Node) (sql.Node, error) {
-	if project, isProject := node.(*plan.Project); isProject {
-		return plan.NewProject(ctx, slices.Concat(project.Projections, r.fields), project.Child), nil
-	}
-	return node, nil
 }
 
 func (r rollupReader) replaceKeys(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) {

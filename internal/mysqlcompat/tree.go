@@ -101,6 +101,7 @@ func (p *TreePreparer) expandClauses(node any) {
 	case *sqlparser.Select:
 		p.splitWindowBlock(node)
 		prepareRollup(node)
+		node.From = attachJSONTables(node.From)
 		p.replaceJSONTables(node.From, true)
 	case *sqlparser.Update:
 		p.replaceJSONTables(node.TableExprs, true)

@@ -92,6 +92,13 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 	if len(tokens) >= 2 {
 		candidates = append(candidates, listRespellings(text, tokens)...)
 	}
+	// A whole query in parentheses is that query.
+	if len(tokens) > 0 && tokens[0].Is("(") {
+		c := newCursor(text[tokens[0].EndOffset():], mode)
+		if inner := c.skipUntil(")"); c.Accept(")") && c.IsAtEnd() {
+			candidates = append(candidates, inner)
+		}
+	}
 	// DELETE FROM t AS a is DELETE a FROM t AS a, if it has no ORDER BY or LIMIT.
 	if len(tokens) >= 4 && len(tokens) <= 6 && tokens[0].Is("delete") && tokens[1].Is("from") {
 		alias := tokens[len(tokens)-1]
