@@ -14,7 +14,8 @@ A hundred handwritten probes found 50 more. The tail is long, so listing MySQL's
 2. Log a canonical form in the place of the client's text. It removes syntax differences for CREATE TABLE, but not for ALTER TABLE or stored
    programs, and it turns the implicit indexes of foreign keys into explicit ones.
 3. Log without strict mode, so that the replica accepts more. Rejected: where our checks are wrong, the replica would store other values
-   instead of stopping. Only the two zero-date modes are dropped, which cannot change the result of a statement that succeeded under them.
+   instead of stopping. The two zero-date modes are dropped, which cannot change the result of a statement that succeeded under them.
+   Strict mode is dropped only if no value changes and the table has an expression: MySQL fails `CHECK (n NOT IN ('x'))` on the warning for `'x'`.
 4. Chosen: MySQL's error wherever the rule is simple, and an allowlist while the reverse stream exists wherever it is not (`ddl/replay.go`).
 
 ## Wrong guesses

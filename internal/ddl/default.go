@@ -50,6 +50,8 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 			b.failInvalidDefault(column)
 		}
 		return &catalog.Default{CurrentTimestamp: true}
+	case column.Type.Kind == catalog.KindBit && literal.Kind == syntax.LiteralBinary && literal.Text == "" && b.session.isClient():
+		b.failInvalidDefault(column)
 	case isLargeObject(&column.Type) && literal.Text == "":
 		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case isLargeObject(&column.Type):

@@ -250,7 +250,7 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 		p.fail(1215, "Cannot add foreign key constraint")
 	case parent.Partitioning != nil:
 		p.fail(1506, "Foreign keys are not yet supported in conjunction with partitioning")
-	case isNew && !slices.ContainsFunc(parent.ListStoredIndexes(), isUniqueKey):
+	case isNew && (!slices.ContainsFunc(parent.ListStoredIndexes(), isUniqueKey) || reference.Child.ID == parent.ID && slices.Equal(positions, foreignKey.Columns)):
 		p.fail(6125, "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'",
 			foreignKey.Name, parent.Name)
 	case parent.FindIndexStartingWith(positions) == nil:

@@ -246,6 +246,9 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 		if b.session.Origin == OriginStream && index.Unique && index.Name == "" && b.mayBeImplicit(other) && covers(index, other) {
 			b.refuse("an unnamed unique index that may or may not replace the foreign key's index %s on the source", other.Name)
 		}
+		if other.Implicit && index.Kind == catalog.IndexFullText && covers(&catalog.Index{Parts: index.Parts}, other) {
+			b.refuseIfReplayed("a FULLTEXT index on the columns of the foreign key's index %s", other.Name)
+		}
 		if slices.Contains(oldIndexes, other) && covers(index, other) && b.mayBeImplicitOnSource(other) {
 			if other.MayBeAbsentOnSource = true; index.Name == "" && !index.Implicit {
 				b.refuseIfReplayed("an unnamed index that covers the foreign key's index %s", other.Name)

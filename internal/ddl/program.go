@@ -49,6 +49,7 @@ func (p *planner) dropPrograms() {
 		case object != nil:
 			change.DropObjects = append(change.DropObjects, object.Key())
 		case kind == catalog.ObjectView && p.hasTableOrView(name):
+			p.failForClient(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
 			p.failUnlessConditional(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
 		case kind == catalog.ObjectView:
 			p.failUnlessConditional(1051, "Unknown table '%s.%s'", name.Database, name.Name)

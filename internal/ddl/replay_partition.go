@@ -64,7 +64,9 @@ func (b *tableBuilder) listPartitionTypes(partitioning *catalog.Partitioning) (t
 	positions, _ := b.table.FindColumns(partitioning.Columns)
 	if partitioning.Columns == nil {
 		for _, part := range b.table.Primary.Parts {
-			positions = append(positions, part.Column)
+			if positions = append(positions, part.Column); part.PrefixLength > 0 {
+				return nil, false
+			}
 		}
 	}
 	size := 0

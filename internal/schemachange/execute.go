@@ -8,11 +8,9 @@ package schemachange
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -295,28 +293,4 @@ func (e *execution) newTransaction(p plan) *command.Transaction {
 		}
 	}
 	return &transaction
-}
-
-// getReplicaSQLMode returns the sql_mode under which a replica repeats p. In strict mode, MySQL rejects the zero dates that a table
-// already has in its defaults and rows whenever it copies the table, and this storage has no reason to.
-func (e *execution) getReplicaSQLMode(p plan) string {
-	if len(p.Change.PutTables) == 0 || !e.Session.GetConversionMode().Strict {
-		return e.Session.SQLMode
-	}
-	return strings.Join(slices.DeleteFunc(strings.Split(e.Session.SQLMode, ","), func(mode string) bool {
-		return mode == "NO_ZERO_DATE" || mode == "NO_ZERO_IN_DATE" || mode == "TRADITIONAL"
-	}), ",")
-}
-
-// formatTimeZone returns the time_zone under which a replica repeats p. It names a zone only if an offset
-// will not do, because a replica without time zone tables stops at a name.
-func (e *execution) formatTimeZone(p plan) string {
-	now := e.Session.Time.In(cmp.Or(e.Session.TimeZone, time.UTC))
-	hasTimestamp := func(column catalog.Column) bool { return column.Type.Kind == catalog.KindTimestamp }
-	usesZone := slices.ContainsFunc(p.Change.PutTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.Columns, hasTimestamp) }) ||
-		(p.Work != nil && slices.ContainsFunc(p.Work.Old.Columns, hasTimestamp))
-	if start, end := now.ZoneBounds(); usesZone && (!start.IsZero() || !end.IsZero()) {
-		return now.Location().String()
-	}
-	return now.Format("-07:00")
 }

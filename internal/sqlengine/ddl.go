@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -91,7 +92,7 @@ func (s *Session) changeSchema(ctx *sql.Context, session ddl.Session, text strin
 		Base: command.Transaction{Origin: command.OriginClient},
 		Validate: func(result *ddl.Result) error {
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
-				return s.validateViews(ctx, result.Change)
+				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.refuseRecursiveViews(ctx, epoch.State().Catalog, result.Change))
 			}
 			return s.engine.validateTables(ctx, epoch.State().Catalog, result)
 		},

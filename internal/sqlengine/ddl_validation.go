@@ -77,6 +77,22 @@ func (b definitionBinder) checkFunctionalPart(table *catalog.Table, text string)
 	return nil
 }
 
+// refuseRecursiveViews binds each view of change in the catalog that has it.
+func (e *Engine) refuseRecursiveViews(ctx context.Context, current *catalog.Catalog, change *catalog.Change) error {
+	const viewRecursion = 1462
+	next, err := current.Apply(change)
+	if err != nil {
+		// The catalog has changed, so the statement is planned and validated again.
+		return nil
+	}
+	for _, view := range change.PutObjects {
+		if _, err := e.newDefinitionBinder(ctx, next).listFields(view, view.Body); sqlerror.HasNumber(err, viewRecursion) {
+			return newNoSuchTableError(view.Database, view.Name)
+		}
+	}
+	return nil
+}
+
 // programEnvironment implements syntax.Environment.
 type programEnvironment struct {
 	session *Session
@@ -103,8 +119,14 @@ func (e programEnvironment) CheckDDL(statement *syntax.DDL) error {
 }
 
 func (e programEnvironment) CheckQuery(query *syntax.Query) error {
-	const wrongArgumentCount = 1582
+	const wrongArgumentCount, unknownTable = 1582, 1109
 	for c := sqllexer.NewCursor(query.Text, query.Mode.Mode); c.Token.Kind != sqllexer.End; c.Advance() {
+		if c.Accept(sql.InformationSchemaDatabaseName, ".") {
+			_, _, err := systemDatabase(sql.InformationSchemaDatabaseName).GetTableInsensitive(e.ctx, c.Token.Unquote(query.Mode.Mode))
+			if sqlerror.HasNumber(err, unknownTable) {
+				return err
+			}
+		}
 		if c.Accept("@", "@") {
 			if c.Peek().Is(".") && c.AcceptAny("global", "session", "local") != "" {
 				c.Advance()

@@ -77,6 +77,11 @@ func (b priorityBuilder) Build(ctx *sql.Context, node sql.Node, outer sql.Row) (
 		return nil, err
 	}
 	builder := b.engine.analyzer.ExecBuilder
+	if restricted, err := restrictSystemTable(ctx, node); err != nil {
+		return nil, err
+	} else if restricted != nil {
+		return builder.Build(ctx, restricted, outer)
+	}
 	if iterator, err := access.BuildIterator(ctx, builder, node, outer); iterator != nil || err != nil {
 		return iterator, err
 	}

@@ -120,11 +120,17 @@ func listRelations(describeTable func(*listing, *catalog.Table), describeView fu
 		if err != nil {
 			return nil, err
 		}
-		if table := s.findTemporaryTable(s.listed.Database, s.listed.Name); table != nil && describeTable != nil {
+		if table := s.findTemporaryTable(s.listed.Database, s.listed.Name); table != nil && describeTable != nil && !s.listsStoredTables {
 			describeTable(l, table)
 			return l.rows, nil
 		}
-		for _, table := range l.schema.AllTables() {
+		var tables []*catalog.Table
+		if s.listed.Database == "" || s.listed.Name == "" {
+			tables = l.schema.AllTables()
+		} else if table := l.schema.Table(s.listed.Database, s.listed.Name); table != nil {
+			tables = append(tables, table)
+		}
+		for _, table := range tables {
 			if describeTable != nil && l.isListed(table.Database, table.Name) {
 				describeTable(l, table)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlengine/dml"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
@@ -77,6 +78,9 @@ func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error)
 			return Result{}, sqlerror.New(1442, "Can't update table '%s' in stored function/trigger because it is already used by "+
 				"statement which invoked this stored function/trigger.", table.Name)
 		}
+	}
+	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, access.ScansWholeTarget) {
+		return Result{}, sqlerror.New(1175, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
 	}
 	outerTables := s.writtenTables
 	s.writtenTables = append(s.writtenTables, planned.targets...)

@@ -76,8 +76,9 @@ type Session struct {
 	output        rowBuffer
 	// temporaryTableUsed is the name of the last temporary table that the binder resolved.
 	temporaryTableUsed string
-	// listed restricts the system tables to the database or table of the running SHOW statement.
-	listed syntax.Name
+	// listed restricts the system tables to the database or table of the running SHOW statement or filter. Only the former sees temporary tables.
+	listed            syntax.Name
+	listsStoredTables bool
 }
 
 // diagnostics are the warnings of the last statement.

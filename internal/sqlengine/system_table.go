@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -98,6 +99,8 @@ type systemTable struct {
 	definition         systemTableDefinition
 	schema, fullSchema sql.Schema
 	projections        []string
+	// listed is nil until restrictSystemTable has read the filter above the table.
+	listed *syntax.Name
 }
 
 func (t *systemTable) Name() string                   { return t.name }
@@ -129,7 +132,13 @@ func (*systemTable) Partitions(*sql.Context) (sql.PartitionIter, error) {
 }
 
 func (t *systemTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
-	rows, err := t.definition.list(ctx, getSession(ctx))
+	session := getSession(ctx)
+	// The restriction of a SHOW statement has precedence.
+	if t.listed != nil && session.listed == (syntax.Name{}) {
+		session.listed, session.listsStoredTables = *t.listed, true
+		defer func() { session.listed, session.listsStoredTables = syntax.Name{}, false }()
+	}
+	rows, err := t.definition.list(ctx, session)
 	positions := make([]int, len(t.schema))
 	for i, column := range t.schema {
 		positions[i] = slices.Index(t.fullSchema, column)

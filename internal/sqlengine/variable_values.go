@@ -56,12 +56,21 @@ func normalizeVariable(ctx *sql.Context, definition *sql.MysqlSystemVariable, va
 		return text, nil
 	case strings.HasPrefix(name, "character_set_"):
 		collation, ok := catalog.LookupDefaultCollation(strings.ToLower(text))
+		if !ok && slices.Contains([]string{"big5", "gbk", "tis620"}, strings.ToLower(text)) {
+			return nil, sqlerror.NewUnsupported("the character set %s", text)
+		}
 		if !ok {
 			return nil, sqlerror.New(1115, "Unknown character set: '%s'", text)
+		}
+		if name == "character_set_client" && slices.Contains([]string{"ucs2", "utf16", "utf16le", "utf32"}, collation.CharsetName()) {
+			return nil, newWrongValueError(name, text)
 		}
 		return collation.CharsetName(), nil
 	case strings.HasPrefix(name, "collation_"):
 		collation, ok := catalog.LookupCollation(strings.ToLower(text))
+		if !ok && catalog.IsKnownCollation(strings.ToLower(text)) {
+			return nil, sqlerror.NewUnsupported("the collation %s", text)
+		}
 		if !ok {
 			return nil, sqlerror.New(1273, "Unknown collation: '%s'", text)
 		}

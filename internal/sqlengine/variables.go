@@ -38,7 +38,9 @@ type settings struct {
 	autocommit, readOnly, readsLocally, recordsNotes      bool
 	isolation                                             txn.Isolation
 	rowLockTimeout, metadataLockTimeout, executionTimeout time.Duration
-	selectLimit                                           uint64
+	// requiresKeys is sql_safe_updates.
+	requiresKeys bool
+	selectLimit  uint64
 	// fixedTime is zero unless the variable timestamp is set.
 	fixedTime time.Time
 	writes    dml.Settings
@@ -74,7 +76,7 @@ func (s *Session) refreshSettings() {
 		isolation:      isolationLevels[s.getText("transaction_isolation")],
 		rowLockTimeout: getSeconds("innodb_lock_wait_timeout"), metadataLockTimeout: getSeconds("lock_wait_timeout"),
 		executionTimeout: time.Duration(min(s.getNumber("max_execution_time"), math.MaxUint32)) * time.Millisecond,
-		selectLimit:      s.getNumber("sql_select_limit"),
+		selectLimit:      s.getNumber("sql_select_limit"), requiresKeys: s.getNumber("sql_safe_updates") != 0,
 		writes: dml.Settings{
 			ForeignKeyChecks:       s.getNumber("foreign_key_checks") != 0,
 			AutoIncrementIncrement: s.getNumber("auto_increment_increment"), AutoIncrementOffset: s.getNumber("auto_increment_offset"),

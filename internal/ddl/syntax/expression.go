@@ -314,6 +314,7 @@ func (p *parser) parsePrimary() operand {
 	}
 	name := p.parseIdentifier()
 	for p.Accept(".") {
+		p.statement.ServerOptions = append(p.statement.ServerOptions, "of a qualified column name in an expression")
 		name = p.parseIdentifier()
 	}
 	p.expression.Columns = append(p.expression.Columns, name)

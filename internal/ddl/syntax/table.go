@@ -194,6 +194,9 @@ func (p *parser) parseAlterClause() {
 		}
 		table.Charset.Collation = ""
 		if p.Accept("default") {
+			if table.Charset.Charset != "" && !p.options.IsTrusted {
+				p.statement.Unsupported = "CHARACTER SET together with CONVERT TO CHARACTER SET DEFAULT"
+			}
 			table.Charset.Charset = "default"
 		} else {
 			p.parseCharsetOptionValue(&table.Charset.Charset)

@@ -3,6 +3,7 @@ package syntax
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -30,12 +31,14 @@ type validator struct {
 	// visible holds the declarations in scope. Those from blockStart on belong to the innermost block.
 	visible    []declaredName
 	blockStart int
-	err        error
+	// conditionValues holds the value of each condition in scope.
+	conditionValues map[string]string
+	err             error
 }
 
 // Validate checks the names and the placement of statements in a program.
 func (p *Program) Validate(environment Environment) error {
-	v := validator{environment: environment, isFunction: p.ReturnType != "", allowsResults: p.allowsResults}
+	v := validator{environment: environment, conditionValues: map[string]string{}, isFunction: p.ReturnType != "", allowsResults: p.allowsResults}
 	for _, parameter := range p.Parameters {
 		v.declare("variable", parameter.Name, 1330)
 		v.record(environment.CheckType(parameter.Type))
@@ -109,7 +112,7 @@ func (v *validator) isVisible(namespace, name string) bool {
 
 // checkScope checks statements in a new scope, in which labels are visible.
 func (v *validator) checkScope(statements []Command, labels ...declaredName) {
-	visible, blockStart := v.visible, v.blockStart
+	visible, blockStart, conditionValues := v.visible, v.blockStart, maps.Clone(v.conditionValues)
 	if len(labels) > 0 && labels[0].name != "" {
 		v.failIf(slices.Contains(visible, labels[0]), 1309, "Redefining label %s", labels[0].name)
 	}
@@ -131,7 +134,7 @@ func (v *validator) checkScope(statements []Command, labels ...declaredName) {
 		previousRank = rank
 		v.check(statement)
 	}
-	v.visible, v.blockStart = visible, blockStart
+	v.visible, v.blockStart, v.conditionValues = visible, blockStart, conditionValues
 }
 
 func (v *validator) checkCondition(condition Condition) {
@@ -165,6 +168,7 @@ func (v *validator) check(statement Command) {
 			v.declare("variable", name, 1331)
 		}
 	case *DeclareCondition:
+		v.conditionValues[statement.Name] = fmt.Sprint(statement.Condition)
 		if v.declare("condition", statement.Name, 1332); statement.Condition.SQLState != "" {
 			v.visible = append(v.visible, declaredName{"sqlstate", statement.Name})
 		}
@@ -176,7 +180,7 @@ func (v *validator) check(statement Command) {
 	case *DeclareHandler:
 		for _, condition := range statement.Conditions {
 			v.checkCondition(condition)
-			v.declare("handler", fmt.Sprint(condition), 1413)
+			v.declare("handler", cmp.Or(v.conditionValues[condition.Name], fmt.Sprint(condition)), 1413)
 		}
 		// A handler sees no label outside its body.
 		visible := v.visible
@@ -211,7 +215,10 @@ func (v *validator) check(statement Command) {
 		v.checkQueries(statement)
 		v.failIf(newCursor(statement.Text, statement.Mode).Token.Is("load"), 1314, "%s is not allowed in stored procedures", "LOAD DATA")
 		v.checkResultSet(!statement.Writes && statement.Into == nil && !statement.DiscardsRows)
-	case *Show, *ShowCreate, *Explain, *Maintenance:
+	case *Maintenance:
+		v.failIf(statement.Operation == "check", 1314, "%s is not allowed in stored procedures", "CHECK")
+		v.checkResultSet(true)
+	case *Show, *ShowCreate, *Explain:
 		v.checkResultSet(true)
 	case *Begin, *EndTransaction:
 		v.checkCommit(true)

@@ -1,0 +1,44 @@
+package schemachange
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
+)
+
+// getReplicaSQLMode returns the sql_mode under which a replica repeats p. In strict mode, MySQL rejects the zero dates that a table
+// already has in its defaults and rows whenever it copies the table, and this storage has no reason to.
+func (e *execution) getReplicaSQLMode(p plan) string {
+	if len(p.Change.PutTables) == 0 || !e.Session.GetConversionMode().Strict {
+		return e.Session.SQLMode
+	}
+	omitted := []string{"NO_ZERO_DATE", "NO_ZERO_IN_DATE", "TRADITIONAL"}
+	// Strict mode also turns a warning about a constant in an expression into an error. It matters only where values change.
+	changesValues := p.Work != nil && (p.Work.RewritesRows() || slices.ContainsFunc(p.Work.Columns, func(source ddl.ColumnSource) bool { return source.NullError != nil }))
+	if !changesValues && slices.ContainsFunc(p.Change.PutTables, hasExpression) {
+		omitted = append(omitted, "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES")
+	}
+	return strings.Join(slices.DeleteFunc(strings.Split(e.Session.SQLMode, ","), func(mode string) bool { return slices.Contains(omitted, mode) }), ",")
+}
+
+func hasExpression(table *catalog.Table) bool {
+	return len(table.Checks) > 0 || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) ||
+		slices.ContainsFunc(table.DeclaredIndexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFunctional })
+}
+
+// formatTimeZone returns the time_zone under which a replica repeats p. It names a zone only if an offset
+// will not do, because a replica without time zone tables stops at a name.
+func (e *execution) formatTimeZone(p plan) string {
+	now := e.Session.Time.In(cmp.Or(e.Session.TimeZone, time.UTC))
+	hasTimestamp := func(column catalog.Column) bool { return column.Type.Kind == catalog.KindTimestamp }
+	usesZone := slices.ContainsFunc(p.Change.PutTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.Columns, hasTimestamp) }) ||
+		(p.Work != nil && slices.ContainsFunc(p.Work.Old.Columns, hasTimestamp))
+	if start, end := now.ZoneBounds(); usesZone && (!start.IsZero() || !end.IsZero()) {
+		return now.Location().String()
+	}
+	return now.Format("-07:00")
+}
