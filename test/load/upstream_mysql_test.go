@@ -4,10 +4,12 @@ package load_test
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
@@ -60,6 +62,17 @@ func testTransloadAsSource(f *fixture) {
 		}
 	}
 	f.requireObjects()
+	comparison := f.verify()
+	require.Empty(f.t, comparison.ListDifferences())
+	var rowCountWithoutDigest int64
+	for _, result := range comparison.Tables {
+		if slices.ContainsFunc(f.node.Machine.State().Catalog.Table(f.database, result.Name).Columns, func(column catalog.Column) bool {
+			return column.Type.Kind == catalog.KindFloat || column.Type.Kind == catalog.KindDouble || column.Type.Kind == catalog.KindJSON
+		}) {
+			rowCountWithoutDigest += result.SourceRows
+		}
+	}
+	require.Equal(f.t, rowCountWithoutDigest, comparison.TransferredRows)
 	report, err := preflight.Run(f.ctx, preflight.Options{Source: f.config})
 	require.NoError(f.t, err)
 	require.NoError(f.t, report.Err())

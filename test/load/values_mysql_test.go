@@ -4,11 +4,15 @@ package load_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/rowcodec"
 )
 
 var edgeValues = []struct {
@@ -87,15 +91,86 @@ func (f *fixture) createEdgeValueTables() {
 		"CREATE TABLE empty_table (id INT PRIMARY KEY)", "SET sql_mode = DEFAULT")...)
 }
 
-// The stream carries MySQL's stored bytes. If a snapshot read equals them, it is exact.
+// The stream carries MySQL's stored bytes. The digests that MySQL computes must agree with them, and with a snapshot read.
 func testSnapshotValuesEqualBinlogValues(f *fixture) {
 	f.load(load.Options{})
 	f.createEdgeValueTables()
 	f.execute("CREATE TABLE stamps (t TIMESTAMP(3), j JSON)", "INSERT INTO stamps VALUES (NOW(3), JSON_ARRAY(t, 1))")
 	f.requireEqual()
+	require.Zero(f.t, f.verify().TransferredRows)
 
 	f.resetNode()
 	f.load(load.Options{})
 	f.requireEqual()
+	require.Zero(f.t, f.verify().TransferredRows)
 	require.Zero(f.t, f.renewalCount.Load())
+}
+
+// Each table has one change that a careless encoding or a weak checksum would miss.
+func testDigestsDetectSubtleChanges(f *fixture) {
+	changes := []struct{ columns, before, after string }{
+		{"a TEXT, b TEXT", "('x,1,y', 'z')", "('x', 'y,1,z')"},
+		{"a TEXT, b TEXT", "(NULL, 'x')", "('x', NULL)"},
+		{"a TEXT, b TEXT", "(NULL, '')", "('', '')"},
+		{"a INT, b INT", "(1, 23)", "(12, 3)"},
+		{"a INT, b INT", "(NULL, 1)", "(1, NULL)"},
+		{"a INT, b INT", "(1, 2), (3, 4)", "(3, 2), (1, 4)"},
+		{"a INT, b INT", "(1, 0), (3, 0)", "(2, 0), (2, 0)"},
+		{"a INT, b INT", "(1, 1), (1, 1)", "(2, 2), (2, 2)"},
+		{"a VARCHAR(9), b INT", "('x', 0)", "('x ', 0)"},
+		{"a VARCHAR(9), b INT", "('e', 0)", "('É', 0)"},
+		{"a VARCHAR(9) CHARACTER SET cp932, b TEXT", "(_cp932 X'FA5C', '')", "(_cp932 X'ED40', '')"},
+		{"a FLOAT, b INT", "(1.0000001, 0)", "(1.0000002, 0)"},
+		{"a DOUBLE, b INT", "(0e0, 0)", "(-0e0, 0)"},
+		{"a DOUBLE, b INT", "(-1.2345678901234567e-100, 0)", "(-1.23456789012346e-100, 0)"},
+		{"a ENUM('', 'x'), b INT", "(1, 0)", "('none of them', 0)"},
+		{"a JSON, b INT", "(JSON_ARRAY(1.5), 0)", "(JSON_ARRAY(1.5e0), 0)"},
+		{"a JSON, b INT", `(JSON_ARRAY(DATE '2024-01-01'), 0)`, `(JSON_ARRAY('2024-01-01'), 0)`},
+		{"a JSON, b INT", "('null', 0)", "(NULL, 0)"},
+		{"a TIMESTAMP(6) NULL, b INT", "(FROM_UNIXTIME(1), 0)", "(FROM_UNIXTIME(1.000001), 0)"},
+	}
+	var before, after []string
+	for i, change := range changes {
+		for table, key := range map[string]string{fmt.Sprint("keyed", i): "id INT AUTO_INCREMENT PRIMARY KEY, ", fmt.Sprint("keyless", i): ""} {
+			insert := "INSERT IGNORE INTO " + table + " (a, b) VALUES "
+			before = append(before, "CREATE TABLE "+table+" ("+key+change.columns+")", insert+change.before)
+			after = append(after, "TRUNCATE "+table, insert+change.after)
+		}
+	}
+	f.execute(before...)
+	f.load(load.Options{})
+	require.Zero(f.t, f.verify().TransferredRows)
+	f.execute(slices.Concat([]string{"SET sql_log_bin = 0"}, after, []string{"SET sql_log_bin = 1"})...)
+	report := f.verify()
+	require.Len(f.t, report.Tables, 2*len(changes))
+	for _, table := range report.Tables {
+		assert.NotEmpty(f.t, table.Differences, table.Name)
+	}
+}
+
+func testOnlyDifferingRangesAreTransferred(f *fixture) {
+	const rowCount = 20_000
+	f.execute("CREATE TABLE t (id CHAR(32) PRIMARY KEY, n INT, filler TEXT)")
+	f.insertSeries("t", "LEFT(SHA2(n, 256), 32), n, REPEAT('x', 1000)", rowCount)
+	f.execute("ANALYZE TABLE t")
+	f.load(load.Options{})
+	f.execute("SET sql_log_bin = 0", "UPDATE t SET filler = '' WHERE n = 1", "SET sql_log_bin = 1")
+	report := f.verify()
+	require.Len(f.t, report.ListDifferences(), 1)
+	require.EqualValues(f.t, rowCount, report.ComparedRows)
+	require.Positive(f.t, report.TransferredRows)
+	require.Less(f.t, report.TransferredRows, int64(rowCount/2))
+}
+
+// The values are those of the source, so only the key shows the damage.
+func testRowUnderAWrongKeyIsReported(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+	f.load(load.Options{})
+	table := f.node.Machine.State().Catalog.Table(f.database, "t")
+	row := rowcodec.Row{rowcodec.AppendInt(nil, &table.Columns[0].Type, 1)}
+	key := rowcodec.AppendPrimaryKey(nil, table, row)
+	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &command.Transaction{Writes: []command.Write{
+		{Key: key, Delete: true}, {Key: append(slices.Clone(key), 0), Value: rowcodec.AppendRow(nil, table, row)},
+	}}))
+	require.Len(f.t, f.verify().ListDifferences(), 2)
 }

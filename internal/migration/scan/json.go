@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec/binaryjson"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )
@@ -40,7 +41,7 @@ func appendTypedJSON(dst, text, types []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := listChildren(listChildren([]*binaryjson.Node{&root}, &root, binaryjson.KindObject), &root, binaryjson.KindArray)
+	nodes := listNodes(&root)
 	for _, node := range nodes {
 		// The parser makes large integers unsigned. Those that are unsigned are listed in types.
 		if node.Kind == binaryjson.KindUint && node.Bits <= math.MaxInt64 {
@@ -58,6 +59,31 @@ func appendTypedJSON(dst, text, types []byte) ([]byte, error) {
 		}
 	}
 	return binaryjson.Append(dst[:start], &root)
+}
+
+// appendJSONWithTypes appends the text of document, a comma, and what formatJSONTypes returns for it.
+func appendJSONWithTypes(dst, document []byte) ([]byte, error) {
+	root, err := binaryjson.Decode(document)
+	if err != nil {
+		return nil, err
+	}
+	if dst, err = root.AppendText(dst); err != nil {
+		return nil, err
+	}
+	for ordinal, node := range listNodes(&root) {
+		typeName := sqlvalue.JSONTypeNames[sqlvalue.GetJSONType(node)]
+		if ordinal == 0 {
+			dst = append(append(dst, ','), typeName...)
+		} else if node.Kind == binaryjson.KindOpaque || node.Kind == binaryjson.KindUint {
+			dst = fmt.Appendf(dst, ",%d:%s", ordinal, typeName)
+		}
+	}
+	return dst, nil
+}
+
+// listNodes returns the values of a document by their ordinal in formatJSONTypes.
+func listNodes(root *binaryjson.Node) []*binaryjson.Node {
+	return listChildren(listChildren([]*binaryjson.Node{root}, root, binaryjson.KindObject), root, binaryjson.KindArray)
 }
 
 // hasLongNumber reports whether text may contain an integer that exceeds 32 bits.

@@ -63,14 +63,14 @@ func IsOrdered(table *catalog.Table) bool {
 	return true
 }
 
-// formatClauses returns the text after the select list that reads r in key order, or in reverse.
-func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error) {
+// formatRange returns the text after the select list that reads r.
+func formatRange(table *catalog.Table, r Range) (string, error) {
 	text := " FROM " + table.QualifiedName() + " AS t"
 	if !IsOrdered(table) {
 		return text, nil
 	}
 	text += " FORCE INDEX (" + catalog.QuoteIdentifier(table.Primary.Name) + ")"
-	var conditions, order []string
+	var conditions []string
 	for i, bound := range []Bound{r.Lower, r.Upper} {
 		if bound == nil {
 			continue
@@ -84,6 +84,16 @@ func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error
 	if len(conditions) > 0 {
 		text += " WHERE " + strings.Join(conditions, " AND ")
 	}
+	return text, nil
+}
+
+// formatClauses is formatRange in key order, or in reverse.
+func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error) {
+	text, err := formatRange(table, r)
+	if err != nil || !IsOrdered(table) {
+		return text, err
+	}
+	var order []string
 	for _, part := range table.Primary.Parts {
 		name := formatColumn(&table.Columns[part.Column])
 		if part.Descending != isReverse {
@@ -125,7 +135,7 @@ func FormatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
 	switch {
 	case value == nil:
 		return "NULL", nil
-	case t.Kind.HasLabels() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear:
+	case isSelectedAsNumber(t.Kind):
 		return strconv.FormatUint(rowcodec.DecodeUint(t, value), 10), nil
 	case t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble:
 		return strconv.FormatFloat(rowcodec.DecodeFloat(value), 'g', -1, 64), nil

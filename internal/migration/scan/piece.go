@@ -24,7 +24,7 @@ type Piece struct {
 	Range Range
 
 	snapshot *source.Snapshot
-	conn     *source.Conn
+	conn     *sharedConn
 	limiter  *rate.Limiter
 	rowLimit int
 
@@ -41,12 +41,16 @@ type Piece struct {
 //
 // The rows are those of the snapshot only if Read returns nil.
 func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Row) error) error {
+	return p.conn.use(ctx, p.Table, func(conn *source.Conn) error { return p.readRows(ctx, conn, visit) })
+}
+
+func (p *Piece) readRows(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
 	table, isOrdered := p.Table, IsOrdered(p.Table)
 	columns := make([]int, len(table.Columns))
 	for i := range columns {
 		columns[i] = i
 	}
-	decoder := newDecoder(table, columns, p.conn.IsTransload())
+	decoder := newDecoder(table, columns, conn.IsTransload())
 	clauses, err := formatClauses(table, p.Range, false)
 	if err != nil {
 		return err
@@ -60,7 +64,7 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 	startTime := time.Now()
 	readContext, stopYielding := p.snapshot.YieldToDDL(ctx, table)
 	defer stopYielding()
-	err = p.conn.VisitRows(readContext, decoder.selectList+clauses, func(cells [][]byte) error {
+	err = conn.VisitRows(readContext, decoder.selectList+clauses, func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
 		if err != nil {
 			return err
@@ -98,7 +102,7 @@ func (p *Piece) Read(ctx context.Context, visit func(key []byte, row rowcodec.Ro
 		return err
 	}
 	stopYielding()
-	return p.snapshot.FinishRead(ctx, p.conn, table)
+	return p.snapshot.FinishRead(ctx, conn, table)
 }
 
 // throttle waits until the limiter has granted the bytes read so far.

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"math"
 	"runtime"
 	"runtime/debug"
@@ -77,6 +76,8 @@ type Options struct {
 	MaximumAge time.Duration
 	// PieceBytes is the size that pieces aim for. Zero is DefaultPieceBytes.
 	PieceBytes int64
+	// WorkerCount is the number of pieces in process at once. It is raised to the number of connections.
+	WorkerCount int
 	// StalledRunCount is the number of runs in a row that DDL ended before any piece. Each makes the first pieces smaller,
 	// since a long read yields to DDL.
 	StalledRunCount int
@@ -97,15 +98,15 @@ type scheduler struct {
 	pieceShift int
 }
 
-// Run calls process concurrently, once per connection at a time, with pieces that together cover
-// the jobs; earlier jobs have priority. process must call Piece.Read once. Run returns nil when all
+// Run calls process concurrently with pieces that together cover the jobs;
+// earlier jobs have priority. process must call Piece.Read once, unless Piece.MatchDigest succeeds. Run returns nil when all
 // pieces are processed or the snapshot has reached MaximumAge.
 //
 // If DDL after the snapshot invalidates a read, Run lets the running pieces and atomic jobs end, and
 // returns an error that source.IsCausedByDDL.
 func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Options, process func(context.Context, *Piece) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &scheduler{options: options, workerCount: len(snapshot.Connections), jobs: slices.Clone(jobs)}
+	s := &scheduler{options: options, workerCount: max(options.WorkerCount, len(snapshot.Connections)), jobs: slices.Clone(jobs)}
 	s.changed = sync.NewCond(&s.mutex)
 	s.stopContext, s.stop = context.WithCancel(ctx)
 	defer s.stop()
@@ -116,9 +117,13 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 	s.pieceShift = min(2*options.StalledRunCount, maximumPieceShift)
 
 	changeErrors := make([]error, s.workerCount)
-	for i, conn := range snapshot.Connections {
+	conns := make([]sharedConn, len(snapshot.Connections))
+	for i := range conns {
+		conns[i].snapshot, conns[i].conn = snapshot, snapshot.Connections[i]
+	}
+	for i := range s.workerCount {
 		group.Go(func() error {
-			err := s.runWorker(ctx, snapshot, conn, process)
+			err := s.runWorker(ctx, &conns[i%len(conns)], process)
 			if source.IsCausedByDDL(err) {
 				changeErrors[i] = err
 				return nil
@@ -149,24 +154,19 @@ func choosePieceBytes(jobs []*Job, configured int64, workerCount int) int64 {
 	return min(DefaultPieceBytes, max(minimumPieceBytes, totalBytes/int64(4*workerCount)))
 }
 
-func (s *scheduler) runWorker(ctx context.Context, snapshot *source.Snapshot, conn *source.Conn, process func(context.Context, *Piece) error) error {
+func (s *scheduler) runWorker(ctx context.Context, conn *sharedConn, process func(context.Context, *Piece) error) error {
 	for ctx.Err() == nil {
 		job, target, piece, idleCount := s.takePiece()
 		if piece == nil {
 			break
 		}
-		piece.snapshot, piece.conn = snapshot, conn
+		piece.snapshot, piece.conn = conn.snapshot, conn
 		err := s.splitPiece(ctx, target, piece, idleCount)
 		if err == nil {
 			err = process(ctx, piece)
 		}
 		if err != nil {
 			s.abandonJob(job)
-			// DDL explains a missing table or column, and values that do not fit their type.
-			conn.Close()
-			if changeError := snapshot.ConfirmUnchanged(ctx, piece.Table); errors.Is(changeError, source.ErrDefinitionChanged) {
-				return changeError
-			}
 			return err
 		}
 		s.finishPiece(job, target, piece)
@@ -258,7 +258,13 @@ func (s *scheduler) splitPiece(ctx context.Context, target *Target, piece *Piece
 	if idleCount <= 0 || !IsOrdered(piece.Table) {
 		return nil
 	}
-	bounds, err := findSplitBounds(ctx, piece.conn, piece.Table, piece.Range, idleCount, piece.rowLimit)
+	var bounds []Bound
+	err := piece.conn.use(ctx, piece.Table, func(conn *source.Conn) (err error) {
+		if bounds, err = findSplitBounds(ctx, conn, piece.Table, piece.Range, idleCount, piece.rowLimit); err != nil {
+			return err
+		}
+		return conn.ReleaseMetadataLocks(ctx)
+	})
 	if err != nil || len(bounds) == 0 {
 		return err
 	}

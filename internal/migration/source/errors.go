@@ -32,6 +32,11 @@ func IsAccessDenied(err error) bool {
 	}
 }
 
+const queryTimeout = 3024
+
+// IsQueryTimeout reports whether a query exceeded its MAX_EXECUTION_TIME, which leaves its transaction open.
+func IsQueryTimeout(err error) bool { return GetErrorNumber(err) == queryTimeout }
+
 // IsCausedByDDL reports whether a read of a snapshot failed because of later DDL.
 func IsCausedByDDL(err error) bool {
 	return errors.Is(err, ErrDefinitionChanged) || GetErrorNumber(err) == sqlerror.TableDefinitionStale
@@ -41,7 +46,6 @@ func IsCausedByDDL(err error) bool {
 // without an operator's action.
 func IsTransient(err error) bool {
 	const (
-		queryTimeout             = 3024
 		sessionWasKilled         = 3169
 		clientInteractionTimeout = 4031
 	)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,6 +18,8 @@ import (
 type findings struct {
 	result    TableResult
 	byteCount int64
+	// transferredRowCount is the number of rows that the source had to send.
+	transferredRowCount int64
 	// indexSums has, for each secondary index, the sum of the hashes of the entries that the rows imply.
 	indexSums []uint64
 }
@@ -52,7 +55,60 @@ func (c *pieceComparison) setTotals(sourceRowCount int64, local *localRows) {
 	c.byteCount, c.indexSums = local.byteCount, local.indexSums
 }
 
+// compare reads the source's rows only if their digest differs from the cluster's.
 func (c *pieceComparison) compare(ctx context.Context, piece *scan.Piece) error {
+	if digest := piece.NewDigest(); digest != nil {
+		if isEqual, err := c.compareDigests(ctx, piece, digest); isEqual || err != nil {
+			return err
+		}
+	}
+	err := c.compareRows(ctx, piece)
+	c.transferredRowCount = c.result.SourceRows
+	return err
+}
+
+// compareDigests lets the cluster's rows decide where the piece ends.
+func (c *pieceComparison) compareDigests(ctx context.Context, piece *scan.Piece, digest *scan.Digest) (bool, error) {
+	local, err := openLocalRows(c.reader, c.table, piece.Range)
+	if err != nil {
+		return false, err
+	}
+	defer local.close()
+	rowLimit := int64(math.MaxInt64)
+	if scan.IsOrdered(c.table) {
+		rowLimit = int64(piece.RowLimit())
+	}
+	var key []byte
+	hasWrongKey := false
+	checkKey := func(row rowcodec.Row) {
+		if !c.table.HasRowID() {
+			key = rowcodec.AppendPrimaryKey(key[:0], c.table, row)
+			hasWrongKey = hasWrongKey || !bytes.Equal(key, local.iterator.Key())
+		}
+	}
+	err = local.consumeUpTo(ctx, rowLimit, func(row rowcodec.Row) {
+		checkKey(row)
+		digest.AddRow(row)
+	})
+	if err != nil {
+		return false, err
+	}
+	var upper scan.Bound
+	if local.hasRow {
+		if err := local.decode(); err != nil {
+			return false, err
+		}
+		checkKey(local.row)
+		upper = scan.NewBound(c.table, local.row)
+	}
+	if hasWrongKey {
+		return false, nil
+	}
+	c.setTotals(local.rowCount, local)
+	return piece.MatchDigest(ctx, digest, upper)
+}
+
+func (c *pieceComparison) compareRows(ctx context.Context, piece *scan.Piece) error {
 	if !scan.IsOrdered(c.table) {
 		return c.compareMultisets(ctx, piece)
 	}
@@ -120,14 +176,21 @@ func openLocalRows(reader storage.Reader, table *catalog.Table, keys scan.Range)
 	return &localRows{table: table, iterator: iterator, hasRow: iterator.Next(), indexSums: make([]uint64, len(table.Indexes))}, nil
 }
 
-// consume passes the current row to visit and moves to the next.
-func (l *localRows) consume(visit func(rowcodec.Row)) (err error) {
-	encoded := l.iterator.Value()
-	if l.row, err = rowcodec.DecodeRow(l.row, l.table, encoded); err != nil {
+// decode sets l.row to the current row.
+func (l *localRows) decode() (err error) {
+	if l.row, err = rowcodec.DecodeRow(l.row, l.table, l.iterator.Value()); err != nil {
 		return cmp.Or(l.iterator.Err(), err)
 	}
+	return nil
+}
+
+// consume passes the current row to visit and moves to the next.
+func (l *localRows) consume(visit func(rowcodec.Row)) error {
+	if err := l.decode(); err != nil {
+		return err
+	}
 	l.rowCount++
-	l.byteCount += int64(len(encoded))
+	l.byteCount += int64(len(l.iterator.Value()))
 	for i, index := range l.table.Indexes {
 		var value []byte
 		l.indexEntry, value = rowcodec.AppendIndexEntry(l.indexEntry[:0], l.table, index, l.row, l.iterator.Key())
@@ -138,9 +201,9 @@ func (l *localRows) consume(visit func(rowcodec.Row)) (err error) {
 	return nil
 }
 
-// consumeAll passes the remaining rows to visit.
-func (l *localRows) consumeAll(ctx context.Context, visit func(rowcodec.Row)) (err error) {
-	for l.hasRow && err == nil && ctx.Err() == nil {
+// consumeUpTo passes rows to visit until there are no more, or rowLimit have been consumed.
+func (l *localRows) consumeUpTo(ctx context.Context, rowLimit int64, visit func(rowcodec.Row)) (err error) {
+	for l.hasRow && l.rowCount < rowLimit && err == nil && ctx.Err() == nil {
 		err = l.consume(visit)
 	}
 	return cmp.Or(err, l.iterator.Err(), context.Cause(ctx))

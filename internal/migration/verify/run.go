@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -22,8 +23,9 @@ const (
 
 // verifier is one call of Run.
 type verifier struct {
-	options Options
-	report  Report
+	options     Options
+	workerCount int
+	report      Report
 	// comparisons are those of the tables at the last snapshot.
 	comparisons         []*tableComparison
 	stalledAttemptCount int
@@ -35,7 +37,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.ConnectionCount == 0 {
 		options.ConnectionCount = scan.GetDefaultConnectionCount()
 	}
-	v := &verifier{options: options}
+	// A worker needs its connection for about half of the time, and hashes the cluster's rows in the rest.
+	v := &verifier{options: options, workerCount: max(options.ConnectionCount, min(2*options.ConnectionCount, runtime.GOMAXPROCS(0)))}
 	startTime := time.Now()
 	var maximumProgress int64
 	for {
@@ -129,14 +132,14 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 			}})
 		}
 	}
-	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount}
+	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount}
 	scanError := scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
 		return comparisonByIndexID[piece.Table.Primary.ID].comparePiece(ctx, piece)
 	})
 	if scanError != nil && !source.IsTransient(scanError) {
 		return scanError
 	}
-	if err := checkIndexes(ctx, v.comparisons, v.options.ConnectionCount); err != nil {
+	if err := checkIndexes(ctx, v.comparisons, v.workerCount); err != nil {
 		return err
 	}
 	return scanError
@@ -150,6 +153,7 @@ func (v *verifier) finishReport(duration time.Duration) *Report {
 		report.Tables = append(report.Tables, comparison.result)
 		report.IsEqual = report.IsEqual && comparison.result.DifferenceCount == 0
 		report.ComparedRows += comparison.result.SourceRows
+		report.TransferredRows += comparison.transferredRowCount
 		report.ComparedBytes += comparison.byteCount
 	}
 	return report

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,7 @@ func (c *tableComparison) comparePiece(ctx context.Context, piece *scan.Piece) e
 	c.result.SourceRows += comparison.result.SourceRows
 	c.result.ClusterRows += comparison.result.ClusterRows
 	c.byteCount += comparison.byteCount
+	c.transferredRowCount += comparison.transferredRowCount
 	c.addIndexSums(comparison.indexSums)
 	c.compared, c.pieceRanges = c.compared.Add(c.table, piece.Range), append(c.pieceRanges, piece.Range)
 	return nil
@@ -61,7 +63,7 @@ func (c *tableComparison) sumIndexEntries(ctx context.Context, keys scan.Range) 
 		return err
 	}
 	defer local.close()
-	if err := local.consumeAll(ctx, func(rowcodec.Row) {}); err != nil {
+	if err := local.consumeUpTo(ctx, math.MaxInt64, func(rowcodec.Row) {}); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -1,7 +1,7 @@
 // Package verify compares the cluster with the source while both keep running.
 //
 // It reads a snapshot of the source and a view of the cluster at the same GTID set, and compares
-// every value of every row. It also checks the cluster's secondary indexes against its rows.
+// digests of key ranges, and the rows of those that differ. It also checks the cluster's secondary indexes against its rows.
 package verify
 
 import (
@@ -83,7 +83,9 @@ type Report struct {
 	SchemaDifferences []string `json:"schema_differences,omitempty"`
 	ComparedRows      int64    `json:"compared_rows"`
 	ComparedBytes     int64    `json:"compared_bytes"`
-	Seconds           float64  `json:"seconds"`
+	// TransferredRows is the part of ComparedRows that the source sent, because digests did not show it equal.
+	TransferredRows int64   `json:"transferred_rows"`
+	Seconds         float64 `json:"seconds"`
 }
 
 // ListDifferences returns one line for each difference that r names.

@@ -1,0 +1,214 @@
+package scan
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/rowcodec"
+)
+
+// A row's hash is the first 64 bits of the SHA-256 of its fields, joined by commas:
+//
+//	nullable column   1 for NULL, which ends the column; otherwise 0 and then the value
+//	string, geometry  the length in bytes, and the bytes
+//	FLOAT, DOUBLE     a point that holds the IEEE 754 bits, because MySQL shortens their text
+//	JSON              the text, the types that the text does not show, and a semicolon
+//	other types       a number or a time, which has no comma
+//
+// Different rows have different encodings. Equal rows need not: a mismatch only means that the rows are read.
+const (
+	// The explicit collation makes the result binary, so no argument is converted. A CAST copies each bytewise.
+	rowHashFormat = "CAST(CONV(LEFT(SHA2(CONCAT_WS(_binary',' COLLATE `binary`, %s), 256), 16), 16, 10) AS UNSIGNED)"
+	// pointHeader is SRID 0 and the start of a little-endian WKB point.
+	pointHeader = "\x00\x00\x00\x00\x01\x01\x00\x00\x00"
+	// digestTimeout bounds a query that returns nothing until its end, and so would outlast its connection.
+	digestTimeout = 2 * time.Second
+)
+
+// Digest summarizes some of the cluster's rows of one table, for comparison with the source.
+type Digest struct {
+	table     *catalog.Table
+	isOrdered bool
+	rowCount  int64
+	byteCount int64
+	// combined is the XOR of the hashes in an ordered table, and their sum in others, which may have equal rows.
+	combined uint64
+	// isInvalid is set if a value could not be encoded.
+	isInvalid bool
+	encoded   []byte
+}
+
+// NewDigest returns an empty digest for the table of p, or nil if its rows must be read.
+func (p *Piece) NewDigest() *Digest {
+	isOrdered := IsOrdered(p.Table)
+	// The source reads a whole table for the hashes before the throttle could hold it back.
+	if !isOrdered && p.limiter != nil && p.limiter.Limit() != rate.Inf {
+		return nil
+	}
+	if p.snapshot.Connections[0].IsTransload() && slices.ContainsFunc(p.Table.Columns, func(column catalog.Column) bool {
+		return slices.Contains([]catalog.Kind{catalog.KindFloat, catalog.KindDouble, catalog.KindJSON}, column.Type.Kind)
+	}) {
+		return nil
+	}
+	return &Digest{table: p.Table, isOrdered: isOrdered}
+}
+
+// RowLimit returns the number of rows that the piece should cover, if its table is ordered.
+func (p *Piece) RowLimit() int { return p.rowLimit }
+
+// AddRow adds a row of the cluster.
+func (d *Digest) AddRow(row rowcodec.Row) {
+	encoded := d.encoded[:0]
+	for position, value := range row {
+		column := &d.table.Columns[position]
+		if value == nil {
+			encoded, d.isInvalid = append(encoded, "1,"...), d.isInvalid || !column.Nullable
+			continue
+		}
+		if column.Nullable {
+			encoded = append(encoded, "0,"...)
+		}
+		var err error
+		if encoded, err = appendFields(encoded, &column.Type, value); err != nil {
+			d.isInvalid = true
+			return
+		}
+		encoded = append(encoded, ',')
+	}
+	hash := sha256.Sum256(encoded[:len(encoded)-1])
+	d.addHash(binary.BigEndian.Uint64(hash[:]))
+	d.encoded, d.byteCount = encoded, d.byteCount+int64(len(encoded))
+}
+
+func (d *Digest) addHash(hash uint64) {
+	if d.rowCount++; d.isOrdered {
+		d.combined ^= hash
+	} else {
+		d.combined += hash
+	}
+}
+
+func hasRawBytes(kind catalog.Kind) bool {
+	return kind.IsString() || kind == catalog.KindGeometry || kind == catalog.KindVector
+}
+
+func isSelectedAsNumber(kind catalog.Kind) bool {
+	return kind.HasLabels() || kind == catalog.KindBit || kind == catalog.KindYear
+}
+
+func appendFields(dst []byte, t *catalog.Type, value rowcodec.Value) ([]byte, error) {
+	if err := rowcodec.Validate(t, value); err != nil {
+		return nil, err
+	}
+	switch kind := t.Kind; {
+	case hasRawBytes(kind):
+		return append(append(strconv.AppendInt(dst, int64(len(value)), 10), ','), value...), nil
+	case isSelectedAsNumber(kind):
+		return strconv.AppendUint(dst, rowcodec.DecodeUint(t, value), 10), nil
+	case kind == catalog.KindFloat || kind == catalog.KindDouble:
+		dst = binary.LittleEndian.AppendUint64(append(dst, pointHeader...), math.Float64bits(rowcodec.DecodeFloat(value)))
+		return binary.LittleEndian.AppendUint64(dst, 0), nil
+	case kind == catalog.KindJSON:
+		dst, err := appendJSONWithTypes(dst, value)
+		return append(dst, ",;"...), err
+	default:
+		return rowcodec.AppendText(dst, t, value)
+	}
+}
+
+// formatRowHash returns the SQL that corresponds to Digest.AddRow. CONCAT_WS omits NULL arguments.
+func formatRowHash(table *catalog.Table) string {
+	var fields []string
+	for position := range table.Columns {
+		column := &table.Columns[position]
+		name := formatColumn(column)
+		if column.Nullable {
+			fields = append(fields, "ISNULL("+name+")")
+		}
+		switch kind := column.Type.Kind; {
+		case hasRawBytes(kind):
+			fields = append(fields, "LENGTH("+name+")", name)
+		case isSelectedAsNumber(kind):
+			fields = append(fields, "CAST("+name+" AS UNSIGNED)")
+		case kind == catalog.KindFloat || kind == catalog.KindDouble:
+			fields = append(fields, "POINT("+name+", 0)")
+		case kind == catalog.KindJSON:
+			fields = append(fields, name, "CONCAT("+formatJSONTypes(name)+", ',;')")
+		default:
+			fields = append(fields, name)
+		}
+	}
+	return fmt.Sprintf(rowHashFormat, strings.Join(fields, ", "))
+}
+
+// MatchDigest reports whether the source's rows from the start of the piece up to upper are those of
+// expected. A nil upper is the end of the piece. If so, the call takes the place of Read.
+func (p *Piece) MatchDigest(ctx context.Context, expected *Digest, upper Bound) (bool, error) {
+	if expected.isInvalid {
+		return false, nil
+	}
+	keys := p.Range
+	if upper != nil {
+		keys.Upper = upper
+	}
+	var actual *Digest
+	err := p.conn.use(ctx, p.Table, func(conn *source.Conn) (err error) {
+		startTime := time.Now()
+		actual, err = p.readDigest(ctx, conn, keys)
+		p.readDuration = time.Since(startTime)
+		if source.IsQueryTimeout(err) {
+			actual.isInvalid = true
+		} else if err != nil {
+			return err
+		}
+		return p.snapshot.FinishRead(ctx, conn, p.Table)
+	})
+	if err != nil || actual.isInvalid || actual.rowCount != expected.rowCount || actual.combined != expected.combined {
+		return false, err
+	}
+	if upper != nil {
+		p.remainder = &Range{Lower: upper, Upper: p.Range.Upper}
+	}
+	p.Range, p.rowCount, p.byteCount = keys, expected.rowCount, expected.byteCount
+	return true, nil
+}
+
+// readDigest lets the source combine the hashes of a key range. Those of a whole table are streamed,
+// so that the read can yield to DDL.
+func (p *Piece) readDigest(ctx context.Context, conn *source.Conn, keys Range) (*Digest, error) {
+	digest := &Digest{isOrdered: IsOrdered(p.Table)}
+	clauses, err := formatRange(p.Table, keys)
+	if err != nil {
+		return nil, err
+	}
+	// A row that exceeds max_allowed_packet has no hash.
+	parseNumber := func(cell []byte) uint64 {
+		number, err := strconv.ParseUint(string(cell), 10, 64)
+		digest.isInvalid = digest.isInvalid || err != nil
+		return number
+	}
+	if digest.isOrdered {
+		query := fmt.Sprintf("SELECT /*+ MAX_EXECUTION_TIME(%d) */ COUNT(*), BIT_XOR(%s)%s", digestTimeout.Milliseconds(), formatRowHash(p.Table), clauses)
+		return digest, conn.VisitRows(ctx, query, func(cells [][]byte) error {
+			digest.rowCount, digest.combined = int64(parseNumber(cells[0])), parseNumber(cells[1])
+			return nil
+		})
+	}
+	ctx, stopYielding := p.snapshot.YieldToDDL(ctx, p.Table)
+	defer stopYielding()
+	return digest, conn.VisitRows(ctx, "SELECT "+formatRowHash(p.Table)+clauses, func(cells [][]byte) error {
+		digest.addHash(parseNumber(cells[0]))
+		return nil
+	})
+}
