@@ -66,18 +66,29 @@ type dependency struct{ from, to sql.ColSet }
 type dependencies struct {
 	columns sql.ColSet
 	list    []dependency
+	// filtered holds the columns in the conditions above the current node that remove rows. They count as never NULL.
+	filtered sql.ColSet
 }
 
 func (d *dependencies) addNode(ctx *sql.Context, node sql.Node) {
 	switch node := node.(type) {
 	case *plan.Filter:
+		d.filtered = d.filtered.Union(ListColumns(ctx, node.Expression))
 		d.addNode(ctx, node.Child)
 		d.addEqualities(ctx, node.Expression, d.columns)
 	case *plan.JoinNode:
+		if node.Filter != nil && !node.Op.IsLeftOuter() {
+			d.filtered = d.filtered.Union(ListColumns(ctx, node.Filter))
+		}
+		filtered := d.filtered
 		d.addNode(ctx, node.Left())
 		left := d.columns.Copy()
+		if node.Filter != nil {
+			d.filtered = d.filtered.Union(ListColumns(ctx, node.Filter))
+		}
 		d.addNode(ctx, node.Right())
-		if determinable := d.columns; node.Op.IsLeftOuter() {
+		// MySQL turns an outer join into an inner one if a condition rejects its NULL rows. Any condition on them counts here.
+		if determinable := d.columns; node.Op.IsLeftOuter() && !determinable.Difference(left).Intersects(filtered) {
 			d.addEqualities(ctx, node.Filter, determinable.Difference(left))
 		} else {
 			d.addEqualities(ctx, node.Filter, determinable)
@@ -114,7 +125,7 @@ func (d *dependencies) addKeys(ctx *sql.Context, node plan.TableIdNode) {
 		isKey := index.IsUnique()
 		for _, name := range index.Expressions() {
 			position := schema.IndexOfColName(strings.TrimPrefix(name, index.Table()+"."))
-			if isKey = isKey && position >= 0 && !schema[position].Nullable; isKey {
+			if isKey = isKey && position >= 0 && (!schema[position].Nullable || d.filtered.Contains(firstID+sql.ColumnId(position))); isKey {
 				key.Add(firstID + sql.ColumnId(position))
 			}
 		}

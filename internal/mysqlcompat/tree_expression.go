@@ -1,6 +1,7 @@
 package mysqlcompat
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -62,10 +63,14 @@ func injectName(name string) sqlparser.Expr {
 }
 
 // literalInjection keeps the literal, for the places in which the parent needs it back.
-type literalInjection struct{ literal *sqlparser.SQLVal }
+type literalInjection struct {
+	literal *sqlparser.SQLVal
+	// collation is zero for that of the connection.
+	collation catalog.Collation
+}
 
 func (i literalInjection) WithResolvedChildren(ctx context.Context, _ []any) (any, error) {
-	return parseLiteral(i.literal, GetState(ctx.(*sql.Context)).Collation)
+	return parseLiteral(i.literal, cmp.Or(i.collation, GetState(ctx.(*sql.Context)).Collation))
 }
 
 func (i literalInjection) String() string {
@@ -76,7 +81,12 @@ func injectLiteral(literal *sqlparser.SQLVal) sqlparser.Expr {
 	if literal == nil {
 		return injectValue(nullConstant)
 	}
-	return sqlparser.InjectedExpr{Expression: literalInjection{literal}}
+	return sqlparser.InjectedExpr{Expression: literalInjection{literal: literal}}
+}
+
+// InjectString returns a string literal of a definition that was created under the given collation_connection.
+func InjectString(literal *sqlparser.SQLVal, collation catalog.Collation) sqlparser.Expr {
+	return sqlparser.InjectedExpr{Expression: literalInjection{literal, collation}}
 }
 
 // getLiteral returns the literal that e stands for, or nil.
@@ -218,9 +228,6 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 	if operator := strings.ToLower(e.Operator); strings.HasSuffix(operator, sqlparser.RegexpStr) {
 		return negateIf(operator == sqlparser.NotRegexpStr, injectCall("regexp_like", e.Left, e.Right))
 	}
-	if subquery := findOnlySubquery(e.Right); subquery != nil && (e.Operator == sqlparser.InStr || e.Operator == sqlparser.NotInStr) {
-		e.Right = subquery
-	}
 	// The analyzer would evaluate the escape character before it has a value.
 	if escape, _ := e.Escape.(*sqlparser.SQLVal); escape != nil && escape.Type == sqlparser.ValArg {
 		return negateIf(strings.EqualFold(e.Operator, sqlparser.NotLikeStr), injectCall("like", e.Left, e.Right, e.Escape))
@@ -249,22 +256,6 @@ func (p *TreePreparer) replaceComparison(e *sqlparser.ComparisonExpr) sqlparser.
 		func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 			return newQuantified(ctx, operator, operands[0], operands[1])
 		}}})
-}
-
-// findOnlySubquery returns the subquery that e encloses in parentheses, or nil. The parser takes IN ((SELECT ...))
-// for a list of one scalar value, and MySQL for the subquery's rows.
-func findOnlySubquery(e sqlparser.Expr) *sqlparser.Subquery {
-	switch e := e.(type) {
-	case *sqlparser.Subquery:
-		return e
-	case *sqlparser.ParenExpr:
-		return findOnlySubquery(e.Expr)
-	case sqlparser.ValTuple:
-		if len(e) == 1 {
-			return findOnlySubquery(e[0])
-		}
-	}
-	return nil
 }
 
 func replaceCase(e *sqlparser.CaseExpr) sqlparser.Expr {

@@ -95,6 +95,9 @@ func (s *Session) runWrite(ctx *sql.Context, planned *queryPlan) (Result, error)
 	}
 	previousID := s.lastQuery.LastInsertId.Load()
 	outcome, err := planned.write.Execute(ctx, &writer)
+	if planned.write.IgnoresErrors() && sql.ErrExpectedSingleRow.Is(err) {
+		err = sqlerror.NewUnsupported("IGNORE of a subquery that returns more than one row")
+	}
 	if err != nil {
 		return Result{}, err
 	}

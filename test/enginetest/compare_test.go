@@ -74,7 +74,7 @@ func compareAnswers(statement string, expected, actual answer) verdict {
 	case actual.errorNumber != 0, changePattern.MatchString(statement) && expected.affectedRows != actual.affectedRows,
 		!slices.Equal(slices.Sorted(slices.Values(expected.rows)), slices.Sorted(slices.Values(actual.rows))):
 		return verdictDifferent
-	case orderedPattern.MatchString(statement) && !slices.Equal(expected.rows, actual.rows):
+	case orderedPattern.MatchString(statement) && !changePattern.MatchString(statement) && !slices.Equal(expected.rows, actual.rows):
 		return verdictTies
 	}
 	return verdictEqual

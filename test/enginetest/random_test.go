@@ -20,6 +20,9 @@ var (
 	queryCount = flag.Int("queries", 10_000, "number of generated queries")
 )
 
+// invalidStatements counts, across verdicts, the statements that MySQL rejects.
+const invalidStatements verdict = "of all, invalid in MySQL"
+
 var commonTables = []string{
 	"WITH common AS (SELECT * FROM keyed)",
 	"WITH common (a, b, c) AS (SELECT c, a, b + 1 FROM composite WHERE b > 0)",
@@ -176,43 +179,67 @@ func (g *generator) listSetup() []string {
 	return statements
 }
 
-func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
-	g := generator{Rand: rand.New(rand.NewPCG(*randomSeed, 0))}
-	connection, client := resetMySQL(t, startMySQL(t)), sqlenginetest.Start(t).Connect(t)
-	for _, statement := range g.listSetup() {
-		require.Equal(t, verdictEqual, compareAnswers(statement, executeOnMySQL(t, connection, statement), executeOnTransload(t, client, statement)), statement)
+func (g *generator) writeStatement() string {
+	g.aliasCount = 0
+	query := g.pick(commonTables...) + " " + g.writeQuery(nil, 1+g.IntN(2), 3) + g.pick("", "", " ORDER BY 1, 2, 3", " ORDER BY 1 DESC, 2 DESC, 3 DESC LIMIT 1, 3")
+	if g.IntN(6) == 0 {
+		return strings.ReplaceAll(g.writeChange(), "common", "keyed")
 	}
-	executeOnMySQL(t, connection, "SET autocommit = 0")
-	client.MustExecute("SET autocommit = 0")
-	askMySQLAndRollBack := func(statement string) answer {
-		defer executeOnMySQL(t, connection, "ROLLBACK")
-		return executeOnMySQL(t, connection, statement)
+	return query
+}
+
+// executeAndRollBack adds the rows of the table target to the answer for a write.
+func executeAndRollBack(statement string, execute func(string) answer) answer {
+	result := execute(statement)
+	if changePattern.MatchString(statement) {
+		if result.errorNumber == 0 {
+			result.rows = execute("SELECT * FROM target").rows
+		}
+		execute("ROLLBACK")
+	}
+	return result
+}
+
+// compareGenerated returns the number of statements for each verdict. It fails the test unless a verdict is among tolerated.
+func compareGenerated(t *testing.T, setup []string, generate func() string, tolerated ...verdict) map[verdict]int {
+	connection, client := resetMySQL(t, startMySQL(t)), sqlenginetest.Start(t).Connect(t)
+	onMySQL := func(statement string) answer { return executeOnMySQL(t, connection, statement) }
+	onTransload := func(statement string) answer { return executeOnTransload(t, client, statement) }
+	for _, statement := range append(setup, "SET autocommit = 0") {
+		require.Equal(t, verdictEqual, compareAnswers(statement, onMySQL(statement), onTransload(statement)), statement)
 	}
 	counts := map[verdict]int{}
 	for range *queryCount {
-		g.aliasCount = 0
-		query := g.pick(commonTables...) + " " + g.writeQuery(nil, 1+g.IntN(2), 3) + g.pick("", "", " ORDER BY 1, 2, 3", " ORDER BY 1 DESC, 2 DESC, 3 DESC LIMIT 1, 3")
-		if g.IntN(6) == 0 {
-			query = strings.ReplaceAll(g.writeChange(), "common", "keyed")
-		}
-		expected, actual := askMySQLAndRollBack(query), executeOnTransload(t, client, query)
-		client.MustExecute("ROLLBACK")
+		query := generate()
+		expected, actual := executeAndRollBack(query, onMySQL), executeAndRollBack(query, onTransload)
 		result := compareAnswers(query, expected, actual)
 		// MySQL 8.4 has wrong results of its own, which depend on the optimizer's settings.
 		for _, switches := range []string{"semijoin=off,materialization=off", "semijoin=off,derived_merge=off,subquery_materialization_cost_based=off", "block_nested_loop=off"} {
-			if result == verdictEqual || result == verdictRefused {
+			if result == verdictEqual || slices.Contains(tolerated, result) {
 				break
 			}
-			executeOnMySQL(t, connection, "SET optimizer_switch = '"+switches+"'")
-			result = compareAnswers(query, askMySQLAndRollBack(query), actual)
-			executeOnMySQL(t, connection, "SET optimizer_switch = DEFAULT")
+			onMySQL("SET optimizer_switch = '" + switches + "'")
+			if compareAnswers(query, executeAndRollBack(query, onMySQL), actual) == verdictEqual {
+				result = verdictEqual
+			}
+			onMySQL("SET optimizer_switch = DEFAULT")
 		}
-		if counts[result]++; result == verdictRefused || result == verdictInvalid {
+		if counts[result]++; slices.Contains(tolerated, result) {
 			t.Logf("%s | %s | %s | %s", result, query, expected, actual)
 		} else if result != verdictEqual {
-			t.Errorf("%s | %s | %s | %s\n%s", result, query, expected, actual, executeOnTransload(t, client, "EXPLAIN "+query).rows)
+			t.Errorf("%s | %s | %s | %s", result, query, expected, actual)
+		}
+		if expected.errorNumber != 0 {
+			counts[invalidStatements]++
 		}
 	}
 	t.Log(counts)
+	return counts
+}
+
+func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
+	t.Parallel()
+	g := generator{Rand: rand.New(rand.NewPCG(*randomSeed, 0))}
+	counts := compareGenerated(t, g.listSetup(), g.writeStatement, verdictRefused)
 	require.Greater(t, counts[verdictEqual], *queryCount*95/100)
 }

@@ -13,7 +13,7 @@ import (
 
 // resolveChangedTables returns the scope of the statement's expressions, and the table if the statement has only one.
 func (s scope) resolveChangedTables(nodes sqlparser.TableExprs, kind writeKind) (scope, writableTable) {
-	s.block, s.clause = &block{}, clauseSelect
+	s.block, s.clause, s.changesRows = &block{}, clauseSelect, true
 	if node, ok := nodes[0].(*sqlparser.AliasedTableExpr); ok && len(nodes) == 1 {
 		only := s.resolveWritableTable(node, kind)
 		s.visible = newNamespace(only.table)

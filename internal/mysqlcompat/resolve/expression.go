@@ -21,18 +21,20 @@ var randomFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes"}
 // resolveExpression returns e or its replacement.
 func (s *scope) resolveExpression(e sqlparser.Expr) sqlparser.Expr {
 	switch e := e.(type) {
-	case nil, *sqlparser.SQLVal, *sqlparser.NullVal:
+	case nil, *sqlparser.NullVal:
+	case *sqlparser.SQLVal:
+		if len(s.views) > 0 && e.Type == sqlparser.StrVal {
+			return mysqlcompat.InjectString(e, s.views[len(s.views)-1].Collation)
+		}
 	case *sqlparser.ColName:
 		resolved, _ := s.resolveName(e)
 		return resolved
 	case *sqlparser.Subquery:
 		s.resolveSubquery(e, queryUse{})
 	case *sqlparser.ExistsExpr:
-		s.resolveSubquery(e.Subquery, queryUse{isExistenceTest: true})
+		s.resolveSubquery(e.Subquery, queryUse{isPredicate: true, isExistenceTest: true})
 	case *sqlparser.ComparisonExpr:
-		unwrapSubqueryList(e)
-		refuseLimitInComparison(e)
-		e.Left, e.Right, e.Escape = s.resolveExpression(e.Left), s.resolveExpression(e.Right), s.resolveExpression(e.Escape)
+		s.resolveComparison(e)
 	case *sqlparser.SubstrExpr:
 		if mysqlcompat.ReplaceOperands(e, s.resolveExpression); e.Name != nil {
 			return newCall("substring", s.resolveExpression(e.Name), e.From, e.To)
@@ -108,40 +110,6 @@ func (s *scope) resolveSubquery(subquery *sqlparser.Subquery, use queryUse) {
 	s.subqueryDepth--
 }
 
-// unwrapSubqueryList makes IN ((subquery)) a comparison with all rows of the subquery.
-func unwrapSubqueryList(e *sqlparser.ComparisonExpr) {
-	if list, ok := e.Right.(sqlparser.ValTuple); ok && len(list) == 1 && (e.Operator == sqlparser.InStr || e.Operator == sqlparser.NotInStr) {
-		if subquery, ok := removeParentheses(list[0]).(*sqlparser.Subquery); ok {
-			e.Right = subquery
-		}
-	}
-}
-
-// refuseLimitInComparison refuses what MySQL refuses.
-func refuseLimitInComparison(e *sqlparser.ComparisonExpr) {
-	right, isQuantified := e.Right, e.Operator == sqlparser.InStr || e.Operator == sqlparser.NotInStr
-	if call, ok := right.(*sqlparser.FuncExpr); ok && (call.Name.String() == syntax.AnyMarker || call.Name.String() == syntax.AllMarker) {
-		if argument, ok := call.Exprs[0].(*sqlparser.AliasedExpr); ok {
-			right, isQuantified = argument.Expr, true
-		}
-	}
-	if subquery, ok := right.(*sqlparser.Subquery); ok && isQuantified {
-		refuseIf(hasLimit(subquery.Select), "LIMIT & IN/ALL/ANY/SOME subquery")
-	}
-}
-
-func hasLimit(query sqlparser.SelectStatement) bool {
-	switch query := query.(type) {
-	case *sqlparser.Select:
-		return query.Limit != nil
-	case *sqlparser.SetOp:
-		return query.Limit != nil || hasLimit(query.Left) || hasLimit(query.Right)
-	case *sqlparser.ParenSelect:
-		return hasLimit(query.Select)
-	}
-	return false
-}
-
 func (s *scope) resolveCall(call *sqlparser.FuncExpr) {
 	name := call.Name.Lowered()
 	for _, argument := range call.Exprs {
@@ -187,14 +155,22 @@ func (s *scope) resolveAggregate(call sqlparser.Expr, arguments sqlparser.Select
 	mysqlcompat.ReplaceOperands(call, inner.resolveExpression)
 	readsOwnColumn := len(s.block.reads) > readCount
 	refuseIf(!readsOwnColumn && s.block.outerReadCount > outerReadCount, outerAggregate)
-	s.countAggregate()
+	s.countAggregate(readsOwnColumn)
 	if !readsOwnColumn && len(arguments) > 0 {
 		s.distinguishConstantAggregate(arguments)
 	}
 }
 
-func (s *scope) countAggregate() {
-	if s.isInAggregate || !s.block.isQuery || s.clause == clauseOn || s.clause == clauseWhere || s.clause == clauseFrom {
+func (s *scope) acceptsAggregate() bool {
+	return !s.isInAggregate && s.block.isQuery && s.clause != clauseOn && s.clause != clauseWhere && s.clause != clauseFrom
+}
+
+func (s *scope) countAggregate(readsOwnColumn bool) {
+	if !s.acceptsAggregate() {
+		// MySQL computes such an aggregate in an enclosing block.
+		for level := s.outer; level != nil && !readsOwnColumn; level = level.outer {
+			refuseIf(level.acceptsAggregate(), outerAggregate)
+		}
 		fail(1111, "Invalid use of group function")
 	}
 	s.block.aggregateCount++
@@ -205,7 +181,7 @@ func (s *scope) countAggregate() {
 func (s *scope) distinguishConstantAggregate(arguments sqlparser.SelectExprs) {
 	depth := 0
 	for level := s.outer; level != nil; level = level.outer {
-		if level.block.isQuery && level.clause != clauseWhere && level.clause != clauseOn && level.clause != clauseFrom {
+		if level.acceptsAggregate() || level.isInAggregate {
 			depth++
 		}
 	}

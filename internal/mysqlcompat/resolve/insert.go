@@ -23,6 +23,8 @@ type Insert struct {
 	RowCount int
 	// HasColumnList is true if the statement names its columns, and ReadsColumns if a value reads a column of its row.
 	HasColumnList, ReadsColumns bool
+	// HidesGeneratedID is true for a view without the AUTO_INCREMENT column, through which LAST_INSERT_ID() does not change.
+	HidesGeneratedID bool
 	// Upsert is nil without ON DUPLICATE KEY UPDATE.
 	Upsert *Upsert
 }
@@ -36,8 +38,8 @@ func (i injection) WithResolvedChildren(context.Context, []any) (any, error) { r
 type insertion struct {
 	*Insert
 	destination writableTable
-	// listed holds the destination's column for each element of Columns, and stored that of the stored table.
-	listed, stored []*column
+	// stored holds the column of the stored table for each element of Columns.
+	stored []*column
 }
 
 func failValueCount(rowNumber int) {
@@ -53,6 +55,12 @@ func (s scope) resolveInsert(tree *sqlparser.Insert) (*Insert, sqlparser.Stateme
 	for _, reference := range run.destination.chain {
 		reference.IsDestination = true
 	}
+	run.HidesGeneratedID = !slices.ContainsFunc(run.destination.columns, func(shown *column) bool {
+		for shown.base != nil {
+			shown = shown.base
+		}
+		return shown.definition != nil && shown.definition.AutoIncrement
+	})
 	values, hasValues := tree.Rows.(*sqlparser.AliasedValues)
 	if !hasValues || len(tree.Columns) > 0 || len(values.Values[0]) > 0 {
 		run.resolveColumnList(tree.Columns)
@@ -90,24 +98,25 @@ func (s scope) resolveInsert(tree *sqlparser.Insert) (*Insert, sqlparser.Stateme
 }
 
 func (i *insertion) resolveColumnList(names sqlparser.Columns) {
+	var listed []*column
 	shown := map[*column]bool{}
 	for _, candidate := range i.destination.columns {
 		if i.destination.reference.View != nil && (candidate.base == nil || shown[candidate.base]) {
 			failNotWritable(writeInsert, i.destination.name)
 		}
 		if shown[candidate.base] = true; len(names) == 0 && !candidate.isInvisible() {
-			i.listed = append(i.listed, candidate)
+			listed = append(listed, candidate)
 		}
 	}
 	for _, name := range names {
 		found := newNamespace(i.destination.table).requireColumn(&sqlparser.ColName{Name: name}, clauseSelect)
-		if slices.Contains(i.listed, found) {
+		if slices.Contains(listed, found) {
 			fail(1110, "Column '%s' specified twice", found.name)
 		}
-		i.listed = append(i.listed, found)
+		listed = append(listed, found)
 	}
-	for _, listed := range i.listed {
-		stored := listed.findStoredColumn(func(reference *Reference, name string) { reference.Inserted = append(reference.Inserted, name) })
+	for _, current := range listed {
+		stored := current.findStoredColumn(func(reference *Reference, name string) { reference.Inserted = append(reference.Inserted, name) })
 		i.stored, i.Columns = append(i.stored, stored), append(i.Columns, slices.Index(stored.table.columns, stored))
 	}
 }

@@ -33,17 +33,78 @@ func (s *scope) findKeyItem(key sqlparser.Expr) *item {
 		return s.block.items[index]
 	}
 	name, isName := removeParentheses(key).(*sqlparser.ColName)
-	if !isName || s.resolveVariable(name) != nil {
+	if !isName {
+		return s.findAmbiguousKeyItem(key)
+	}
+	if s.resolveVariable(name) != nil {
 		return nil
 	}
 	selected := s.block.findItem(name, s.clause)
-	// GROUP BY prefers a column to an alias.
-	if selected != nil && s.clause == clauseGroup {
-		if matches := s.visible.listMatches(name); len(matches) == 1 && matches[0] != selected.column {
-			return nil
-		}
+	if selected != nil && s.clause == clauseGroup && s.groupsByColumn(name, selected) {
+		return nil
 	}
 	return selected
+}
+
+// groupsByColumn reports whether a name in GROUP BY stands for a column, although it is also the alias of selected.
+func (s *scope) groupsByColumn(name *sqlparser.ColName, selected *item) bool {
+	var matches []*column
+	for _, candidate := range s.visible.tables {
+		matches = append(matches, newNamespace(candidate).listMatches(name)...)
+	}
+	if len(matches) != 1 || matches[0] == selected.column {
+		return false
+	}
+	if selected.column == nil || selected.column.merge != mergedColumn {
+		return true
+	}
+	// MySQL prefers the alias of a column of a merged table, depending on the other aliases of that column and on the kind of statement.
+	isRepeated := slices.ContainsFunc(s.block.items, func(other *item) bool { return other != selected && other.column == selected.column })
+	refuseIf(isRepeated || selected.readsOuterColumn || s.changesRows, "GROUP BY a name that is both a column and this alias")
+	return false
+}
+
+// findAmbiguousKeyItem returns the item that is the key apart from qualifiers, if the key has an ambiguous name. MySQL compares
+// them before it resolves the key.
+func (s *scope) findAmbiguousKeyItem(key sqlparser.Expr) *item {
+	isAmbiguous := false
+	var removeQualifiers func(e sqlparser.Expr) sqlparser.Expr
+	removeQualifiers = func(e sqlparser.Expr) sqlparser.Expr {
+		if name, ok := e.(*sqlparser.ColName); ok {
+			isAmbiguous = isAmbiguous || len(s.visible.listMatches(name)) > 1
+			return &sqlparser.ColName{Name: sqlparser.NewColIdent(name.Name.Lowered())}
+		}
+		if call, ok := e.(*sqlparser.FuncExpr); ok {
+			call.Name = sqlparser.NewColIdent(call.Name.Lowered())
+		}
+		mysqlcompat.ReplaceOperands(e, removeQualifiers)
+		return e
+	}
+	getText := func(e sqlparser.Expr) string {
+		return sqlparser.String(removeQualifiers(copyTree(s.resolver, removeParentheses(e))))
+	}
+	if len(s.visible.tables) < 2 {
+		return nil
+	}
+	text := getText(key)
+	if !isAmbiguous {
+		return nil
+	}
+	var matches []*item
+	for _, candidate := range s.block.items {
+		if getText(candidate.node.Expr) == text {
+			matches = append(matches, candidate)
+		}
+	}
+	if len(matches) != 1 {
+		return nil
+	}
+	return matches[0]
+}
+
+func isRollupMarker(key sqlparser.Expr) bool {
+	call, ok := key.(*sqlparser.FuncExpr)
+	return ok && call.Name.String() == syntax.RollupMarker
 }
 
 // normalizeRollup turns ROLLUP (keys) into the form of keys WITH ROLLUP.
@@ -66,7 +127,7 @@ func normalizeRollup(keys sqlparser.GroupBy) sqlparser.GroupBy {
 func (s scope) resolveGroupBy(keys sqlparser.GroupBy) {
 	s.clause = clauseGroup
 	for i, key := range keys {
-		if call, ok := key.(*sqlparser.FuncExpr); ok && call.Name.String() == syntax.RollupMarker {
+		if isRollupMarker(key) {
 			continue
 		}
 		var grouped *column
@@ -106,7 +167,7 @@ func (s scope) resolveOrderBy(keys sqlparser.OrderBy, isDistinct bool) {
 			if !isGrouped && s.block.aggregateCount > 0 {
 				fail(3029, "Expression #%d of ORDER BY contains aggregate function and applies to the result of a non-aggregated query", i+1)
 			}
-			if isDistinct && s.OnlyFullGroupBy && (s.block.hasGroupBy || !isGrouped) {
+			if isDistinct && s.OnlyFullGroupBy && !isGrouped {
 				s.checkDistinctKey(i+1, key.Expr)
 			}
 		case selected.column != nil:

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -18,6 +19,8 @@ type block struct {
 	// groupedColumns are the keys of GROUP BY that are columns.
 	groupedColumns []*column
 	hasGroupBy     bool
+	// hasDependentItem is true if a subquery of the select list reads a column of the block.
+	hasDependentItem bool
 	// reads lists each use of one of the block's columns so far, also in subqueries.
 	reads []*column
 	// outerReadCount counts the uses of the columns of enclosing blocks.
@@ -35,9 +38,14 @@ func (b *block) isGrouped() bool { return b.hasGroupBy || b.aggregateCount > 0 }
 
 // queryUse tells what the result of a query is for.
 type queryUse struct {
-	// needsNames is true if the binder refers to the result columns by name.
-	needsNames      bool
-	isExistenceTest bool
+	// needsNames is true if the binder refers to the result columns by name, so that their internal names must be distinct.
+	needsNames bool
+	// isSorted is true for the first operand of a set operation with ORDER BY. The binder expects its column ids in ascending order.
+	isSorted bool
+	// isResult is true for the query whose rows go to the client, and isOperand for an operand of a set operation.
+	isResult, isOperand bool
+	// isPredicate is true for the subquery of EXISTS, IN, ANY and ALL, and isExistenceTest for the first of these.
+	isPredicate, isExistenceTest bool
 	// acceptColumns, if not nil, receives the result columns before the later operands of a set operation are resolved.
 	acceptColumns func([]Column)
 	// extendBlock, if not nil, may add items to a query that is one block.
@@ -71,21 +79,39 @@ func (s scope) resolveSelect(query *sqlparser.Select, use queryUse) []Column {
 	s.resolveGroupBy(query.GroupBy)
 	s.resolveCondition(query.Having, clauseHaving)
 	s.resolveNamedWindows()
-	s.resolveOrderBy(query.OrderBy, query.QueryOpts.Distinct)
+	s.resolveOrderBy(query.OrderBy, query.QueryOpts.Distinct && use.isResult)
+	if (use.isPredicate || use.isOperand) && query.Limit == nil {
+		query.OrderBy = nil
+	}
+	if use.isPredicate {
+		s.block.dropRedundantGrouping(query)
+	}
 	s.resolveLimit(query.Limit)
 	s.block.checkRecursion(query)
 	if use.extendBlock != nil {
 		use.extendBlock(s)
 	}
 	var columns []Column
-	query.SelectExprs, columns = s.finishSelectList(use.needsNames)
-	for i := range columns {
-		columns[i].isMergeable = hasMergeableForm(query) && s.block.aggregateCount+s.block.windowCount == 0
+	query.SelectExprs, columns = s.finishSelectList(use)
+	if hasMergeableForm(query) && s.block.aggregateCount+s.block.windowCount == 0 && !s.block.hasDependentItem {
+		for i, shown := range s.block.items {
+			if columns[i].merge = mergedColumn; shown.column == nil || shown.column.merge == mergedExpression {
+				columns[i].merge = mergedExpression
+			}
+		}
 	}
 	if use.acceptColumns != nil {
 		use.acceptColumns(columns)
 	}
 	return columns
+}
+
+// dropRedundantGrouping removes a GROUP BY that only removes duplicates from the subquery of a predicate. MySQL does so even if the
+// select list has other columns.
+func (b *block) dropRedundantGrouping(query *sqlparser.Select) {
+	if b.aggregateCount+b.windowCount == 0 && query.Having == nil && query.Limit == nil && !slices.ContainsFunc(query.GroupBy, isRollupMarker) {
+		query.GroupBy = nil
+	}
 }
 
 func hasMergeableForm(query *sqlparser.Select) bool {
@@ -127,14 +153,16 @@ func (s scope) resolveSetOperation(operation *sqlparser.SetOp, use queryUse) []C
 		last.Lock = operation.Lock
 	}
 	operation.Lock = nil
+	isPredicate := use.isPredicate && strings.HasPrefix(operation.Type, sqlparser.UnionStr)
+	first := queryUse{needsNames: true, isSorted: use.isSorted || operation.OrderBy != nil, isOperand: true, isPredicate: isPredicate, acceptColumns: use.acceptColumns}
 	later := s.withholdCommonTables(operation.Left)
-	columns := slices.Clone(s.resolveQuery(operation.Left, queryUse{needsNames: true, acceptColumns: use.acceptColumns}))
-	others := later.resolveQuery(operation.Right, queryUse{needsNames: true})
+	columns := slices.Clone(s.resolveQuery(operation.Left, first))
+	others := later.resolveQuery(operation.Right, queryUse{needsNames: true, isOperand: true, isPredicate: isPredicate})
 	if len(others) != len(columns) {
 		fail(1222, "The used SELECT statements have a different number of columns")
 	}
 	for i := range columns {
-		columns[i].Table, columns[i].isMergeable, columns[i].IsNullSupplied = "", false, columns[i].IsNullSupplied || others[i].IsNullSupplied
+		columns[i].Table, columns[i].merge, columns[i].IsNullSupplied = "", notMerged, columns[i].IsNullSupplied || others[i].IsNullSupplied
 	}
 	s.resolveResultOrder(operation.OrderBy, columns)
 	s.resolveLimit(operation.Limit)

@@ -73,8 +73,7 @@ type Column struct {
 	internalName string
 	// hasOwnName is true if Name is an alias or the name of a column, and false if it is the text of an expression.
 	hasOwnName bool
-	// isMergeable is true if MySQL can merge the query into an enclosing one.
-	isMergeable bool
+	merge      mergeKind
 }
 
 // Statement is a statement whose names are resolved.
@@ -99,6 +98,8 @@ type resolver struct {
 	viewCount, subqueryDepth                int
 	// randomCallCount counts the calls whose result differs at each evaluation. volatileCallCount includes stored functions.
 	randomCallCount, volatileCallCount int
+	// changesRows is true for UPDATE and DELETE.
+	changesRows bool
 	// assignmentCount counts the assignments to user variables.
 	assignmentCount int
 }
@@ -144,7 +145,7 @@ func Resolve(environment *Environment, tree sqlparser.Statement) (*Statement, er
 	err := catchFailure(func() {
 		switch tree := tree.(type) {
 		case sqlparser.SelectStatement:
-			statement.Columns = root.resolveQuery(tree, queryUse{})
+			statement.Columns = root.resolveQuery(tree, queryUse{isResult: true})
 		case *sqlparser.Insert:
 			statement.Insert, statement.Tree = root.resolveInsert(tree)
 		case *sqlparser.Update:

@@ -43,6 +43,15 @@ type table struct {
 	ignoresCase bool
 }
 
+// mergeKind tells what MySQL puts in the place of a reference to a column of a view or derived table. Some rules for names depend on it.
+type mergeKind uint8
+
+const (
+	notMerged mergeKind = iota
+	mergedColumn
+	mergedExpression
+)
+
 // column is a column of a table of a FROM clause.
 type column struct {
 	name, internalName string
@@ -54,8 +63,7 @@ type column struct {
 	// build, if not nil, returns the expression that takes the place of a reference to the column.
 	build          func() sqlparser.Expr
 	isNullSupplied bool
-	// isMerged is true if MySQL replaces a reference by the select item of a view or derived table.
-	isMerged bool
+	merge          mergeKind
 }
 
 func (t *table) addColumn(added column) {
@@ -170,6 +178,8 @@ type scope struct {
 	// outer is the position of the subquery in the enclosing block, or nil.
 	outer *scope
 
+	// hidesItems is true for a select list as a derived table in one of its subqueries sees it.
+	hidesItems                                    bool
 	isInAggregate, isInSubquery, isInDerivedTable bool
 }
 
@@ -192,13 +202,17 @@ func (s *scope) resolveName(name *sqlparser.ColName) (sqlparser.Expr, *column) {
 	}
 	prefersItems := s.clause == clauseHaving && !s.isInAggregate
 	for level := s; level != nil; level = level.outer {
-		seesItems := level.clause == clauseHaving || level.clause == clauseGroup || level.clause == clauseOrder || level != s && level.clause == clauseSelect
+		seesItems := level.clause == clauseHaving || level.clause == clauseGroup || level.clause == clauseOrder || level.clause == clauseWindow ||
+			level != s && level.clause == clauseSelect && !level.hidesItems
 		if seesItems && prefersItems {
-			if grouped := level.findGroupedColumn(name); grouped != nil {
-				return s.readColumn(level, grouped), grouped
+			grouped := level.findGroupedColumn(name)
+			if grouped == nil || grouped.merge == mergedExpression {
+				if selected := level.block.findItem(name, s.clause); selected != nil {
+					return s.readItem(level, selected), selected.column
+				}
 			}
-			if selected := level.block.findItem(name, s.clause); selected != nil {
-				return s.readItem(level, selected), selected.column
+			if grouped != nil {
+				return s.readColumn(level, grouped), grouped
 			}
 		}
 		if !prefersItems || level != s && (level.clause != clauseHaving || !level.block.isGrouped()) {
@@ -229,6 +243,7 @@ func (s *scope) countOuterRead(level *scope) {
 func (s *scope) readColumn(level *scope, found *column) sqlparser.Expr {
 	s.countOuterRead(level)
 	level.block.reads = append(level.block.reads, found)
+	level.block.hasDependentItem = level.block.hasDependentItem || level != s && level.clause == clauseSelect
 	return found.read()
 }
 

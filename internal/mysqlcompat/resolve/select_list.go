@@ -2,19 +2,11 @@ package resolve
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/transload/transload/internal/sqlengine/syntax"
 )
-
-// maxItemNameLength is the number of bytes of an expression's text that MySQL keeps as its name.
-const maxItemNameLength = 255
-
-var negationPattern = regexp.MustCompile(`(?i)^(not\b|!)`)
 
 // item is an element of a select list.
 type item struct {
@@ -27,34 +19,8 @@ type item struct {
 	// alias is the name by which HAVING or ORDER BY refers to the item, or empty.
 	alias string
 
-	isResolved, readsOuterColumn      bool
-	hasAggregate, hasWindow, isRandom bool
-}
-
-// getItemName returns the name of the result column for an expression.
-func getItemName(node *sqlparser.AliasedExpr) string {
-	if !node.As.IsEmpty() {
-		return strings.TrimLeft(node.As.String(), " ")
-	}
-	text := syntax.RemoveMarkers(node.InputExpression)
-	switch e := removeParentheses(node.Expr).(type) {
-	case *sqlparser.ColName:
-		return e.Name.String()
-	case *sqlparser.NullVal:
-		return "NULL"
-	case *sqlparser.SQLVal:
-		if e.Type == sqlparser.StrVal {
-			text = string(e.Val)
-			return strings.ToValidUTF8(strings.TrimLeft(text[:min(len(text), maxItemNameLength)], " "), "")
-		}
-	}
-	if _, isNot := node.Expr.(*sqlparser.NotExpr); isNot && text != "" && !negationPattern.MatchString(text) {
-		text = "NOT " + text // The parser drops it from the first select item.
-	}
-	if text == "" {
-		text = sqlparser.String(node.Expr)
-	}
-	return strings.ToValidUTF8(text[:min(len(text), maxItemNameLength)], "")
+	isResolved, readsOuterColumn                  bool
+	hasAggregate, hasWindow, isRandom, isVolatile bool
 }
 
 // expandWildcard returns the columns that * or table.* stands for.
@@ -97,13 +63,13 @@ func (s *scope) resolveSelectList(nodes sqlparser.SelectExprs) {
 		if current.isResolved {
 			continue
 		}
-		before, randomCallCount := *b, s.randomCallCount
+		before, randomCallCount, volatileCallCount := *b, s.randomCallCount, s.volatileCallCount
 		current.node.Expr, current.column = s.resolveOperand(current.node.Expr)
 		current.reads, current.readsOuterColumn = slices.Clip(b.reads[len(before.reads):]), b.outerReadCount > before.outerReadCount
 		current.hasAggregate, current.hasWindow = b.aggregateCount > before.aggregateCount, b.windowCount > before.windowCount
-		current.isResolved, current.isRandom = true, s.randomCallCount > randomCallCount
+		current.isResolved, current.isRandom, current.isVolatile = true, s.randomCallCount > randomCallCount, s.volatileCallCount > volatileCallCount
 		// MySQL names the column of a merged view or derived table as that does, whatever the letter case in the query.
-		if shown := current.column; shown != nil && current.node.As.IsEmpty() && shown.isMerged && strings.EqualFold(shown.name, current.name) {
+		if shown := current.column; shown != nil && current.node.As.IsEmpty() && shown.merge != notMerged && strings.EqualFold(shown.name, current.name) {
 			current.name = shown.name
 		}
 	}
@@ -139,6 +105,7 @@ func (b *block) findItem(name *sqlparser.ColName, position clause) *item {
 
 // readItem returns an expression, at s, with the value of an item of the block of level.
 func (s *scope) readItem(level *scope, selected *item) sqlparser.Expr {
+	refuseIf(!selected.isResolved && s.clause == clauseWindow, "the alias of a later select item in a window")
 	switch {
 	case !selected.isResolved:
 		fail(1247, "Reference '%s' not supported (forward reference in item list)", selected.name)
@@ -153,7 +120,7 @@ func (s *scope) readItem(level *scope, selected *item) sqlparser.Expr {
 	}
 	// The binder computes aliases before HAVING, but resolves none in the arguments of an aggregate.
 	isComputed := level.clause == clauseHaving && !level.isInAggregate
-	if selected.hasWindow || isComputed && (selected.isRandom || selected.hasAggregate && level != s) {
+	if selected.hasWindow || isComputed && (selected.isVolatile || selected.hasAggregate && level != s) {
 		return s.referToItem(selected)
 	}
 	refuseIf(selected.hasAggregate && level != s, outerAggregate)
@@ -168,8 +135,8 @@ func (r *resolver) referToItem(selected *item) sqlparser.Expr {
 	return &sqlparser.ColName{Name: sqlparser.NewColIdent(selected.alias)}
 }
 
-// finishSelectList returns the new select list and its columns. If needsNames is set, their internal names are distinct.
-func (s *scope) finishSelectList(needsNames bool) (nodes sqlparser.SelectExprs, columns []Column) {
+// finishSelectList returns the new select list and its columns.
+func (s *scope) finishSelectList(use queryUse) (nodes sqlparser.SelectExprs, columns []Column) {
 	nodes, columns = make(sqlparser.SelectExprs, len(s.block.items)), make([]Column, len(s.block.items))
 	usedNames := map[string]bool{}
 	for i, current := range s.block.items {
@@ -178,10 +145,10 @@ func (s *scope) finishSelectList(needsNames bool) (nodes sqlparser.SelectExprs, 
 		if isOwnColumn {
 			result.Table, result.IsNullSupplied = current.column.table.name, current.column.isNullSupplied
 		}
-		if needsNames && result.internalName == "" {
+		if use.needsNames && result.internalName == "" {
 			result.internalName = s.reserveName(usedNames, current.name)
 		}
-		if !isOwnColumn || result.internalName != current.column.internalName {
+		if !isOwnColumn || use.isSorted || result.internalName != current.column.internalName {
 			node.As = sqlparser.NewColIdent(result.internalName)
 		}
 		if !isOwnColumn && node.As.IsEmpty() {

@@ -66,7 +66,8 @@ func (s scope) resolveTable(node *sqlparser.AliasedTableExpr) *table {
 		if node.Lateral {
 			inner = s.enterSubquery()
 		} else if s.outer != nil && s.outer.clause == clauseSelect {
-			inner.outer = new(s.outer.enterClause(clauseFrom)) // The aliases of the enclosing select list are not visible.
+			inner.outer = new(*s.outer)
+			inner.outer.hidesItems = true
 		}
 		inner.block, inner.visible, inner.isInDerivedTable = nil, namespace{}, true
 		columns := renameColumns(inner.resolveQuery(source.Select, queryUse{needsNames: true}), listNames(source.Columns))
@@ -104,7 +105,11 @@ func (s *scope) resolveStoredTable(node *sqlparser.AliasedTableExpr, reference *
 		node.As = sqlparser.TableIdent{}
 	}
 	for _, name := range reference.SystemColumns {
-		resolved.addColumn(column{name: name, internalName: name, isMerged: isSystemView})
+		added := column{name: name, internalName: name}
+		if isSystemView {
+			added.merge = mergedExpression
+		}
+		resolved.addColumn(added)
 	}
 	for i := 0; reference.Table != nil && i < len(reference.Table.Columns); i++ {
 		definition := &reference.Table.Columns[i]
@@ -162,7 +167,7 @@ func (s *scope) newDerivedTable(node *sqlparser.AliasedTableExpr, name string, c
 	}
 	derived := s.newTable(&node.As, name)
 	for _, shown := range columns {
-		derived.addColumn(column{name: shown.Name, internalName: shown.internalName, isNullSupplied: shown.IsNullSupplied, isMerged: shown.isMergeable})
+		derived.addColumn(column{name: shown.Name, internalName: shown.internalName, isNullSupplied: shown.IsNullSupplied, merge: shown.merge})
 	}
 	s.countColumns(len(columns))
 	return derived

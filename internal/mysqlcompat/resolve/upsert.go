@@ -77,9 +77,9 @@ func (u *upsertRow) defineAlias(values *sqlparser.AliasedValues) namespace {
 	if alias.name == u.destination.name {
 		fail(1066, "Not unique table/alias: '%s'", alias.name)
 	}
-	columns := make([]Column, len(u.listed))
-	for i, listed := range u.listed {
-		columns[i].Name = listed.name
+	columns := make([]Column, len(u.stored))
+	for i, stored := range u.stored {
+		columns[i].Name = stored.name // Also if the destination is a view, as in MySQL.
 	}
 	for i, shown := range requireDistinctNames(renameColumns(columns, listNames(values.Columns))) {
 		alias.addColumn(column{name: shown.Name, build: func() sqlparser.Expr { return u.readOperand(RejectedRow, u.Columns[i]) }})
@@ -132,6 +132,8 @@ func (s scope) resolveUpsert(run *insertion, assignments sqlparser.OnDup, expose
 	}
 	refuseIf(s.assignmentCount > 0, "an assignment to a user variable in INSERT with ON DUPLICATE KEY UPDATE")
 	s.rejectSubqueryOn(run.Table, referenceCount)
+	refuseIf(slices.ContainsFunc(s.references[referenceCount:], func(other *Reference) bool { return other.Table == run.Table }),
+		"reading the destination in a subquery of ON DUPLICATE KEY UPDATE")
 	upsert.Values.From = sqlparser.TableExprs{row.defineTable()}
 }
 
@@ -150,12 +152,17 @@ func (u *upsertRow) defineTable() sqlparser.TableExpr {
 	return &sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: query}, As: sqlparser.NewTableIdent(u.name)}
 }
 
-// resolveInsertedValue resolves VALUES(column), which is NULL except directly in ON DUPLICATE KEY UPDATE.
+// resolveInsertedValue resolves VALUES(column), which is NULL unless the column is that of the destination in ON DUPLICATE KEY UPDATE.
 func (s *scope) resolveInsertedValue(call *sqlparser.ValuesFuncExpr) sqlparser.Expr {
-	row := s.block.upsert
-	if row == nil {
-		s.resolveName(call.Name)
-		return &sqlparser.NullVal{}
+	for level := s; level != nil; level = level.outer {
+		if row := level.block.upsert; row != nil {
+			s.countOuterRead(level)
+			return row.readOperand(RejectedRow, getStoredPosition(newNamespace(row.destination.table).requireColumn(call.Name, s.clause)))
+		}
+		if len(level.visible.listMatches(call.Name)) == 1 {
+			return &sqlparser.NullVal{}
+		}
 	}
-	return row.readOperand(RejectedRow, getStoredPosition(newNamespace(row.destination.table).requireColumn(call.Name, s.clause)))
+	failUnknown(call.Name, s.clause)
+	return nil
 }

@@ -93,6 +93,9 @@ func (s *scope) expandView(node *sqlparser.AliasedTableExpr, reference *Referenc
 		columns = renameViewColumns(reference.View, inner.resolveQuery(query, queryUse{needsNames: true}))
 		node.Expr = &sqlparser.Subquery{Select: query}
 	})
+	for i := 0; i < len(columns) && temporaryAlgorithmPattern.MatchString(reference.View.SQL); i++ {
+		columns[i].merge = notMerged
+	}
 	expanded := s.newDerivedTable(node, cmp.Or(node.As.String(), reference.Name), columns)
 	expanded.database, expanded.reference = reference.Database, reference
 	expanded.lockable = slices.Clone(s.references[referenceCount-1:])
@@ -171,7 +174,7 @@ func (s scope) mergeView(merged *writableTable, node *sqlparser.AliasedTableExpr
 	if slices.ContainsFunc(s.references[referenceCount:], func(other *Reference) bool { return other.Table == merged.getStoredTable() }) {
 		failNotWritable(kind, s.views[0].Name)
 	}
-	_, columns := s.finishSelectList(false)
+	_, columns := s.finishSelectList(queryUse{})
 	for i, shown := range renameViewColumns(view, columns) {
 		selected := s.block.items[i]
 		merged.addColumn(column{name: shown.Name, base: selected.column,

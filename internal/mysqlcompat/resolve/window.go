@@ -32,6 +32,9 @@ func (s *scope) resolveWindow(window *sqlparser.WindowDef) {
 		if literal, ok := removeParentheses(key).(*sqlparser.SQLVal); ok && literal.Type == sqlparser.IntVal {
 			fail(3592, "Window '%s': ORDER BY or PARTITION BY uses legacy position indication which is not supported, use expression.", getWindowName(window))
 		}
+		if _, isName := removeParentheses(key).(*sqlparser.ColName); isName {
+			return new(s.enterClause(clauseSelect)).resolveExpression(key) // Only an expression can have an alias in it.
+		}
 		return inner.resolveExpression(key)
 	}
 	mysqlcompat.ReplaceOperands(window.PartitionBy, resolveKey)

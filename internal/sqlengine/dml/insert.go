@@ -38,6 +38,7 @@ type Insert struct {
 	Columns           []int
 	Source            Source
 	Replaces, Ignores bool
+	hidesGeneratedID  bool
 	// onDuplicate is evaluated on a row of the operands.
 	onDuplicate []assignment
 	operands    []resolve.Operand
@@ -86,6 +87,9 @@ func (i *Insert) Execute(ctx *sql.Context, writer *Writer) (_ Outcome, err error
 	})
 	if i.Source.GetRowCount() != 1 {
 		run.outcome.Info = fmt.Sprintf("Records: %d  Duplicates: %d", writer.rowNumber, run.duplicateCount)
+	}
+	if i.hidesGeneratedID && run.outcome.GeneratedID != 0 {
+		run.outcome.GeneratedID, run.outcome.LastID = 0, run.outcome.GeneratedID
 	}
 	return run.outcome, err
 }

@@ -79,11 +79,15 @@ func (p *Planner) planRowChange(ctx *sql.Context, bound, input sql.Node, assignm
 	tables := map[string]*catalog.Table{}
 	findTargets(input, "", tables)
 	isPure := mysqlcompat.IsPure(ctx, bound)
-	input, parts, err := p.analyzeOver(ctx, input, splitAssignments(assignments))
+	parts := splitAssignments(assignments)
+	earlyIndexes, err := listEarlyValues(ctx, parts, tables)
+	if err == nil {
+		input, parts, err = p.analyzeOver(ctx, input, parts)
+	}
 	if err != nil {
 		return nil, err
 	}
-	change := &rowChange{input: input, ignoresErrors: ignoresErrors}
+	change := &rowChange{input: evaluateEarly(ctx, input, parts, earlyIndexes), ignoresErrors: ignoresErrors}
 	transform.Inspect(input, func(node sql.Node) bool {
 		_, isJoin := node.(*plan.JoinNode)
 		change.mayRepeat = change.mayRepeat || isJoin

@@ -14,7 +14,8 @@ import (
 
 // PlanInsert plans INSERT or REPLACE from its bound source, and the bound values of its upsert if it has one.
 func (p *Planner) PlanInsert(ctx *sql.Context, resolved *resolve.Insert, source, upsertValues sql.Node) (_ Statement, err error) {
-	insert := &Insert{Table: resolved.Table, Columns: resolved.Columns, Replaces: resolved.Replaces, Ignores: resolved.Ignores}
+	insert := &Insert{Table: resolved.Table, Columns: resolved.Columns, Replaces: resolved.Replaces, Ignores: resolved.Ignores,
+		hidesGeneratedID: resolved.HidesGeneratedID}
 	p.Targets = append(p.Targets, resolved.Table)
 	if resolved.RowCount > 0 {
 		insert.Source, err = p.planValues(ctx, resolved, resolved.ListRows(source))

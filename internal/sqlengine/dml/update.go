@@ -31,6 +31,8 @@ func (w *Writer) applyAssignments(ctx *sql.Context, rules *Rules, assignments []
 		case column.Generated != nil && a.value != nil:
 			err = newGeneratedColumnError(table, a.position)
 		case column.Generated != nil:
+		case a.value == nil && column.AutoIncrement:
+			after[a.position] = rowcodec.AppendZero(nil, &column.Type)
 		case a.value == nil:
 			if after[a.position], err = w.getDefault(ctx, rules, a.position, after); err == nil {
 				err = w.replaceMissingDefault(ctx, column, &after[a.position])

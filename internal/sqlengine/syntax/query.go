@@ -105,6 +105,7 @@ func (c *cursor) translateQuery(query *Query) {
 		text.replace(c.Previous, c.Previous, "SELECT")
 	}
 	var markers markerWriter
+	isDeletion := false
 	var hasXOR, hasConcatenation bool
 	var rows rowConstructorWriter
 	// MySQL neither sorts nor converts the rows of a VALUES statement, so that one stays refused.
@@ -133,6 +134,8 @@ func (c *cursor) translateQuery(query *Query) {
 			text.replace(first, first, "b'"+first.Text[2:]+"'")
 		case first.Is("?"):
 			query.ParameterCount++
+		case first.Is(".") && c.Token.Is("*") && isDeletion && markers.depth == 0:
+			text.replace(first, c.Advance(), "")
 		case first.Is("."), first.Is("@"):
 			if c.Token.Kind == sqllexer.Word && c.Token.Offset == first.EndOffset() {
 				query.ReadsDiagnostics = query.ReadsDiagnostics || c.IsAt("warning_count", "error_count")
@@ -154,13 +157,16 @@ func (c *cursor) translateQuery(query *Query) {
 		case first.Kind != sqllexer.Word:
 		case slices.ContainsFunc(schedulingWords, first.Is):
 			text.replace(first, first, "")
+		case first.Is("natural") && c.Token.Is("inner"):
+			text.replace(first, c.Advance(), formatInserted(first.Text, first.Text+" "+c.Previous.Text))
 		case first.Is("delete"):
+			isDeletion = true
 			for c.IsAt("low_priority", "quick", "ignore") {
 				query.IgnoresErrors = query.IgnoresErrors || c.Token.Is("ignore")
 				text.replace(c.Token, c.Token, "")
 				c.Advance()
 			}
-		case first.Is("select") && c.Token.Kind == sqllexer.String:
+		case first.Is("select") && c.Token.Kind == sqllexer.String && c.Token.Offset == first.EndOffset():
 			// The parser panics on SELECT'' without a space.
 			text.replace(first, first, first.Text+" ")
 		case first.Is("sql_calc_found_rows"):

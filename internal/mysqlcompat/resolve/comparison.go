@@ -1,0 +1,64 @@
+package resolve
+
+import (
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
+)
+
+// findQuantifiedSubquery returns the subquery of IN, ANY or ALL, or nil. It removes the second parentheses of IN ((subquery)).
+func findQuantifiedSubquery(e *sqlparser.ComparisonExpr) *sqlparser.Subquery {
+	right := e.Right
+	if call, ok := right.(*sqlparser.FuncExpr); ok && (call.Name.String() == syntax.AnyMarker || call.Name.String() == syntax.AllMarker) {
+		mysqlcompat.ReplaceOperands(call.Exprs, func(argument sqlparser.Expr) sqlparser.Expr {
+			right = removeParentheses(argument)
+			return right
+		})
+	} else if e.Operator != sqlparser.InStr && e.Operator != sqlparser.NotInStr {
+		return nil
+	}
+	if list, ok := right.(sqlparser.ValTuple); ok && len(list) == 1 {
+		if subquery, ok := removeParentheses(list[0]).(*sqlparser.Subquery); ok {
+			right, e.Right = subquery, subquery
+		}
+	}
+	subquery, _ := right.(*sqlparser.Subquery)
+	return subquery
+}
+
+func (s *scope) resolveComparison(e *sqlparser.ComparisonExpr) {
+	e.Left = s.resolveExpression(e.Left)
+	if subquery := findQuantifiedSubquery(e); subquery != nil {
+		refuseIf(hasLimit(subquery.Select), "LIMIT & IN/ALL/ANY/SOME subquery") // as MySQL does
+		s.resolveSubquery(subquery, queryUse{isPredicate: true})
+		return
+	}
+	e.Right, e.Escape = s.resolveExpression(e.Right), s.resolveExpression(e.Escape)
+	// In MySQL, a row subquery without a row is unequal to a row of NULLs.
+	refuseIf(e.Operator == sqlparser.NullSafeEqualStr && (isRowSubquery(e.Left) || isRowSubquery(e.Right)), "<=> with a subquery of several columns")
+}
+
+func isRowSubquery(e sqlparser.Expr) bool {
+	subquery, ok := removeParentheses(e).(*sqlparser.Subquery)
+	if !ok {
+		return false
+	}
+	for query := unwrapQuery(subquery.Select); ; query = unwrapQuery(query.(*sqlparser.SetOp).Left) {
+		if first, ok := query.(*sqlparser.Select); ok {
+			return len(first.SelectExprs) > 1
+		}
+	}
+}
+
+func hasLimit(query sqlparser.SelectStatement) bool {
+	switch query := query.(type) {
+	case *sqlparser.Select:
+		return query.Limit != nil
+	case *sqlparser.SetOp:
+		return query.Limit != nil || hasLimit(query.Left) || hasLimit(query.Right)
+	case *sqlparser.ParenSelect:
+		return hasLimit(query.Select)
+	}
+	return false
+}
