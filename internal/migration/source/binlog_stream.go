@@ -35,7 +35,15 @@ type BinlogStream struct {
 
 // OpenBinlogStream requests every transaction that is not in position. The stream ends with ctx.
 func OpenBinlogStream(ctx context.Context, config Config, position gtid.Set) (*BinlogStream, error) {
-	conn, err := Connect(ctx, config)
+	isCompressed, err := chooseCompression(ctx, config, streamCompressionThreshold)
+	if err != nil {
+		return nil, err
+	}
+	return openBinlogStream(ctx, config, position, isCompressed)
+}
+
+func openBinlogStream(ctx context.Context, config Config, position gtid.Set, isCompressed bool) (*BinlogStream, error) {
+	conn, err := connect(ctx, config, isCompressed)
 	if err != nil {
 		return nil, err
 	}

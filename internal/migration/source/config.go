@@ -29,7 +29,7 @@ const (
 
 const (
 	defaultPort = "3306"
-	urlSyntax   = "mysql://USER[:PASSWORD]@HOST[:PORT][?ssl-mode=MODE&ssl-ca=FILE]"
+	urlSyntax   = "mysql://USER[:PASSWORD]@HOST[:PORT][?ssl-mode=MODE&ssl-ca=FILE&compression=MODE]"
 )
 
 // Config says how to reach the source. Its JSON form and URL contain the password; String and
@@ -41,11 +41,12 @@ type Config struct {
 	Password string  `json:"password,omitempty"`
 	TLSMode  TLSMode `json:"tls_mode"`
 	// CertificateAuthorities is PEM text. If it is empty, the system's roots are used.
-	CertificateAuthorities string `json:"certificate_authorities,omitempty"`
+	CertificateAuthorities string      `json:"certificate_authorities,omitempty"`
+	Compression            Compression `json:"compression,omitempty"`
 }
 
 // ParseURL parses mysql://USER[:PASSWORD]@HOST[:PORT] with the options ssl-mode, ssl-ca (a file,
-// which is read now) and ssl-ca-pem. Without ssl-mode, a loopback host is reached without TLS and any
+// which is read now), ssl-ca-pem and compression. Without ssl-mode, a loopback host is reached without TLS and any
 // other host with verify-identity. No error contains the password.
 func ParseURL(text string) (Config, error) {
 	parsed, err := url.Parse(text)
@@ -75,8 +76,12 @@ func ParseURL(text string) (Config, error) {
 			config.CertificateAuthorities = string(content)
 		case "ssl-ca-pem":
 			config.CertificateAuthorities = value
+		case "compression":
+			if config.Compression = Compression(value); value != string(CompressionZstd) && value != string(CompressionNone) {
+				return Config{}, errors.New("compression of the source URL must be zstd or none")
+			}
 		default:
-			return Config{}, errors.New("source URL has an unknown option; expected ssl-mode, ssl-ca or ssl-ca-pem")
+			return Config{}, errors.New("source URL has an unknown option; expected ssl-mode, ssl-ca, ssl-ca-pem or compression")
 		}
 	}
 	if config.TLSMode == "" {
@@ -100,6 +105,9 @@ func (c Config) URL() string {
 	options := url.Values{"ssl-mode": {string(c.TLSMode)}}
 	if c.CertificateAuthorities != "" {
 		options.Set("ssl-ca-pem", c.CertificateAuthorities)
+	}
+	if c.Compression != CompressionAuto {
+		options.Set("compression", string(c.Compression))
 	}
 	result := url.URL{Scheme: "mysql", User: url.UserPassword(c.User, c.Password), Host: c.Address, RawQuery: options.Encode()}
 	return result.String()

@@ -1,12 +1,15 @@
 package source
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,9 +32,9 @@ const sessionSetup = "SET SESSION character_set_results = 'binary', time_zone = 
 	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, " +
 	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
 
-// Dial returns an authenticated connection with the source's default session settings. ctx bounds
+// dial returns an authenticated connection with the source's default session settings. ctx bounds
 // only the attempt to connect.
-func Dial(ctx context.Context, config Config) (*client.Conn, error) {
+func dial(ctx context.Context, config Config, isCompressed bool) (*client.Conn, error) {
 	tlsConfig, err := config.NewTLSConfig()
 	if err != nil {
 		return nil, err
@@ -46,10 +49,12 @@ func Dial(ctx context.Context, config Config) (*client.Conn, error) {
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	useSocket := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 	conn, err := client.ConnectWithDialer(ctx, "tcp", config.Address, config.User, config.Password, "", useSocket, func(conn *client.Conn) error {
-		conn.BufferSize = readBufferSize
 		conn.SetTLSConfig(tlsConfig)
 		// Conn.VisitRows speaks the protocol without these two extensions.
 		conn.UnsetCapability(mysql.CLIENT_QUERY_ATTRIBUTES | mysql.CLIENT_DEPRECATE_EOF)
+		if isCompressed {
+			return conn.SetCapability(mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM)
+		}
 		return nil
 	})
 	if !stop() {
@@ -62,7 +67,9 @@ func Dial(ctx context.Context, config Config) (*client.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}
-	conn.EnableReadBuffering(readBufferSize)
+	if isCompressed {
+		conn.Compression, conn.Conn.Conn = mysql.MYSQL_COMPRESS_NONE, newCompressedSocket(conn.Conn.Conn)
+	}
 	return conn, nil
 }
 
@@ -70,19 +77,26 @@ func Dial(ctx context.Context, config Config) (*client.Conn, error) {
 // except for Close. A call whose context ends closes the connection.
 type Conn struct {
 	client *client.Conn
-	packet bytes.Buffer
-	cells  [][]byte
+	// input replaces the client's reader after the handshake, and largePacket holds what does not fit its buffer.
+	input       *bufio.Reader
+	largePacket []byte
+	cells       [][]byte
 	// isTransload is true for the built-in upstream and for another Transload cluster.
 	isTransload bool
 }
 
 // Connect opens a session with the settings that exact reading needs.
-func Connect(ctx context.Context, config Config) (*Conn, error) {
-	raw, err := Dial(ctx, config)
+func Connect(ctx context.Context, config Config) (*Conn, error) { return connect(ctx, config, false) }
+
+func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, error) {
+	raw, err := dial(ctx, config, isCompressed)
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{client: raw, isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload")}
+	conn := &Conn{
+		client: raw, input: bufio.NewReaderSize(raw.Conn.Conn, readBufferSize),
+		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"),
+	}
 	// init_connect or a server option may have overridden the character set of the handshake.
 	if err := conn.Execute(ctx, "SET NAMES utf8mb4", sessionSetup); err != nil {
 		conn.Close()
@@ -206,11 +220,10 @@ func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error 
 
 // readPacket returns a non-empty packet that is valid until the next call, or the server's error.
 func (c *Conn) readPacket() ([]byte, error) {
-	c.packet.Reset()
-	if err := c.client.ReadPacketTo(&c.packet); err != nil {
-		return nil, err
+	packet, err := c.readPayload()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", mysql.ErrBadConn, err)
 	}
-	packet := c.packet.Bytes()
 	if len(packet) == 0 {
 		return nil, mysql.ErrMalformPacket
 	}
@@ -218,6 +231,28 @@ func (c *Conn) readPacket() ([]byte, error) {
 		return nil, c.client.HandleErrorPacket(bytes.Clone(packet))
 	}
 	return packet, nil
+}
+
+// readPayload joins the parts of a packet, and copies nothing if it has one part that fits the buffer.
+func (c *Conn) readPayload() ([]byte, error) {
+	const headerSize = 4
+	for c.largePacket = c.largePacket[:0]; ; {
+		header, err := c.input.Peek(headerSize)
+		if err != nil {
+			return nil, err
+		}
+		size, start := int(mysql.FixedLengthInt(header[:3])), len(c.largePacket)
+		_, _ = c.input.Discard(headerSize) // cannot fail after Peek
+		if start == 0 && size <= readBufferSize {
+			payload, err := c.input.Peek(size)
+			_, _ = c.input.Discard(len(payload))
+			return payload, err
+		}
+		c.largePacket = slices.Grow(c.largePacket, size)[:start+size]
+		if _, err := io.ReadFull(c.input, c.largePacket[start:]); err != nil || size < mysql.MaxPayloadLen {
+			return c.largePacket, err
+		}
+	}
 }
 
 func splitCells(cells [][]byte, packet []byte) ([][]byte, bool) {

@@ -40,8 +40,12 @@ func OpenSnapshot(ctx context.Context, config Config, options SnapshotOptions) (
 }
 
 func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOptions) error {
-	err := s.runOnEach(func(i int) (err error) {
-		if s.Connections[i], err = Connect(ctx, config); err != nil {
+	isCompressed, err := chooseCompression(ctx, config, snapshotCompressionThreshold)
+	if err != nil {
+		return err
+	}
+	err = s.runOnEach(func(i int) (err error) {
+		if s.Connections[i], err = connect(ctx, config, isCompressed); err != nil {
 			return err
 		}
 		return s.Connections[i].Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'")
@@ -60,7 +64,7 @@ func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOpti
 	if err := s.runOnEach(func(i int) error { return s.Connections[i].Execute(ctx, "SAVEPOINT snapshot") }); err != nil {
 		return err
 	}
-	s.watcher, err = startDefinitionWatcher(ctx, config, s.GTIDSet)
+	s.watcher, err = startDefinitionWatcher(ctx, config, s.GTIDSet, isCompressed)
 	return err
 }
 

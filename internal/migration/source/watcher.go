@@ -33,13 +33,13 @@ type definitionWatcher struct {
 	history  *ddlHistory
 }
 
-func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set) (*definitionWatcher, error) {
+func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set, isCompressed bool) (*definitionWatcher, error) {
 	control, err := Connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	stream, err := OpenBinlogStream(ctx, config, position)
+	stream, err := openBinlogStream(ctx, config, position, isCompressed)
 	if err != nil {
 		cancel()
 		control.Close()

@@ -1,0 +1,88 @@
+//go:build mysql
+
+package source
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/binlog"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+	"github.com/transload/transload/internal/testenv/proxy"
+)
+
+func TestCompression(t *testing.T) {
+	ctx, server := t.Context(), mysqltest.Start(t)
+	config, err := ParseURL(server.FormatURL() + "?compression=zstd&ssl-mode=required")
+	require.NoError(t, err)
+	plain, err := Connect(ctx, config)
+	require.NoError(t, err)
+	defer plain.Close()
+	require.NoError(t, plain.Execute(ctx, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, content LONGBLOB)"))
+	start, err := plain.ReadExecutedGTIDSet(ctx)
+	require.NoError(t, err)
+	// The sizes are those of a stored frame, of the read buffer, and of a packet that is followed by an empty one.
+	sizes := []int{0, 10, 20_000, readBufferSize - 4, readBufferSize, 1<<24 - 5, 20 << 20}
+	for id, size := range sizes {
+		require.NoError(t, plain.Execute(ctx, fmt.Sprintf("INSERT INTO d.t VALUES (%d, LEFT(REPEAT(RANDOM_BYTES(1000), %d), %d))", id, size/1000+1, size)))
+	}
+	digests, err := plain.Query(ctx, "SELECT SHA2(content, 256) FROM d.t ORDER BY id")
+	require.NoError(t, err)
+	requireContent := func(conn *Conn) {
+		var actual [][]string
+		require.NoError(t, conn.VisitRows(ctx, "SELECT content FROM d.t ORDER BY id", func(cells [][]byte) error {
+			digest := sha256.Sum256(cells[0])
+			actual = append(actual, []string{hex.EncodeToString(digest[:])})
+			return nil
+		}))
+		require.Equal(t, digests, actual)
+	}
+	requireAlgorithm := func(expected string) {
+		snapshot, err := OpenSnapshot(ctx, config, SnapshotOptions{ConnectionCount: 1})
+		require.NoError(t, err)
+		defer snapshot.Close()
+		row, err := snapshot.Connections[0].QueryRow(ctx, "SHOW SESSION STATUS LIKE 'Compression_algorithm'", 2)
+		require.NoError(t, err)
+		require.Equal(t, expected, row[1])
+		require.EqualValues(t, 1146, GetErrorNumber(snapshot.Connections[0].Execute(ctx, "TABLE d.absent")))
+		requireContent(snapshot.Connections[0])
+	}
+	requireAlgorithm("zstd")
+
+	stream, err := OpenBinlogStream(ctx, config, start)
+	require.NoError(t, err)
+	defer stream.Close()
+	for _, size := range sizes {
+		transaction, err := stream.Next()
+		for err == nil && transaction.Kind == binlog.KindHeartbeat {
+			transaction, err = stream.Next()
+		}
+		require.NoError(t, err)
+		require.InDelta(t, size, transaction.Size, 15)
+	}
+	heartbeat, err := stream.Next()
+	require.NoError(t, err)
+	require.Equal(t, binlog.KindHeartbeat, heartbeat.Kind)
+
+	require.NoError(t, plain.Execute(ctx, "SET GLOBAL protocol_compression_algorithms = 'zlib,uncompressed'"))
+	requireAlgorithm("")
+
+	// The proxy passes at most 64 KiB for each delay.
+	link, err := proxy.Start(config.Address)
+	require.NoError(t, err)
+	defer link.Close()
+	link.SetCondition(proxy.FromTarget, proxy.Condition{Delay: 2 * time.Millisecond})
+	config.Address = link.Address()
+	slow, err := Connect(ctx, config)
+	require.NoError(t, err)
+	defer slow.Close()
+	rate, err := slow.measureLinkRate(ctx)
+	require.NoError(t, err)
+	require.Positive(t, rate)
+	require.Less(t, rate, streamCompressionThreshold)
+}
