@@ -61,12 +61,13 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 		"CREATE PROCEDURE remind(day DATETIME(3)) INSERT INTO notes (id, body) VALUES (1, DATE_ADD(day, INTERVAL 1 DAY))",
 		"CREATE VIEW matches AS SELECT id FROM notes WHERE MATCH (body) AGAINST ('word')",
 		"CREATE VIEW sizes AS SELECT size FROM notes",
+		"CREATE PROCEDURE plot() SELECT ST_ASTEXT(POINT(1, 2))",
 		"CREATE PROCEDURE stage() CREATE TEMPORARY TABLE staged (id INT)")
 	output := k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL())
-	for _, name := range []string{"TABLE `shop`.`shapes`", "TRIGGER `shop`.`locate`", "VIEW `shop`.`matches`", "PROCEDURE `shop`.`stage`"} {
+	for _, name := range []string{"TABLE `shop`.`shapes`", "TRIGGER `shop`.`locate`", "VIEW `shop`.`matches`", "PROCEDURE `shop`.`plot`"} {
 		require.Contains(t, output, "warning: "+name+": it is copied, but the cluster refuses")
 	}
-	for _, name := range []string{"notes", "mirror", "remind", "sizes"} {
+	for _, name := range []string{"notes", "mirror", "remind", "sizes", "stage"} {
 		require.NotContains(t, output, "`"+name+"`: it is copied")
 	}
 }

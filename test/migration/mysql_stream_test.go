@@ -234,6 +234,28 @@ func TestStreamStopsBeforeWhatItCannotApply(t *testing.T) {
 	}
 }
 
+// The running stream has written these rows itself, so it checks them by their digests and the table's last key.
+func TestDivergenceFromRecentlyAppliedRowsStopsTheStream(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	for expectedText, statements := range map[string][]string{
+		"column `note` differs from the before image": {"UPDATE entries SET note = 'unlogged'", "UPDATE entries SET note = 'logged' WHERE id = 3"},
+		"the inserted row already exists":             {"DELETE FROM entries", "INSERT INTO entries VALUES (3, 'entry')"},
+		"the changed row does not exist":              {"INSERT INTO entries VALUES (2, 'entry')", "DELETE FROM entries WHERE id = 2"},
+	} {
+		k.execute("DROP TABLE IF EXISTS entries, totals")
+		k.createLedger()
+		k.follow()
+		k.writeEntries(k.source, 3)
+		k.execute("DELETE FROM entries WHERE id = 2")
+		k.requireCaughtUp()
+		k.writeEntries(k.source, 1)
+		k.requireCaughtUp()
+		k.execute("SET sql_log_bin = 0", statements[0], "SET sql_log_bin = 1", statements[1])
+		k.waitForFailure(expectedText)
+		k.RunCLI("migrate", "abort", "--discard")
+	}
+}
+
 // The replica commits transactions of a UUID that the cluster has never seen while it is disconnected.
 func TestSwitchToPromotedReplica(t *testing.T) {
 	t.Parallel()

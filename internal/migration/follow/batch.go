@@ -30,6 +30,9 @@ func (o *Options) getTargetBatchSize() int {
 	return int(min(max((o.MemoryBudget/2-readAheadSize)/batchCopyCount, minBatchSize), maxBatchSize))
 }
 
+// getDigestCount gives knownRows 1/128 of the budget.
+func (o *Options) getDigestCount() int64 { return min(max(o.MemoryBudget/128/8, 1<<10), 1<<24) }
+
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
 type batch struct {
 	sequence         uint64
@@ -90,12 +93,12 @@ func (r *resolver) submitOpenBatch(ctx context.Context) error {
 	if len(r.inFlight) > 0 {
 		previous = r.inFlight[len(r.inFlight)-1]
 	}
-	transaction, schema := r.newCommand(open), r.rows.catalog
+	transaction, schema, known := r.newCommand(open), r.rows.catalog, r.freshness.generation.Load()
 	open.submitted, open.done = make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(open.done)
 		var ticket *commit.Ticket
-		if ticket, open.err = submitBatch(ctx, r.epoch, schema, open, previous, transaction); open.err == nil {
+		if ticket, open.err = submitBatch(ctx, r.epoch, schema, known, open, previous, transaction); open.err == nil {
 			open.err = ticket.Wait(ctx)
 		}
 	}()
@@ -105,7 +108,8 @@ func (r *resolver) submitOpenBatch(ctx context.Context) error {
 }
 
 // submitBatch prepares a closed batch in parallel with others, and submits it after previous, which may be nil.
-func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catalog, closed, previous *batch, transaction *command.Transaction) (*commit.Ticket, error) {
+func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catalog, known *knownRows, closed, previous *batch,
+	transaction *command.Transaction) (*commit.Ticket, error) {
 	defer close(closed.submitted)
 	transaction.Rows = closed.changes
 	if isVoid := func(change command.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(closed.changes, isVoid) {
@@ -120,6 +124,7 @@ func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catal
 	if previous != nil {
 		<-previous.submitted
 	}
+	known.recordBatch(closed.changes)
 	return epoch.Submit(ctx, transaction)
 }
 

@@ -160,18 +160,34 @@ func (d *decoder) convertImage(table *catalog.Table, decoded *binlog.Image, hasK
 
 // prefetchRows reads the stored rows in key order. It is an optimization: the resolver reads
 // whatever is left, and reports the error if that fails too.
-func prefetchRows(transactions []decodedTransaction, reader storage.Reader, isPending func(key []byte) bool) {
+func prefetchRows(transactions []decodedTransaction, reader storage.Reader, known *knownRows, isPending func(key []byte) bool) {
 	type lookup struct {
 		key []byte
 		row *decodedRow
 	}
 	var lookups []lookup
+	upperBounds := map[*catalog.Table][]byte{}
+	isAfterLastKey := func(row *decodedRow) bool {
+		bound, isCached := upperBounds[row.table]
+		if !isCached {
+			bound = known.findUpperBound(row.table, reader)
+			upperBounds[row.table] = bound
+		}
+		return bytes.Compare(row.after.key, bound) > 0
+	}
 	for _, transaction := range transactions {
 		for index := range transaction.rows {
-			if row := &transaction.rows[index]; row.getKey() != nil && !isPending(row.getKey()) {
+			switch row := &transaction.rows[index]; {
+			case row.getKey() == nil || isPending(row.getKey()):
+			case !row.before.exists() && isAfterLastKey(row), row.before.partial == nil && known.hasRow(row.getKey(), row.before.encoded):
+				row.stored, row.isPrefetched = row.before.encoded, true
+			default:
 				lookups = append(lookups, lookup{row.getKey(), row})
 			}
 		}
+	}
+	if len(lookups) == 0 {
+		return
 	}
 	slices.SortStableFunc(lookups, func(a, b lookup) int { return bytes.Compare(a.key, b.key) })
 	// A later change of the same key finds the first one among the pending rows.

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"unsafe"
 
@@ -15,6 +16,9 @@ import (
 // maxTransactionSize is the size of row changes above which a transaction is committed as sstables.
 const maxTransactionSize = 16 << 20
 
+// changeOverhead is the memory of a change beside its key and rows.
+const changeOverhead = 128
+
 var errTransactionTooLarge = errors.New("transaction is too large for a log entry")
 
 // writeSet holds row changes that are resolved and that a view may not show yet.
@@ -26,11 +30,6 @@ type writeSet interface {
 	// visitCandidates calls visit with at least the key of every pending row whose entry in index
 	// is in searched. visit may call put.
 	visitCandidates(searched indexRange, visit func(key []byte) error) error
-}
-
-type pendingRow struct {
-	batch       *batch
-	changeIndex int
 }
 
 type pendingEntry struct {
@@ -47,10 +46,11 @@ type overwrittenChange struct {
 // view may lack.
 type pendingRows struct {
 	// batches is in sequence order, and the last one is open.
-	batches    []*batch
-	open       *batch
-	rows       map[string]pendingRow
-	recentKeys *recentKeys
+	batches []*batch
+	open    *batch
+	index   *pendingIndex
+	// overflow has the keys whose bucket of index was full.
+	overflow map[string]pendingRow
 
 	// entries has the index entries of the pending rows, and stale ones. It covers only the indexes
 	// that were searched, because most workloads search none.
@@ -63,10 +63,10 @@ type pendingRows struct {
 }
 
 // newPendingRows returns an empty set whose open batch has the given sequence number.
-func newPendingRows(sequence uint64, recent *recentKeys) *pendingRows {
+func newPendingRows(sequence uint64, index *pendingIndex) *pendingRows {
 	open := &batch{sequence: sequence}
 	return &pendingRows{
-		batches: []*batch{open}, open: open, rows: map[string]pendingRow{}, recentKeys: recent,
+		batches: []*batch{open}, open: open, index: index, overflow: map[string]pendingRow{},
 		searchedIndexes: map[uint32][]*catalog.Index{},
 	}
 }
@@ -74,17 +74,26 @@ func newPendingRows(sequence uint64, recent *recentKeys) *pendingRows {
 // viewAsString is safe because keys are never modified.
 func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
+func (p *pendingRows) findPosition(key []byte) indexPosition {
+	position := p.index.find(key, p.batches)
+	if position.batch == nil && len(p.overflow) > 0 {
+		if row, isPending := p.overflow[string(key)]; isPending {
+			return indexPosition{pendingRow: row}
+		}
+	}
+	return position
+}
+
 func (p *pendingRows) find(key []byte) ([]byte, bool, error) {
-	row, isPending := p.rows[string(key)]
-	if !isPending {
+	row := p.findPosition(key)
+	if row.batch == nil {
 		return nil, false, nil
 	}
 	return row.batch.changes[row.changeIndex].After, true, nil
 }
 
 func (p *pendingRows) put(table *catalog.Table, key, before, after []byte) error {
-	const changeOverhead = 128
-	if row := p.rows[string(key)]; row.batch == p.open {
+	if row := p.findPosition(key); row.batch == p.open {
 		change := &p.open.changes[row.changeIndex]
 		if row.changeIndex < p.startChangeCount {
 			p.overwritten = append(p.overwritten, overwrittenChange{row.changeIndex, change.After})
@@ -93,8 +102,11 @@ func (p *pendingRows) put(table *catalog.Table, key, before, after []byte) error
 		change.After = after
 	} else {
 		p.open.size += changeOverhead + len(key) + max(len(before), len(after))
-		p.recentKeys.add(key, p.open.sequence)
-		p.rows[viewAsString(key)] = pendingRow{p.open, len(p.open.changes)}
+		if added := (pendingRow{p.open, len(p.open.changes)}); row.slot != nil {
+			row.store(added)
+		} else {
+			p.overflow[viewAsString(key)] = added
+		}
 		p.open.changes = append(p.open.changes, command.RowChange{TableID: table.ID, Key: key, Before: before, After: after})
 	}
 	if p.open.size-p.startSize > maxTransactionSize {
@@ -187,11 +199,7 @@ func (p *pendingRows) evictThrough(sequence uint64) {
 	for p.batches[0].sequence <= sequence {
 		evicted := p.batches[0]
 		p.batches[0], p.batches = nil, p.batches[1:]
-		for _, change := range evicted.changes {
-			if p.rows[string(change.Key)].batch == evicted {
-				delete(p.rows, string(change.Key))
-			}
-		}
+		maps.DeleteFunc(p.overflow, func(_ string, row pendingRow) bool { return row.batch == evicted })
 		for _, entryKey := range evicted.indexKeys {
 			if entry, _ := p.entries.Get(entryKey); entry.batch == evicted {
 				p.entries.Delete(entryKey)

@@ -22,11 +22,11 @@ const (
 // freshness tells a decoder what its prefetched rows can be trusted for. The resolver advances each
 // field after the change is applied, and a decoder reads both before it opens its view.
 type freshness struct {
-	// generation counts the changes that bypass the pending rows: DDL, ingestion and invalidation.
-	generation atomic.Uint64
+	// generation is replaced after each change that bypasses the pending rows: DDL, ingestion and invalidation.
+	generation atomic.Pointer[knownRows]
 	// appliedSequence is the sequence number of the last applied batch.
 	appliedSequence atomic.Uint64
-	recentKeys      recentKeys
+	pendingIndex    *pendingIndex
 }
 
 // groupReader is the read stage. It starts one decoder for each group.
@@ -101,8 +101,8 @@ func (r *groupReader) dispatchGroup(ctx context.Context) {
 			view := r.epoch.Machine().View()
 			defer view.Close()
 			decodeTransactions(dispatched.transactions, &r.options, view.Catalog)
-			prefetchRows(dispatched.transactions, view.Reader, func(key []byte) bool {
-				return r.freshness.recentKeys.isChangedAfter(key, dispatched.appliedSequence)
+			prefetchRows(dispatched.transactions, view.Reader, dispatched.generation, func(key []byte) bool {
+				return r.freshness.pendingIndex.isChangedAfter(key, dispatched.appliedSequence)
 			})
 		})
 	case <-ctx.Done():
@@ -120,8 +120,9 @@ type group struct {
 	transactions []decodedTransaction
 	size         int
 	// decoded is closed when the decoder has finished.
-	decoded                     chan struct{}
-	generation, appliedSequence uint64
+	decoded         chan struct{}
+	generation      *knownRows
+	appliedSequence uint64
 }
 
 func (g *group) getWeight() int64 { return min(int64(g.size), maxQueuedSize) }

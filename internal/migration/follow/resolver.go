@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/transload/transload/internal/binlog"
 	"github.com/transload/transload/internal/catalog"
@@ -35,6 +36,8 @@ type resolver struct {
 
 func newResolver(follower *Follower, position gtid.Set) *resolver {
 	r := &resolver{Follower: follower, submitted: position, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
+	r.freshness.generation.Store(newKnownRows(make([]atomic.Uint64, follower.options.getDigestCount())))
+	r.freshness.pendingIndex = newPendingIndex(follower.options.getTargetBatchSize())
 	r.rows.filter = follower.options.Filter
 	r.rows.compileExpression = func(table *catalog.Table, column *catalog.Column) (expression, error) {
 		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database}
@@ -244,12 +247,12 @@ func (r *resolver) resetPending(ctx context.Context) error {
 		return err
 	}
 	r.startGeneration(r.pending.open.sequence)
-	r.freshness.generation.Add(1)
+	r.freshness.generation.Store(newKnownRows(r.freshness.generation.Load().digests))
 	return nil
 }
 
 func (r *resolver) startGeneration(batchSequence uint64) {
-	r.pending = newPendingRows(batchSequence, &r.freshness.recentKeys)
+	r.pending = newPendingRows(batchSequence, r.freshness.pendingIndex)
 	r.refreshView()
 	r.rows.changes, r.rows.catalog, r.rows.lastRowIDs = r.pending, r.rows.view.Catalog, map[uint32]uint64{}
 	r.rows.expressions = map[*catalog.Column]expression{}
