@@ -86,7 +86,7 @@ func (b *tableBuilder) convertDefault(column *catalog.Column, from *catalog.Type
 		mode.NoZeroDate, mode.NoZeroInDate, mode.AllowInvalidDates = false, false, mode.AllowInvalidDates || !b.session.isClient()
 	}
 	mode.Strict = true
-	converted, err := convert.AppendValue(nil, column, from, value, mode, 1)
+	converted, err := convert.New(column, from, mode).StoreDefault(value)
 	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
 		b.failWith(err)
 	} else if err != nil {

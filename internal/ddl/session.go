@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl/convert"
 	"github.com/transload/transload/internal/ddl/syntax"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
@@ -91,10 +92,7 @@ func (s *Session) includes(name Name) bool {
 
 // GetConversionMode returns the settings under which existing values change their type.
 func (s *Session) GetConversionMode() *convert.Mode {
-	mode := &convert.Mode{
-		Strict: s.isStrict(), NoZeroDate: s.hasMode("NO_ZERO_DATE", "TRADITIONAL"), NoZeroInDate: s.hasMode("NO_ZERO_IN_DATE", "TRADITIONAL"),
-		AllowInvalidDates: s.hasMode("ALLOW_INVALID_DATES"), TruncatesFractionalSeconds: s.hasMode("TIME_TRUNCATE_FRACTIONAL"),
-	}
+	mode := &convert.Mode{Mode: sqlvalue.ParseMode(s.SQLMode)}
 	if !s.IsTimeZoneUnknown {
 		mode.TimeZone = cmp.Or(s.TimeZone, time.UTC)
 	}

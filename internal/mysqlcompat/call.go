@@ -146,8 +146,12 @@ func describeArguments(ctx *sql.Context, operands ...sql.Expression) ([]builtin.
 			argument.Known, argument.IsComputed, argument.ReadsClock = operand.known, argument.IsConstant, operand.function.ReadsClock
 			argument.ReadsInvalidDate = operand.readsInvalidDate
 			argument.ReadsTables = slices.ContainsFunc(operand.function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
+		case *expression.GetField: // In JSON, a truth value from a derived table is a number and not true or false.
+			if argument.Type.IsBoolean {
+				argument.Type = typeBooleanNumber
+			}
 		case *plan.Subquery:
-			// In JSON, the value of a subquery with a FROM clause is a number and not true or false.
+			// So is that of a subquery with a FROM clause.
 			if argument.ReadsTables = true; argument.Type.IsBoolean && hasFromClause(ctx, operand.Query) {
 				argument.Type = typeBooleanNumber
 			}

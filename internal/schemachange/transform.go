@@ -23,7 +23,8 @@ var conditionColumn = &catalog.Column{Name: "condition", Type: catalog.Type{Kind
 type transformer struct {
 	work    *ddl.Work
 	session *ddl.Session
-	mode    *convert.Mode
+	// converters is aligned with work.Columns, and filled on first use.
+	converters []*convert.Converter
 	// expressions is aligned with work.Columns, and conditions with work.Conditions.
 	expressions, conditions []compiledExpression
 	deleteCondition         compiledExpression
@@ -48,7 +49,7 @@ func isSequential(work *ddl.Work) bool {
 
 func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer, err error) {
 	work := p.Work
-	t = &transformer{work: work, session: &e.Session, mode: e.Session.GetConversionMode(), row: make(rowcodec.Row, len(work.Columns))}
+	t = &transformer{work: work, session: &e.Session, converters: make([]*convert.Converter, len(work.Columns)), row: make(rowcodec.Row, len(work.Columns))}
 	compile := func(expression string, target *catalog.Column) (compiled compiledExpression) {
 		switch {
 		case expression == "" || err != nil:
@@ -164,8 +165,10 @@ func (t *transformer) copyColumn(position int) error {
 	}
 	value := t.oldRow[source.Position]
 	if source.Converts && value != nil {
-		from := &t.work.Old.Columns[source.Position].Type
-		values, err := convert.AppendValue(t.values, &t.work.New.Columns[position], from, value, t.mode, t.rowCount)
+		if t.converters[position] == nil {
+			t.converters[position] = convert.New(&t.work.New.Columns[position], &t.work.Old.Columns[source.Position].Type, t.session.GetConversionMode())
+		}
+		values, err := t.converters[position].AppendValue(t.values, value, t.rowCount)
 		if err != nil {
 			return err
 		}

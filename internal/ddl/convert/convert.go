@@ -1,135 +1,115 @@
-// Package convert changes the type of a value as MySQL's ALTER TABLE does. Where it cannot be sure of
-// MySQL's result it fails with error 1235.
+// Package convert changes the type of a stored value as MySQL's ALTER TABLE does. That is the assignment of package
+// sqlvalue, with the exceptions in this package. Where it cannot be sure of MySQL's result it fails with error 1235.
 package convert
 
 import (
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// Mode holds the session settings that affect conversion.
+// Mode holds the session settings that affect conversion. In strict mode, a lossy conversion fails.
 type Mode struct {
-	// Strict makes a lossy conversion fail instead of storing the closest value.
-	Strict                                      bool
-	NoZeroDate, NoZeroInDate, AllowInvalidDates bool
-	TruncatesFractionalSeconds                  bool
+	sqlvalue.Mode
 	// TimeZone is the zone of TIMESTAMP values. If it is nil, conversions that need it are refused.
 	TimeZone *time.Location
 }
 
-// loss says why a result differs from its input. A positive value is MySQL's error number.
-type loss int
+// Converter converts the values of one column. It is not safe for concurrent use.
+type Converter struct {
+	to         *catalog.Column
+	from       *catalog.Type
+	source     *sqlvalue.Type
+	context    sqlvalue.Context
+	keepsBytes bool
+	// isSupported is false if every value is refused.
+	isSupported   bool
+	isZoneUnknown bool
+}
 
-const (
-	lossNone        loss = 0
-	lossUnsupported loss = -1
-	lossOutOfRange  loss = sqlerror.OutOfRange
-	lossTruncated   loss = sqlerror.DataTruncated
-	lossInvalid     loss = sqlerror.IncorrectValue
-	lossIncorrect   loss = sqlerror.IncorrectColumnValue
-	lossTooLong     loss = sqlerror.DataTooLong
-	lossInvalidJSON loss = sqlerror.InvalidJSONText
-)
+// New returns the converter from the type from to the column to.
+func New(to *catalog.Column, from *catalog.Type, mode *Mode) *Converter {
+	c := &Converter{to: to, from: from, source: sqlvalue.NewColumnType(from), keepsBytes: KeepsBytes(&to.Type, from), isSupported: isSupported(&to.Type, from)}
+	c.context.Settings = sqlvalue.Settings{Mode: mode.Mode, TimeZone: mode.TimeZone, Collation: catalog.CollationDefault}
+	c.context.IsStrict, c.context.Mode.PadCharToFullLength = mode.Strict, false
+	// A TIMESTAMP that stays one keeps its instant, also within a repeated local hour.
+	if isFromInstant, isToInstant := from.Kind == catalog.KindTimestamp, to.Type.Kind == catalog.KindTimestamp; isFromInstant && isToInstant {
+		c.context.TimeZone = time.UTC
+	} else if mode.TimeZone == nil {
+		c.context.TimeZone, c.isSupported = time.UTC, c.isSupported && !isFromInstant
+		c.isZoneUnknown = true
+	}
+	return c
+}
 
-// AppendValue appends value, which is not NULL and has the type from, as a value of column to.
-// rowNumber appears in errors.
-func AppendValue(dst []byte, to *catalog.Column, from *catalog.Type, value rowcodec.Value, mode *Mode, rowNumber int64) (rowcodec.Value, error) {
-	if err := rowcodec.Validate(from, value); err != nil {
+// isSupported reports whether MySQL defines the conversion between two types independently of how it copies the value.
+func isSupported(to, from *catalog.Type) bool {
+	switch kind := to.Kind; {
+	case from.Kind == catalog.KindGeometry, from.Kind == catalog.KindVector, kind == catalog.KindGeometry, kind == catalog.KindVector:
+		return false
+	case kind.IsString():
+		return true
+	case kind == catalog.KindJSON:
+		return from.Kind.IsText() || from.Kind.IsNumeric() || from.Kind.IsTemporal()
+	case kind.HasLabels():
+		return from.Kind.IsString() || from.Kind.HasLabels() || from.Kind.IsInteger()
+	case kind.IsTemporal():
+		// A TIME would get the current date.
+		return from.Kind.IsString() || from.Kind.IsInteger() || from.Kind == catalog.KindDecimal ||
+			from.Kind.IsTemporal() && (from.Kind != catalog.KindTime || kind == catalog.KindTime)
+	case from.Kind.IsTemporal():
+		return kind.IsNumeric() && (from.Scale == 0 || kind == catalog.KindDecimal)
+	default:
+		return from.Kind != catalog.KindJSON && (kind != catalog.KindBit || !from.Kind.IsString())
+	}
+}
+
+// AppendValue appends the conversion of value, which is not NULL. rowNumber appears in errors.
+func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int64) (rowcodec.Value, error) {
+	if err := rowcodec.Validate(c.from, value); err != nil {
 		return nil, err
 	}
-	result, cause := converter{to: &to.Type, from: from, Mode: mode}.convert(dst, value)
-	if cause == lossNone || (result != nil && !mode.Strict && cause != lossUnsupported) {
-		return result, nil
+	if c.keepsBytes {
+		return rowcodec.AppendString(dst, &c.to.Type, value), nil
 	}
-	text, _ := rowcodec.AppendText(nil, from, value)
-	switch number := uint16(cause); {
-	case cause == lossUnsupported || (!mode.Strict && cause != lossInvalidJSON):
-		return nil, sqlerror.NewUnsupported("converting the value %.64q of column %s from %s to %s", text, to.Name, from.Name(), to.Type.Name())
-	case cause == lossOutOfRange:
-		return nil, sqlerror.New(number, "Out of range value for column '%s' at row %d", to.Name, rowNumber)
-	case cause == lossTruncated:
-		return nil, sqlerror.New(number, "Data truncated for column '%s' at row %d", to.Name, rowNumber)
-	case cause == lossTooLong:
-		return nil, sqlerror.New(number, "Data too long for column '%s' at row %d", to.Name, rowNumber)
-	case cause == lossInvalidJSON:
-		return nil, sqlerror.New(number, "Invalid JSON text in value for column '%s' at row %d", to.Name, rowNumber)
-	default:
-		return nil, sqlerror.New(number, "Incorrect %s value: %.64q for column '%s' at row %d", to.Type.Name(), text, to.Name, rowNumber)
+	c.context.RowNumber = int(rowNumber)
+	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
+	if !c.isSupported || c.needsUnknownZone(source) || c.isLooselyDefined(source) {
+		return nil, c.newRefusal(value)
 	}
+	result := c.context.Store(dst, c.to, c.adapt(source))
+	err := c.context.Err()
+	if c.context.IsStrict {
+		err = c.adaptError(source, value, err)
+	}
+	return result, err
 }
 
-// converter's methods return the closest value with the loss, or nil if that value is not known.
-type converter struct {
-	to, from *catalog.Type
-	*Mode
-}
-
-func (c converter) convert(dst []byte, value rowcodec.Value) ([]byte, loss) {
-	switch kind := c.to.Kind; {
-	case KeepsBytes(c.to, c.from):
-		return rowcodec.AppendString(dst, c.to, value), lossNone
-	case c.from.Kind == catalog.KindGeometry, c.from.Kind == catalog.KindVector:
-		return nil, lossUnsupported
-	case kind.IsString():
-		return c.convertToString(dst, value)
-	case kind == catalog.KindJSON:
-		return c.convertToJSON(dst, value)
-	case c.from.Kind == catalog.KindJSON:
-		return nil, lossUnsupported
-	case kind.IsNumeric(), kind == catalog.KindBit, kind == catalog.KindYear:
-		return c.convertToNumber(dst, value)
-	case kind == catalog.KindTime:
-		return c.convertToTime(dst, value)
-	case kind.IsTemporal():
-		return c.convertToDateTime(dst, value)
-	case kind.HasLabels():
-		return c.convertToLabels(dst, value)
-	default:
-		return nil, lossUnsupported
+// StoreDefault converts the literal of a DEFAULT clause, which is an assignment and not a table copy.
+func (c *Converter) StoreDefault(value rowcodec.Value) (rowcodec.Value, error) {
+	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
+	if c.needsUnknownZone(source) {
+		return nil, c.newRefusal(value)
 	}
+	result := c.context.Store(nil, c.to, source)
+	return result, c.context.Err()
 }
 
-// KeepsBytes reports whether every value of type from is, with the same bytes, its own conversion to
-// type to. Changing a column in that way rewrites no row.
-func KeepsBytes(to, from *catalog.Type) bool {
-	switch kind := to.Kind; {
-	case kind.IsString() && from.Kind.IsString():
-		return keepsStringBytes(to, from)
-	case kind != from.Kind || to.Unsigned != from.Unsigned:
-		return false
-	case kind.HasLabels():
-		return to.FixedSize() == from.FixedSize() && len(to.Labels) >= len(from.Labels) && slices.Equal(to.Labels[:len(from.Labels)], from.Labels)
-	case kind == catalog.KindGeometry:
-		return to.Name() == from.Name() || to.Name() == "geometry"
-	case kind.IsInteger():
-		return true
-	default:
-		return to.Length == from.Length && to.Precision == from.Precision && to.Scale == from.Scale
-	}
-}
-
-func keepsStringBytes(to, from *catalog.Type) bool {
-	toCharset, fromCharset := to.Collation.CharsetName(), from.Collation.CharsetName()
-	if toCharset != fromCharset && (toCharset != "utf8mb4" || fromCharset != "utf8mb3") {
+// needsUnknownZone reports whether the result depends on a time zone that Mode lacks. Only the zero date is the same
+// TIMESTAMP in every zone, and only an offset makes other text depend on the zone.
+func (c *Converter) needsUnknownZone(v sqlvalue.Value) bool {
+	if !c.isZoneUnknown || !c.to.Type.Kind.IsTemporal() {
 		return false
 	}
-	switch to.Kind {
-	case catalog.KindChar:
-		return from.Kind == catalog.KindChar && to.Length >= from.Length
-	case catalog.KindBinary:
-		return from.Kind == catalog.KindBinary && to.Length == from.Length
-	case catalog.KindText, catalog.KindBlob:
-		return to.Length >= from.MaxSize()
-	default:
-		return to.Length >= from.Length
-	}
+	text := c.context.ToUTF8(v)
+	return c.to.Type.Kind == catalog.KindTimestamp && strings.ContainsAny(text, "123456789") || strings.Count(text, ":") > 2
 }
 
-// KeepsKeys reports whether KeepsBytes holds and the index keys stay the same as well.
-func KeepsKeys(to, from *catalog.Type) bool {
-	return KeepsBytes(to, from) && (to.Collation == from.Collation || !to.Kind.IsText())
+func (c *Converter) newRefusal(value rowcodec.Value) error {
+	text, _ := rowcodec.AppendText(nil, c.from, value)
+	return sqlerror.NewUnsupported("converting the value %.64q of column %s from %s to %s", text, c.to.Name, c.from.Name(), c.to.Type.Name())
 }

@@ -127,7 +127,7 @@ func TestConversionsMatchAlterTable(t *testing.T) {
 						execute("SET sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00'",
 							"DROP TEMPORARY TABLE IF EXISTS t", "CREATE TEMPORARY TABLE t (c "+from+") SELECT "+literal+" AS c")
 						session := ddl.Session{SQLMode: sqlMode, TimeZone: time.FixedZone("", 3*3600)}
-						actual, actualErr := convert.AppendValue(nil, target, &source.Type, readValue(t, conn, &source.Type), session.GetConversionMode(), 1)
+						actual, actualErr := convert.New(target, &source.Type, session.GetConversionMode()).AppendValue(nil, readValue(t, conn, &source.Type), 1)
 						if sqlerror.HasNumber(actualErr, sqlerror.NotSupportedYet) {
 							refusedCount.Add(1)
 							continue

@@ -228,7 +228,7 @@ func bindTimeCast(scale int) *Function {
 		switch rounded := c.RoundTime(duration, scale); {
 		case !isValid:
 			return nil
-		case duration < 0 && rounded == 0:
+		case rounded == 0 && (duration < 0 || c.get(0).Type.Class() == sqlvalue.ClassString && strings.HasPrefix(strings.TrimSpace(c.getUTF8(0)), "-")):
 			return c.Refuse("the time -00:00:00")
 		default:
 			return rounded

@@ -129,6 +129,9 @@ func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
 	if m.column.Type.Kind == catalog.KindTime && v.Type.Class() == sqlvalue.ClassString {
 		if _, isValid := c.ParseTemporal(v, true, sqlvalue.DateRules{AllowInvalidDates: true}); !isValid {
+			if c.IsStrict && v.Datum != "" {
+				c.Warn(sqlerror.IncorrectValue, "Incorrect time value: '%.128s'", c.ToUTF8(v))
+			}
 			return nil, false
 		}
 	}
@@ -149,6 +152,9 @@ func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) 
 	if text, isText := v.Datum.(string); isText && !fits && m.column.Type.Kind != catalog.KindBigInt && !v.Type.IsBitLiteral &&
 		strings.IndexFunc(strings.TrimLeft(text, " -"), unicode.IsDigit) == 0 {
 		c.Refuse("comparing a %s column with the string '%.32s'", m.column.Type.Kind, text)
+	}
+	if !fits && c.IsStrict && m.column.Type.Kind.IsTemporal() {
+		c.Refuse("comparing a %s column with '%.32s' in a strict write", m.column.Type.Kind, c.ToUTF8(v))
 	}
 	return converted, fits
 }

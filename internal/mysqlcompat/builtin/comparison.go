@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
@@ -42,7 +41,8 @@ var comparisonDefinitions = map[string]definition{
 				return b.refuse("STRCMP of a constant and a BIGINT or YEAR column")
 			}
 		}
-		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
+		steps := []step{{0, func(c *Call, index int) { c.ToString(c.get(index), collation) }}, asIs(1)}
+		return newOrdered(sqlvalue.TypeBoolean, steps, func(c *Call) datum {
 			return int64(min(max(sqlvalue.CompareStrings(c.ToString(c.get(0), collation), c.ToString(c.get(1), collation), collation), -1), 1))
 		})
 	}},
@@ -77,47 +77,6 @@ func bindNullSafeEqual(b *binder) *Function {
 	return function
 }
 
-// bindRowComparison compares the elements of two rows until a pair decides the result.
-func bindRowComparison(b *binder) *Function {
-	b.name, b.arguments = strings.TrimPrefix(b.name, "row "), slices.Clone(b.arguments)
-	width := len(b.arguments) / 2
-	for _, start := range []int{0, width} { // MySQL evaluates the constants at the start of each row.
-		for i := start; i < start+width && b.arguments[i].isResolvable(); i++ {
-			b.checkConstants(asIs(i))
-		}
-	}
-	comparators := make([]*Comparator, width)
-	for i := range comparators {
-		if !ComparesAlikeInRow(b.types[i]) || !ComparesAlikeInRow(b.types[width+i]) {
-			b.arguments[i].IsConstant, b.arguments[width+i].IsConstant = false, false
-		}
-		comparators[i] = b.newOperatorComparator(i, width+i)
-		comparators[i].general.DateText = max(getListedDateTextRule(b.arguments[i]), getListedDateTextRule(b.arguments[width+i]))
-	}
-	function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		result := sqlvalue.NewBoolean(strings.HasSuffix(b.name, "="))
-		for i, comparator := range comparators {
-			switch order, isKnown := comparator.compareArguments(c, i, width+i); {
-			case order != 0:
-				return sqlvalue.NewBoolean(b.name[0] == '<' && order < 0 || b.name[0] == '>' && order > 0)
-			case !isKnown && b.name != "=":
-				return nil
-			case !isKnown:
-				result = nil
-			}
-		}
-		return result
-	})
-	function.rejectsInvalidDates = b.name != "="
-	return function
-}
-
-// ComparesAlikeInRow reports whether an element of a row compares as it does alone. Within rows, MySQL does not convert a
-// constant to the type of a TIME or YEAR column.
-func ComparesAlikeInRow(t *sqlvalue.Type) bool {
-	return t.Kind != catalog.KindTime && t.Kind != catalog.KindYear
-}
-
 func (b *binder) refuseJSON() {
 	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassJSON }) {
 		b.Refuse("JSON values in %s", b.name)
@@ -129,6 +88,10 @@ func bindBetween(b *binder) *Function {
 	b.refuseJSON()
 	joint, err := b.NewComparison(b.name, b.types...)
 	b.FailWith(err)
+	if b.types[0].Class() == sqlvalue.ClassDateTime && b.types[1].Class() == sqlvalue.ClassString && b.types[2].Class() == sqlvalue.ClassString &&
+		b.types[1].Collation != b.types[2].Collation && b.types[1].Coercibility == b.types[2].Coercibility {
+		return b.refuse("BETWEEN of a date and strings in two collations")
+	}
 	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
 	for i, comparator := range comparators {
 		comparator.general.DateText = getListedDateTextRule(b.arguments[i+1])
@@ -177,7 +140,7 @@ func bindIn(b *binder) *Function {
 		!slices.ContainsFunc(b.arguments[1:], func(argument Argument) bool { return !argument.IsConstant })
 	// MySQL sorts a list of constants that compare in one type before it evaluates the first argument. It evaluates the
 	// members of any other list even if that argument is NULL, unless they compare as strings.
-	isSorted := !slices.ContainsFunc(indexes, func(i int) bool {
+	isSorted := b.types[0].Class() != sqlvalue.ClassJSON && !slices.ContainsFunc(indexes, func(i int) bool {
 		return !b.arguments[i].IsConstant || !b.arguments[i].isNullLiteral() && comparators[i-1].general.Type.Class() != comparators[0].general.Type.Class()
 	})
 	isResolvable := !slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.isResolvable() })
@@ -245,6 +208,7 @@ func sortConstants(c *Call, comparators []*Comparator) *constantList {
 func bindExtreme(b *binder, isGreatest bool) *Function {
 	b.refuseJSON()
 	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
+	resultType.HasMixedSources = resultType.HasMixedSources || b.hasOnlyLabels()
 	comparedType := resultType
 	var dateTypes []*sqlvalue.Type
 	for _, t := range b.types {

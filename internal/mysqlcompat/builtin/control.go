@@ -79,9 +79,16 @@ func (a *Argument) mayGiveBinaryText() bool {
 	return a.Type.MayBeBinary || a.IsConstant && !a.IsComputed && a.Type.Class() == sqlvalue.ClassDouble
 }
 
+// hasOnlyLabels reports whether the arguments are ENUM or SET values beside NULL. MySQL keeps such a type for the result.
+func (b *binder) hasOnlyLabels() bool {
+	return slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind == sqlvalue.KindNull }) &&
+		slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.HasLabels() }) &&
+		!slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind != sqlvalue.KindNull && !t.Kind.HasLabels() })
+}
+
 func bindCoalesce(b *binder) *Function {
 	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
-	resultType.HasMixedSources = resultType.HasMixedSources || resultType.Kind == catalog.KindJSON
+	resultType.HasMixedSources = resultType.HasMixedSources || resultType.Kind == catalog.KindJSON || b.hasOnlyLabels()
 	// MySQL returns an argument's text with the character set that the argument gave it.
 	resultType.MayBeBinary = resultType.Kind.IsString() && slices.ContainsFunc(b.arguments, func(a Argument) bool {
 		return a.mayGiveBinaryText() || a.Type.Kind != sqlvalue.KindNull && a.Type.IsBinaryString() != resultType.IsBinaryString()

@@ -200,7 +200,7 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 		if !slices.Contains(types, t) || t.Collation == 0 || t.Collation.Charset().Name() == collation.Charset().Name() {
 			continue
 		}
-		if argument.IsComputed {
+		if argument.IsComputed && t.Collation != catalog.CollationBinary {
 			b.checkConstants(asIs(i))
 		}
 		if t.IsASCII || t.Collation == catalog.CollationBinary {

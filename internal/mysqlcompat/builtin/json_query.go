@@ -258,15 +258,16 @@ func bindJSONQuote(b *binder) *Function {
 	})
 }
 
-func bindJSONValid(*binder) *Function {
+func bindJSONValid(b *binder) *Function {
+	if t := b.types[0]; t.MayBeBinary || t.HasMixedSources && t.Kind.IsString() {
+		return b.refuse("JSON_VALID of a string that may stand for a value of another type")
+	}
 	return newLazy(sqlvalue.TypeSigned.With(func(t *sqlvalue.Type) { t.IsBoolean = true }), func(c *Call) datum {
 		switch kind := c.function.arguments[0].Type.Kind; {
 		case !kind.IsString() && kind != catalog.KindJSON && kind != sqlvalue.KindNull:
 			return sqlvalue.NewBoolean(false)
 		case c.get(0).IsNull():
 			return nil
-		case c.get(0).Type.MayBeBinary:
-			return c.Refuse("JSON_VALID of a string that may be binary or text")
 		case !kind.IsText():
 			return sqlvalue.NewBoolean(kind == catalog.KindJSON)
 		}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/jsonpath"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/rowcodec/binaryjson"
 )
@@ -64,6 +66,9 @@ func bindJSONSearch(b *binder) *Function {
 			path, isValid := c.getPath(i, false)
 			if !isValid {
 				return nil
+			}
+			if path.IsSingular() && slices.ContainsFunc(path, func(s jsonpath.Step) bool { return s.First.IsFromEnd }) {
+				return c.Refuse("JSON_SEARCH below a path with last, which MySQL repeats in its result")
 			}
 			starts = append(starts, path.FindWithoutWrapping(root)...)
 		}

@@ -13,11 +13,15 @@ func bindLike(b *binder) *Function {
 		b.Fail(1210, "Incorrect arguments to ESCAPE")
 	}
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		if c.get(0).IsNull() || c.get(1).IsNull() {
+		if c.get(0).IsNull() {
+			return nil
+		}
+		text := c.ToString(c.get(0), collation)
+		if c.get(1).IsNull() {
 			return nil
 		}
 		pattern := c.getLikePattern(1, 2, collation)
-		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(c.ToString(c.get(0), collation))))
+		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(text)))
 	})
 }
 

@@ -189,7 +189,7 @@ func bindField(b *binder) *Function {
 	return newLazy(resultType, func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))
 		for i := 1; i < c.count() && searched != nil; i++ {
-			if isText && b.types[0].Collation == 0 {
+			if isText && (b.types[0].Collation == 0 || b.types[0].Coercibility == sqlvalue.CoercibilityNumeric) {
 				c.getUnconvertedText("FIELD", i, comparison.Type.Collation)
 			}
 			if member := comparison.Convert(&c.Context, c.get(i)); member != nil &&

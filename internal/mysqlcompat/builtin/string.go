@@ -80,7 +80,7 @@ func (b *binder) newTextType(length int) *sqlvalue.Type {
 
 // checkConvertedConstant is for an argument that MySQL converts to collation while it resolves the statement, if it is constant.
 func (b *binder) checkConvertedConstant(index int, collation catalog.Collation) {
-	if t := b.types[index]; t.Collation != 0 && collation != catalog.CollationBinary && t.Collation.CharsetName() != collation.CharsetName() {
+	if t := b.types[index]; t.Collation != 0 && t.Collation != catalog.CollationBinary && collation != catalog.CollationBinary && t.Collation.CharsetName() != collation.CharsetName() {
 		b.checkConstants(step{index, func(c *Call, index int) { c.ToString(c.get(index), collation) }})
 	}
 }

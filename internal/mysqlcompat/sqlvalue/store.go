@@ -104,6 +104,9 @@ func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRang
 	case float64:
 		rounded := math.RoundToEven(datum)
 		if isUnsigned && rounded >= 1<<63 {
+			if rounded >= 1<<64-1<<12 && rounded <= 1<<64 {
+				s.Refuse("storing a floating-point number near 2^64 in the integer column '%s'", s.column.Name)
+			}
 			if rounded >= 1<<64 {
 				return Integer{math.MaxUint64, true}, false, scanned
 			}

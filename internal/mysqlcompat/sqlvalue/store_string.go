@@ -137,6 +137,7 @@ func (s storer) convertEnum(v Value) uint64 {
 }
 
 func (s storer) convertSet(v Value) (members uint64) {
+	const maxSetNumberLength = 22
 	all := uint64(math.MaxUint64) >> (64 - len(s.column.Type.Labels))
 	if v.Type.IsNumber() {
 		if members = s.truncateToUnsigned(v); members > all {
@@ -155,7 +156,7 @@ func (s storer) convertSet(v Value) (members uint64) {
 			hasUnknown = true
 		}
 	}
-	if number, err := strconv.ParseUint(strings.TrimLeft(text, " "), 10, 64); members == 0 && err == nil && number <= all {
+	if number, err := strconv.ParseUint(strings.TrimLeft(text, " "), 10, 64); members == 0 && err == nil && number <= all && len(text) < maxSetNumberLength {
 		return number
 	}
 	if hasUnknown {

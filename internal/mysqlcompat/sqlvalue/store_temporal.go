@@ -47,7 +47,7 @@ func (s storer) convertTime(v Value) Time {
 		if parsed.Duration = GetTimeOfDay(parsed.Fields); parsed.problem == problemNone && !v.Type.Kind.IsTemporal() {
 			s.noteTemporal(v)
 		}
-		if parsed.Month == 0 && !v.Type.Kind.IsTemporal() { // A day without a month counts as 24 hours.
+		if parsed.Month == 0 { // A day without a month counts as 24 hours.
 			parsed.Duration += Time(parsed.Day) * 24 * time.Hour
 		}
 	}

@@ -137,10 +137,11 @@ func (c *Context) ToUTF8(v Value) string {
 func (c *Context) ToString(v Value, collation catalog.Collation) string {
 	text, from := c.GetText(v)
 	converted, isExact := Transcode(text, collation, from)
+	if converted != text {
+		c.RefuseMislabeledASCII(v.Type, text, collation)
+	}
 	if !isExact || from == catalog.CollationBinary && GetValidLength(text, collation) < len(text) {
 		c.Fail(3854, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
-	} else if converted != text {
-		c.RefuseMislabeledASCII(v.Type, text, collation)
 	}
 	return converted
 }

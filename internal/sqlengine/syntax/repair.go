@@ -30,7 +30,7 @@ var (
 	completeParser, _ = vitessparser.New(vitessparser.Options{MySQLServerVersion: "8.4.0"}) // fails only for a malformed version
 
 	// unsupportedWords occur in valid statements that neither parser accepts.
-	unsupportedWords = []string{"returning", "at", "array", "{"}
+	unsupportedWords = []string{"returning", "sounds", "at", "array", "{"}
 
 	aggregatesWithAll = []string{
 		"avg", "bit_and", "bit_or", "bit_xor", "count", "max", "min", "std", "stddev", "stddev_pop", "stddev_samp", "sum", "var_pop", "var_samp", "variance",
@@ -121,6 +121,8 @@ func listRespellings(text string, tokens []sqllexer.Token) []string {
 		return replace(token, "INTEGER")
 	case token.Is("unknown") && (previous.Is("is") || previous.Is("not")):
 		return replace(token, "NULL")
+	case token.Is("row") && !previous.Is("current"):
+		return replace(token, "")
 	case token.Is("inner") && previous.Is("natural"):
 		return replace(token, "")
 	case token.Is("all") && previous.Is("(") && len(tokens) > 2 && slices.ContainsFunc(aggregatesWithAll, tokens[len(tokens)-3].Is):
