@@ -142,6 +142,7 @@ func newInList(ctx *sql.Context, value sql.Expression, list expression.Tuple) (_
 		if equalities[i], err = newRowComparison(ctx, "row =", Equal, value, row); err != nil {
 			return nil, err
 		}
+		equalities[i] = GetState(ctx).Facts.record(equalities[i])
 	}
 	return newCall(ctx, "or", equalities...)
 }
