@@ -61,7 +61,10 @@ func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPa
 	if isLargeObject(t) {
 		limit = min(limit, t.Length)
 	}
-	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit || index.Unique {
+	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit {
+		return size
+	} else if index.Unique {
+		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", limit)
 		return size
 	}
 	b.failIfStrict(1071, "Specified key was too long; max key length is %d bytes", limit)

@@ -333,3 +333,16 @@ func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	key, _, err := h.rows.appendKey(ctx, buffer[:0], value, h.isLeft)
 	return string(key), err
 }
+
+// ListRequiredEqualities returns the operands of each = that must hold for a condition of an analyzed plan to be true.
+func ListRequiredEqualities(condition sql.Expression) (pairs [][]sql.Expression) {
+	switch predicate, isCall := condition.(*call); {
+	case isCall && predicate.name == string(Equal):
+		return [][]sql.Expression{predicate.Children()}
+	case isCall && predicate.name == "and":
+		for _, term := range predicate.Children() {
+			pairs = append(pairs, ListRequiredEqualities(term)...)
+		}
+	}
+	return pairs
+}

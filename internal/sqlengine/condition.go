@@ -19,19 +19,18 @@ import (
 type handledCondition struct {
 	sqlerror.Error
 	isWarning bool
+	// conditions and rowCount are the stacked diagnostics area.
+	conditions []condition
+	rowCount   int64
 }
 
 // handle runs the handler for err, or else for one of warnings. It returns nil if execution continues.
-func (i *interpreter) handle(ctx *sql.Context, err error, warnings []*sql.Warning) error {
+func (i *interpreter) handle(ctx *sql.Context, err error, warnings []condition) error {
 	if err == nil {
 		for _, warning := range slices.Backward(warnings) {
-			raised := sqlerror.New(uint16(warning.Code), "%s", warning.Message)
-			// The session's list of warnings has no SQLSTATE.
-			if signaled := i.session.signaledWarning; signaled.Number == raised.Number && signaled.Message == raised.Message {
-				raised = &signaled
-			}
+			raised := warning.toError()
 			if handler, declaring := i.findHandler(raised, true); handler != nil {
-				return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised, isWarning: true})
+				return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised, isWarning: true, conditions: warnings})
 			}
 		}
 		return nil
@@ -46,7 +45,7 @@ func (i *interpreter) handle(ctx *sql.Context, err error, warnings []*sql.Warnin
 	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) {
 		raised := convertError(ctx, err)
 		if handler, declaring := i.findHandler(raised, false); handler != nil {
-			return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised})
+			return i.runHandler(ctx, handler, declaring, &handledCondition{Error: *raised, conditions: append(slices.Clip(warnings), newCondition("Error", raised))})
 		}
 	}
 	return unhandledError{err}
@@ -87,9 +86,9 @@ func (s *scope) resolveCondition(condition syntax.Condition) syntax.Condition {
 func (i *interpreter) runHandler(ctx *sql.Context, handler *syntax.DeclareHandler, declaring *scope, raised *handledCondition) error {
 	current, outerCondition, visible := i.scope, i.handled, *declaring
 	visible.handlers = nil
-	i.scope, i.handled = &visible, raised
+	i.scope, i.handled, i.conditions, raised.rowCount = &visible, raised, raised.conditions, i.session.lastQuery.RowCount.Load()
 	err := i.run(ctx, handler.Body)
-	if i.scope, i.handled = current, outerCondition; err == nil && handler.Exits {
+	if i.scope, i.handled, i.conditions = current, outerCondition, nil; err == nil && handler.Exits {
 		return &transfer{exitedScope: declaring}
 	}
 	return err
@@ -126,14 +125,13 @@ func (s *Session) executeSignal(ctx *sql.Context, f *frame, signal *syntax.Signa
 	}
 	// RESIGNAL without a new SQLSTATE keeps the level of the handled condition.
 	if strings.HasPrefix(raised.SQLState, "01") || (signal.IsResignal && condition.SQLState == "" && f.program.handled.isWarning) {
-		s.signaledWarning = raised
-		mysqlcompat.Warn(ctx, &raised)
+		s.addCondition(newCondition("Warning", &raised))
 		return nil
 	}
 	return &raised
 }
 
-// setSignalItem ignores the items other than the message and number, which only GET DIAGNOSTICS could read.
+// setSignalItem ignores the items other than the message and number, which GET DIAGNOSTICS refuses to read.
 func (s *Session) setSignalItem(ctx *sql.Context, f *frame, raised *sqlerror.Error, item syntax.Assignment) (err error) {
 	value := nullValue
 	if item.Value != nil {

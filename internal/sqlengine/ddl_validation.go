@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -101,6 +102,9 @@ type programEnvironment struct {
 
 func (e programEnvironment) CheckType(text string) error {
 	_, err := mysqlcompat.ParseType(text, catalog.CollationDefault)
+	if words := strings.Fields(strings.ToLower(text)); err == nil && slices.Contains(words, "collate") && !slices.Contains(words, "set") && !slices.Contains(words, "charset") {
+		return sqlerror.NewUnsupported("COLLATE with no CHARACTER SET in SP parameters, RETURNS, DECLARE")
+	}
 	return err
 }
 

@@ -102,7 +102,20 @@ func (i *interpreter) run(ctx *sql.Context, statement syntax.Command) error {
 	}
 	warningCount := len(s.diagnostics.Warnings)
 	err := i.runSimple(ctx, statement)
-	return i.handle(ctx, err, s.diagnostics.Warnings[min(warningCount, len(s.diagnostics.Warnings)):])
+	warnings := s.diagnostics.Warnings[min(warningCount, len(s.diagnostics.Warnings)):]
+	if _, isSignal := statement.(*syntax.Signal); err != nil && !isSignal {
+		if _, isTransfer := errors.AsType[*transfer](err); !isTransfer {
+			s.lastQuery.RowCount.Store(-1)
+		}
+	}
+	switch statement.(type) {
+	case *syntax.GetDiagnostics:
+		warnings = nil
+	case *syntax.DeclareCondition, *syntax.DeclareCursor, *syntax.DeclareHandler:
+	default:
+		i.conditions = warnings
+	}
+	return i.handle(ctx, err, warnings)
 }
 
 func (i *interpreter) runBlock(ctx *sql.Context, block *syntax.Block) error {
@@ -117,6 +130,7 @@ func (i *interpreter) runBlock(ctx *sql.Context, block *syntax.Block) error {
 }
 
 func (i *interpreter) isTrue(ctx *sql.Context, condition *syntax.Query) (bool, error) {
+	i.conditions = nil
 	value, err := i.session.evaluate(ctx, i.frame, condition)
 	if err != nil {
 		return false, err

@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -72,6 +71,8 @@ type invocation struct {
 	result     *variable
 	// handled is the condition whose handler is running.
 	handled *handledCondition
+	// conditions are those of the last statement. The session also keeps the earlier ones of a function or trigger.
+	conditions []condition
 }
 
 // findVariable returns nil if the name is not a variable of the program, or i is nil.
@@ -174,10 +175,14 @@ func (s *Session) newInvocation(ctx *sql.Context, p *program, arguments []sql.Ty
 // runProgram executes a program in its own database and sql_mode, and with its definer's privileges. writer may be nil.
 func (s *Session) runProgram(ctx *sql.Context, call *invocation, writer ResultWriter) error {
 	object := call.program.object
-	switch isRecursive := slices.ContainsFunc(s.running, func(other *catalog.Object) bool { return other.Key() == object.Key() }); {
-	case isRecursive && object.Kind == catalog.ObjectProcedure:
-		return sqlerror.New(1456, "Recursive limit 0 (as set by the max_sp_recursion_depth variable) was exceeded for routine %s", object.Name)
-	case isRecursive:
+	var depth uint64
+	for _, other := range s.running {
+		depth += choose[uint64](other.Key() == object.Key(), 1, 0)
+	}
+	switch {
+	case depth > 0 && object.Kind == catalog.ObjectProcedure && depth > s.getNumber("max_sp_recursion_depth"):
+		return sqlerror.New(1456, "Recursive limit %d (as set by the max_sp_recursion_depth variable) was exceeded for routine %s", depth-1, object.Name)
+	case depth > 0 && object.Kind != catalog.ObjectProcedure:
 		return sqlerror.New(1424, "Recursive stored functions and triggers are not allowed.")
 	case len(s.running) == maxProgramDepth:
 		return sqlerror.New(1436, "Thread stack overrun: more than %d nested stored programs", maxProgramDepth)

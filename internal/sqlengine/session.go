@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"context"
 	"io"
-	"math"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,15 +10,10 @@ import (
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
-	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/access"
 	"github.com/transload/transload/internal/sqlengine/syntax"
-	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
 )
-
-// maxWarnings is max_error_count.
-const maxWarnings = 1024
 
 // SessionOptions describe the connection of a session.
 type SessionOptions struct {
@@ -57,8 +51,6 @@ type Session struct {
 	lastQuery     sql.LastQueryInfo
 	diagnostics   diagnostics
 	stateVersion  uint64
-	// signaledWarning is the last warning of SIGNAL or RESIGNAL.
-	signaledWarning sqlerror.Error
 
 	locks        *txn.Session
 	lockedTables []txn.TableLock
@@ -79,12 +71,6 @@ type Session struct {
 	// listed restricts the system tables to the database or table of the running SHOW statement or filter. Only the former sees temporary tables.
 	listed            syntax.Name
 	listsStoredTables bool
-}
-
-// diagnostics are the warnings of the last statement.
-type diagnostics struct {
-	Warnings []*sql.Warning
-	Count    int
 }
 
 // NewSession returns a session that must be closed.
@@ -156,33 +142,3 @@ func (s *Session) SQLMode() string { return s.settings.sqlMode }
 
 // ClientCharacterSet returns character_set_client.
 func (s *Session) ClientCharacterSet() string { return s.settings.clientCharacterSet }
-
-// Warn implements sql.Session.
-func (s *Session) Warn(warning *sql.Warning) {
-	d := &s.diagnostics
-	if warning.Level == "Note" && !s.settings.recordsNotes {
-		return
-	}
-	if d.Count++; len(d.Warnings) < maxWarnings {
-		d.Warnings = append(d.Warnings, warning)
-	}
-	s.stateVersion++
-}
-
-func (s *Session) reportWarning(warning sqlvalue.Warning) {
-	level := "Warning"
-	if warning.IsNote {
-		level = "Note"
-	}
-	s.Warn(&sql.Warning{Level: level, Code: int(warning.Number), Message: warning.Message})
-}
-
-// WarningCount returns the number of warnings of the last statement.
-func (s *Session) WarningCount() uint16 { return uint16(min(s.diagnostics.Count, math.MaxUint16)) }
-
-func (s *Session) clearWarnings() {
-	if s.diagnostics.Count > 0 {
-		s.diagnostics = diagnostics{}
-		s.stateVersion++
-	}
-}

@@ -69,7 +69,7 @@ func (s *Session) parse(text string) (statement *Statement, remainder string, er
 // MayCommit reports whether the statement can commit an open transaction.
 func (s *Statement) MayCommit() bool {
 	switch command := s.command.(type) {
-	case *syntax.Query, *syntax.Savepoint, *syntax.Show, *syntax.ShowCreate, *syntax.Explain, *syntax.Use, *syntax.Empty:
+	case *syntax.Query, *syntax.Savepoint, *syntax.Show, *syntax.ShowCreate, *syntax.Explain, *syntax.Use, *syntax.GetDiagnostics, *syntax.Empty:
 		return false
 	case *syntax.EndTransaction:
 		return command.Commit
@@ -167,6 +167,8 @@ func readsDiagnostics(command syntax.Command) bool {
 		return command.Kind == "warnings" || command.Kind == "errors"
 	case *syntax.Query:
 		return command.ReadsDiagnostics
+	case *syntax.GetDiagnostics:
+		return true
 	}
 	return false
 }
@@ -235,6 +237,8 @@ func (s *Session) executeCommand(ctx *sql.Context, f *frame, command syntax.Comm
 		err = s.executePrepare(ctx, f, command)
 	case *syntax.Deallocate:
 		err = s.executeDeallocate(command)
+	case *syntax.GetDiagnostics:
+		err = s.executeGetDiagnostics(ctx, f, command)
 	case *syntax.Signal:
 		err = s.executeSignal(ctx, f, command)
 	case *syntax.Empty:
@@ -270,7 +274,7 @@ func (s *Session) reportError(ctx context.Context, err error) error {
 		return failed.error
 	}
 	converted := convertError(ctx, err)
-	s.Warn(&sql.Warning{Level: "Error", Code: int(converted.Number), Message: converted.Message})
+	s.addCondition(newCondition("Error", converted))
 	s.lastQuery.RowCount.Store(-1)
 	if errors.Is(err, commit.ErrNotLeader) {
 		return txn.ConvertError(err)

@@ -46,10 +46,10 @@ func restrictSystemTable(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 
 // findRequiredName returns the value that condition requires of a case-sensitive column of table, or "".
 func findRequiredName(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable, columnName string) string {
-	for _, term := range expression.SplitConjunction(ctx, condition) {
-		operator, left, right, isComparison := mysqlcompat.MatchComparison(term)
-		field, isField := left.(*expression.GetField)
-		if !isComparison || operator != mysqlcompat.Equal || !isField || !table.Columns().Contains(field.Id()) || !strings.EqualFold(field.Name(), columnName) {
+	for _, operands := range mysqlcompat.ListRequiredEqualities(condition) {
+		field, isField := operands[0].(*expression.GetField)
+		right := operands[1]
+		if !isField || !table.Columns().Contains(field.Id()) || !strings.EqualFold(field.Name(), columnName) {
 			continue
 		}
 		// Only a literal, a parameter or a function such as DATABASE yields to the column's collation.

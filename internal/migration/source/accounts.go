@@ -76,7 +76,8 @@ func escapeWildcards(grant string) string {
 // settingNames are the global variables that change the results of an application's statements.
 var settingNames = strings.Fields(`sql_mode time_zone collation_server transaction_isolation autocommit foreign_key_checks
 	auto_increment_increment auto_increment_offset explicit_defaults_for_timestamp group_concat_max_len div_precision_increment
-	default_week_format sql_select_limit max_execution_time innodb_lock_wait_timeout lock_wait_timeout wait_timeout`)
+	default_week_format sql_select_limit max_execution_time innodb_lock_wait_timeout lock_wait_timeout wait_timeout
+	sql_safe_updates max_sp_recursion_depth cte_max_recursion_depth`)
 
 // SystemTimeZone is the value of time_zone that stands for the zone of the operating system.
 const SystemTimeZone = "SYSTEM"

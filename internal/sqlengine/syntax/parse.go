@@ -89,6 +89,8 @@ func (c *cursor) parseCommand() Command {
 		return &UnlockTables{}
 	case c.Accept("flush"):
 		return c.parseFlush()
+	case c.Accept("get"):
+		return c.parseGetDiagnostics()
 	case c.IsAt("signal", "resignal"):
 		return c.parseSignal()
 	case c.IsAt("show", "describe", "desc", "explain"):
@@ -96,7 +98,7 @@ func (c *cursor) parseCommand() Command {
 	case c.IsAt("analyze", "optimize", "check", "repair"):
 		return c.parseMaintenance()
 	case c.IsAt("xa", "handler", "checksum", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
-		"cache", "clone", "import", "help", "get", "lock", "unlock", "restart", "shutdown"):
+		"cache", "clone", "import", "help", "lock", "unlock", "restart", "shutdown"):
 		c.Fail(sqlerror.NewUnsupported("%s", strings.ToUpper(strings.TrimSpace(c.Token.Text+" "+c.Peek().Text))))
 		return nil
 	}

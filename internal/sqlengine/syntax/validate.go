@@ -190,6 +190,8 @@ func (v *validator) check(statement Command) {
 	case *CursorOperation:
 		v.failIf(!v.isVisible("cursor", statement.Name), 1324, "Undefined CURSOR: %s", statement.Name)
 		v.checkTargets(statement.Into)
+	case *GetDiagnostics:
+		v.checkTargets(statement.Targets)
 	case *Set:
 		for _, assignment := range statement.Assignments {
 			v.checkAssignment(assignment)
