@@ -74,7 +74,7 @@ func (s *Sorter) addItem(key []byte, kind byte, value []byte) error {
 		}
 	}
 	if required := len(s.buffer) + size; required > cap(s.buffer) {
-		s.buffer = append(make([]byte, 0, max(required, min(4*required, s.memoryBudget))), s.buffer...)
+		s.buffer = append(make([]byte, 0, max(required, min(2*required, s.memoryBudget))), s.buffer...)
 	}
 	s.items = append(s.items, sorterItem{offset: len(s.buffer), keyLength: uint32(len(key)), valueLength: uint32(len(value) + 1)})
 	s.buffer = append(append(append(s.buffer, key...), kind), value...)

@@ -9,9 +9,12 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/diskfile"
 )
 
 var getFormatOptions = sync.OnceValue(func() *pebble.Options {
@@ -32,17 +35,28 @@ type TableWriter struct {
 	err error
 }
 
-// NewTableWriter creates the sstable at path.
-func NewTableWriter(path string) (*TableWriter, error) { return NewTableWriterOn(vfs.Default, path) }
+// NewTableWriter creates a scratch sstable at path, which Close does not sync. Replicating a file syncs
+// it while the other members receive it.
+func NewTableWriter(path string) (*TableWriter, error) {
+	file, err := diskfile.CreateLarge(vfs.Default, path)
+	if err != nil {
+		return nil, fmt.Errorf("create sstable: %w", err)
+	}
+	return newTableWriter(vfs.Default, path, newScratchWritable(file)), nil
+}
 
-// NewTableWriterOn is NewTableWriter on the given file system.
+// NewTableWriterOn creates an sstable on the given file system, which Close syncs.
 func NewTableWriterOn(fs vfs.FS, path string) (*TableWriter, error) {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("create sstable: %w", err)
 	}
+	return newTableWriter(fs, path, objstorageprovider.NewFileWritable(file)), nil
+}
+
+func newTableWriter(fs vfs.FS, path string, output objstorage.Writable) *TableWriter {
 	options := getFormatOptions().MakeWriterOptions(0, formatVersion.MaxTableFormat())
-	return &TableWriter{fs: fs, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)}, nil
+	return &TableWriter{fs: fs, path: path, writer: sstable.NewWriter(output, options)}
 }
 
 // Set implements Writer.
@@ -73,7 +87,7 @@ func (w *TableWriter) recordError(err error) error {
 // EstimateSize returns the approximate size of the file if it were closed now.
 func (w *TableWriter) EstimateSize() int64 { return int64(w.writer.Raw().EstimatedSize()) }
 
-// Close completes and syncs the file. After an error the file is removed.
+// Close completes the file. After an error the file is removed.
 func (w *TableWriter) Close() error {
 	err := cmp.Or(w.err, w.writer.Close())
 	w.writer = nil

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 
@@ -15,8 +16,10 @@ import (
 const (
 	// maximumChunkBytes cuts a read that turns out larger than the scan aimed for.
 	maximumChunkBytes = 48 << 20
-	// sorterBudgetBytes is the memory in which a chunk sorts; beyond it the sort uses files.
-	sorterBudgetBytes = 24 << 20
+	// maximumSortedBytes cuts a chunk before it would have to sort in files.
+	maximumSortedBytes = 24 << 20
+	// sortOverheadBytes is what a storage.Sorter needs for each key, with a margin.
+	sortOverheadBytes = 32
 	rowIDBlockSize    = 1024
 	// maximumInlineBytes is the size up to which a chunk travels inside a log entry. Such chunks share
 	// a sync, whereas each ingestion needs several of its own.
@@ -28,10 +31,11 @@ const (
 type chunk struct {
 	epoch *commit.Epoch
 	table *catalog.Table
-	// rows is sortedRows if the rows arrive in key order, and otherwise sorter.
-	rows                   storage.Writer
+	// sorters has one for each stored index, by ID, except for a primary index whose rows arrive in key
+	// order and go to sortedRows. Sorting each index alone is faster, because its keys share a prefix.
+	sorters                map[uint32]*storage.Sorter
+	sortedBytes            int
 	sortedRows, sortOutput *storage.SplitWriter
-	sorter                 *storage.Sorter
 	// inlineWrites has all keys until inlineBytes exceeds maximumInlineBytes, and is nil afterward.
 	inlineWrites []command.Write
 	inlineBytes  int
@@ -51,13 +55,19 @@ func newChunk(epoch *commit.Epoch, table *catalog.Table, isSorted bool) *chunk {
 	c := &chunk{
 		epoch: epoch, table: table, autoIncrementColumn: table.FindAutoIncrementColumn(),
 		sortedRows: storage.NewSplitWriter(newPath), sortOutput: storage.NewSplitWriter(newPath),
-		sorter: storage.NewSorter(filepath.Dir(epoch.NewFilePath()), sorterBudgetBytes),
+		sorters: map[uint32]*storage.Sorter{},
 	}
-	c.rows = c.sorter
-	if isSorted || table.HasRowID() {
-		c.rows = c.sortedRows
+	directory := filepath.Dir(epoch.NewFilePath())
+	for _, index := range table.ListStoredIndexes() {
+		if index != table.Primary || (!isSorted && !table.HasRowID()) {
+			c.sorters[index.ID] = storage.NewSorter(directory, maximumSortedBytes)
+		}
 	}
 	return c
+}
+
+func (c *chunk) isFull() bool {
+	return c.byteCount >= maximumChunkBytes || c.sortedBytes >= maximumSortedBytes
 }
 
 // addRow adds row under key, or under a new row ID if the table has row IDs.
@@ -109,16 +119,23 @@ func (c *chunk) setKey(key, value []byte) error {
 }
 
 func (c *chunk) writeKey(key, value []byte) error {
-	if indexID, _ := rowcodec.DecodeIndexID(key); indexID == c.table.Primary.ID {
-		return c.rows.Set(key, value)
+	indexID, _ := rowcodec.DecodeIndexID(key)
+	sorter := c.sorters[indexID]
+	if sorter == nil {
+		return c.sortedRows.Set(key, value)
 	}
-	return c.sorter.Set(key, value)
+	c.sortedBytes += len(key) + len(value) + sortOverheadBytes
+	return sorter.Set(key, value)
 }
 
 // replicate completes the files, if any, and returns the transaction that adds the chunk once a quorum has them.
 func (c *chunk) replicate(ctx context.Context) (*command.Transaction, error) {
-	if err := storage.MergeSorters(ctx, c.sortOutput, c.sorter); err != nil {
-		return nil, err
+	for _, index := range c.table.ListStoredIndexes() {
+		if sorter := c.sorters[index.ID]; sorter != nil {
+			if err := errors.Join(storage.MergeSorters(ctx, c.sortOutput, sorter), sorter.Close()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	rowPaths, err := c.sortedRows.Finish()
 	if err != nil {
@@ -149,6 +166,8 @@ func (c *chunk) close() {
 		c.sortedRows.Abort()
 		c.sortOutput.Abort()
 	}
-	// A temporary file that cannot be removed now is removed at the next start.
-	_ = c.sorter.Close()
+	for _, sorter := range c.sorters {
+		// A temporary file that cannot be removed now is removed at the next start.
+		_ = sorter.Close()
+	}
 }

@@ -1,7 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
@@ -13,31 +16,42 @@ import (
 	"github.com/transload/transload/internal/rowcodec"
 )
 
-// copyPiece reads a piece into one or more chunks and commits each.
+// maximumPendingChunkCount is the number of chunks of one piece that commit while it is still being read.
+const maximumPendingChunkCount = 3
+
+// copyPiece reads a piece into one or more chunks and commits each. A table that is not ordered is one
+// piece, so its read must not wait for each commit.
 func (l *loader) copyPiece(ctx context.Context, snapshot *source.Snapshot, piece *scan.Piece) error {
 	table, isOrdered := piece.Table, scan.IsOrdered(piece.Table)
 	current, lower := newChunk(l.epoch, table, isOrdered), piece.Range.Lower
 	defer func() { current.close() }()
-	err := piece.Read(ctx, func(key []byte, row rowcodec.Row) error {
-		if current.byteCount >= maximumChunkBytes {
-			// The rows of a table that is not ordered cover no range before all are read.
-			var covered *scan.Range
-			if isOrdered {
-				covered = &scan.Range{Lower: lower, Upper: scan.NewBound(table, row)}
-				lower = covered.Upper
-			}
-			if err := snapshot.ConfirmUnchanged(ctx, table); err != nil {
-				return err
-			}
-			if err := l.commitChunk(ctx, current, covered, &snapshot.GTIDSet); err != nil {
-				return err
-			}
-			current.close()
-			current = newChunk(l.epoch, table, isOrdered)
+	pending, pendingContext := errgroup.WithContext(ctx)
+	pending.SetLimit(1)
+	if !isOrdered {
+		pending.SetLimit(maximumPendingChunkCount)
+	}
+	readError := piece.Read(ctx, func(key []byte, row rowcodec.Row) error {
+		if !current.isFull() {
+			return current.addRow(key, row)
 		}
+		if err := cmp.Or(context.Cause(pendingContext), snapshot.ConfirmUnchanged(ctx, table)); err != nil {
+			return err
+		}
+		// The rows of a table that is not ordered cover no range before all are committed.
+		var covered *scan.Range
+		if isOrdered {
+			covered = &scan.Range{Lower: lower, Upper: scan.NewBound(table, row)}
+			lower = covered.Upper
+		}
+		full := current
+		pending.Go(func() error {
+			defer full.close()
+			return l.commitChunk(ctx, full, covered, &snapshot.GTIDSet)
+		})
+		current = newChunk(l.epoch, table, isOrdered)
 		return current.addRow(key, row)
 	})
-	if err != nil {
+	if err := cmp.Or(pending.Wait(), readError); err != nil {
 		return err
 	}
 	return l.commitChunk(ctx, current, &scan.Range{Lower: lower, Upper: piece.Range.Upper}, &snapshot.GTIDSet)

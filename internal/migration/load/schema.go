@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
@@ -29,15 +30,53 @@ type DefinitionFailure struct {
 // PlanSchema adds to base the objects of schema that it lacks. The databases always take the source's definition.
 func PlanSchema(base *catalog.Catalog, schema *source.Schema) *SchemaPlan {
 	plan := &SchemaPlan{Catalog: base}
-	for _, definition := range schema.Definitions {
-		if definition.Kind != source.KindDatabase && definition.ExistsIn(plan.Catalog) {
-			continue
+	definitions := slices.DeleteFunc(slices.Clone(schema.Definitions), func(definition source.Definition) bool {
+		return definition.Kind != source.KindDatabase && definition.ExistsIn(base)
+	})
+	for len(definitions) > 0 {
+		count := 1
+		if definitions[0].Kind != source.KindTable {
+			plan.recordFailure(definitions[0], plan.add(definitions[0]))
+		} else {
+			for count < len(definitions) && definitions[count].Kind == source.KindTable {
+				count++
+			}
+			plan.addTables(definitions[:count])
 		}
-		if err := plan.add(definition); err != nil {
-			plan.Failures = append(plan.Failures, DefinitionFailure{definition, err})
-		}
+		definitions = definitions[count:]
 	}
 	return plan
+}
+
+func (p *SchemaPlan) recordFailure(definition source.Definition, err error) {
+	if err != nil {
+		p.Failures = append(p.Failures, DefinitionFailure{definition, err})
+	}
+}
+
+// addTables plans each table in a catalog of its own and adds them together, because each change copies
+// its catalog. The source has checked the foreign keys between them.
+func (p *SchemaPlan) addTables(definitions []source.Definition) {
+	change := &catalog.Change{BaseVersion: p.Catalog.Version, LastID: p.Catalog.LastID}
+	for _, definition := range definitions {
+		isolated := &catalog.Change{LastID: change.LastID}
+		if database := p.Catalog.Database(definition.Database); database != nil {
+			isolated.PutDatabases = []*catalog.Database{database}
+		}
+		single := &SchemaPlan{}
+		var err error
+		if single.Catalog, err = catalog.New().Apply(isolated); err == nil {
+			err = single.add(definition)
+		}
+		if p.recordFailure(definition, err); err == nil {
+			change.PutTables, change.LastID = append(change.PutTables, single.Catalog.AllTables()...), single.Catalog.LastID
+			p.Counters = append(p.Counters, single.Counters...)
+		}
+	}
+	next, err := p.Catalog.Apply(change)
+	if p.recordFailure(definitions[0], err); err == nil {
+		p.Catalog = next
+	}
 }
 
 func (p *SchemaPlan) add(definition source.Definition) error {
