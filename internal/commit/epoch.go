@@ -43,10 +43,8 @@ type Epoch struct {
 	// queue holds the transactions that are ordered and not yet proposed.
 	queue       []*Ticket
 	queuedBytes int
-	// proposedCount is the number of entries that are proposed and not yet decided.
-	proposedCount int
-	lastTicket    *Ticket
-	watchers      []*tableWatcher
+	lastTicket  *Ticket
+	watchers    []*tableWatcher
 	// fileBounds holds the key range of each replicated file that is not yet submitted.
 	fileBounds map[string]command.Span
 }
@@ -104,7 +102,7 @@ func (e *Epoch) Submit(ctx context.Context, t *command.Transaction) (*Ticket, er
 		if err != nil {
 			return nil, err
 		}
-		ticket := &Ticket{done: make(chan struct{}), body: resolved.body, files: slices.Clone(t.Files), formatVersion: command.FormatVersion}
+		ticket := &Ticket{decided: make(chan struct{}), done: make(chan struct{}), body: resolved.body, files: slices.Clone(t.Files), formatVersion: command.FormatVersion}
 		if t.RowFiles != nil {
 			ticket.formatVersion = command.RowFilesFormatVersion
 		}
@@ -119,9 +117,12 @@ func (e *Epoch) Submit(ctx context.Context, t *command.Transaction) (*Ticket, er
 		if isCurrent {
 			err = e.enqueueTransaction(*t, ticket, run)
 		}
+		changesReadiness := len(e.queue) == 1 || e.queuedBytes >= targetEntrySize
 		e.mutex.Unlock()
 		if isCurrent && err == nil {
-			e.signalProposer()
+			if changesReadiness {
+				e.signalProposer()
+			}
 			return ticket, nil
 		}
 		e.pendingBytes.Release(ticket.weight)

@@ -7,11 +7,14 @@ import (
 )
 
 const (
-	// maxSmallProposals is the number of undecided entries at which transactions wait and share
-	// the next entry. More entries would only queue behind the same fsync, at a cost for each.
-	maxSmallProposals = 4
-	// targetEntrySize is the size at which a group is proposed regardless of maxSmallProposals.
+	// Transactions that arrive while the leader syncs an entry share the next one, because another entry would only queue
+	// behind that sync, at a cost of its own. targetEntrySize is the size at which they are proposed anyway.
 	targetEntrySize = 256 << 10
+	// maxProposedCount bounds the entries that await their commit.
+	maxProposedCount = 1024
+	// maxApplyLag is about the number of entries that may be reported as committed before they are applied. Every read waits
+	// for their apply, so writers must not run far ahead of it.
+	maxApplyLag = 2
 )
 
 // group is the transactions of one log entry.
@@ -31,10 +34,14 @@ func (e *Epoch) signalProposer() {
 // run proposes transactions until the epoch ends, and returns once every ticket is done. It reports
 // whether every outcome is known.
 func (e *Epoch) run(ctx context.Context) (decided bool) {
-	groups := make(chan group, 1024)
+	proposed, groups := make(chan group, maxProposedCount), make(chan group, maxApplyLag)
+	go func() {
+		defer close(proposed)
+		e.proposeGroups(proposed)
+	}()
 	go func() {
 		defer close(groups)
-		e.proposeGroups(groups)
+		reportCommits(ctx, proposed, groups)
 	}()
 	decided = true
 	rejectedCount := e.pipeline.machine.RejectedCount()
@@ -57,12 +64,29 @@ func (e *Epoch) run(ctx context.Context) (decided bool) {
 	return decided
 }
 
+// reportCommits tells the tickets of each group of its commit, and passes the group on.
+func reportCommits(ctx context.Context, proposed <-chan group, output chan<- group) {
+	for group := range proposed {
+		// Files can take longer to apply than the next read of their client would wait.
+		if group.proposal != nil && len(group.tickets[0].files) == 0 && group.proposal.WaitForCommit(ctx) {
+			for _, ticket := range group.tickets {
+				ticket.markCommitted()
+			}
+		}
+		output <- group
+	}
+}
+
 func (e *Epoch) proposeGroups(groups chan<- group) {
 	var data []byte
+	// stored is nil once the last entry is synced here.
+	var stored <-chan struct{}
 	for e.ctx.Err() == nil {
-		tickets := e.takeGroup()
+		tickets := e.takeGroup(stored != nil)
 		if tickets == nil {
 			select {
+			case <-stored:
+				stored = nil
 			case <-e.wakeProposer:
 			case <-e.ctx.Done():
 			}
@@ -77,6 +101,8 @@ func (e *Epoch) proposeGroups(groups chan<- group) {
 		if err != nil {
 			proposal = nil
 			e.end()
+		} else {
+			stored = proposal.Stored()
 		}
 		groups <- group{tickets: tickets, proposal: proposal}
 		if cap(data) > 16<<20 {
@@ -93,10 +119,10 @@ func (e *Epoch) proposeGroups(groups chan<- group) {
 
 // takeGroup removes the transactions of the next entry from the queue, or returns nil if it is too
 // early. A transaction with files has an entry of its own.
-func (e *Epoch) takeGroup() []*Ticket {
+func (e *Epoch) takeGroup(isSyncing bool) []*Ticket {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if len(e.queue) == 0 || e.proposedCount >= maxSmallProposals && e.queuedBytes < targetEntrySize {
+	if len(e.queue) == 0 || isSyncing && e.queuedBytes < targetEntrySize {
 		return nil
 	}
 	count, size := 1, e.queue[0].size()
@@ -111,7 +137,6 @@ func (e *Epoch) takeGroup() []*Ticket {
 		e.queue = nil
 	}
 	e.queuedBytes -= size
-	e.proposedCount++
 	return tickets
 }
 
@@ -120,16 +145,13 @@ func (e *Epoch) finishGroup(tickets []*Ticket, err error) {
 		e.end()
 	} else {
 		e.mutex.Lock()
-		e.proposedCount--
 		e.overlay.Store(e.overlay.Load().removeApplied(tickets[len(tickets)-1].sequence, e.pipeline.machine.State().AppliedIndex))
 		e.mutex.Unlock()
-		e.signalProposer()
 	}
 	var weight int64
 	for _, ticket := range tickets {
 		weight += ticket.weight
-		ticket.err = err
-		close(ticket.done)
+		ticket.finish(err)
 	}
 	e.pendingBytes.Release(weight)
 }

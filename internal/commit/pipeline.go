@@ -41,6 +41,8 @@ const MaxTransactionSize = consensus.MaximumEntrySize - 1024
 
 // Proposal is an entry whose outcome is pending; see consensus.Proposal.
 type Proposal interface {
+	Stored() <-chan struct{}
+	WaitForCommit(ctx context.Context) bool
 	Wait(ctx context.Context) error
 }
 

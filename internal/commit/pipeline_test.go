@@ -104,6 +104,7 @@ func TestReaderEqualsModelOfAllSubmissions(t *testing.T) {
 func TestWaitingTransactionsShareAnEntry(t *testing.T) {
 	node := committest.Start(t)
 	epoch, firstIndex := node.WaitForEpoch(t), node.Machine.State().AppliedIndex
+	node.Log.SetDiskSlow(true)
 	node.Log.SetPaused(true)
 	for number := range 500 {
 		submit(t, epoch, newSet(number))

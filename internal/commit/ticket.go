@@ -15,14 +15,29 @@ type Ticket struct {
 	sequence uint64
 	state    *statemachine.State
 	weight   int64
-	// header, body and files are released once they are proposed.
+	// header and body are released once they are proposed.
 	header, body []byte
 	files        []command.FileReference
 	// formatVersion is that of the entry that carries the transaction.
 	formatVersion byte
-	// done is closed once err is set.
-	done chan struct{}
-	err  error
+	// decided is closed once isCommitted is final, and done no earlier, once err is set.
+	decided, done chan struct{}
+	isCommitted   bool
+	err           error
+}
+
+func (t *Ticket) markCommitted() {
+	t.isCommitted = true
+	close(t.decided)
+}
+
+func (t *Ticket) finish(err error) {
+	t.err = err
+	close(t.done)
+	if !t.isCommitted {
+		t.isCommitted = err == nil
+		close(t.decided)
+	}
 }
 
 func (t *Ticket) size() int { return len(t.header) + len(t.body) }
@@ -30,14 +45,14 @@ func (t *Ticket) size() int { return len(t.header) + len(t.body) }
 // State returns the pending state directly after the transaction.
 func (t *Ticket) State() *statemachine.State { return t.state }
 
-// IsCommitted reports whether Wait would return nil at once. It is true for a nil Ticket.
+// IsCommitted reports whether WaitForCommit would return nil at once. It is true for a nil Ticket.
 func (t *Ticket) IsCommitted() bool {
 	if t == nil {
 		return true
 	}
 	select {
-	case <-t.done:
-		return t.err == nil
+	case <-t.decided:
+		return t.isCommitted
 	default:
 		return false
 	}
@@ -46,12 +61,36 @@ func (t *Ticket) IsCommitted() bool {
 // Wait returns nil once the transaction is committed and applied on this node. Otherwise its error
 // wraps ErrNotCommitted or ErrOutcomeUnknown; the end of ctx gives the latter.
 func (t *Ticket) Wait(ctx context.Context) error {
-	if t.IsCommitted() {
+	if t == nil {
 		return nil
 	}
+	if err := waitUntilClosed(ctx, t.done); err != nil {
+		return err
+	}
+	return t.err
+}
+
+// WaitForCommit is Wait without the apply. The transaction is then durable on a quorum and in every later
+// Pipeline.ReadView, but not yet in the views and the state of Machine.
+func (t *Ticket) WaitForCommit(ctx context.Context) error {
+	if t == nil {
+		return nil
+	}
+	if err := waitUntilClosed(ctx, t.decided); err != nil || t.isCommitted {
+		return err
+	}
+	return t.err
+}
+
+func waitUntilClosed(ctx context.Context, signal <-chan struct{}) error {
 	select {
-	case <-t.done:
-		return t.err
+	case <-signal:
+		return nil
+	default:
+	}
+	select {
+	case <-signal:
+		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
 	}
@@ -60,7 +99,13 @@ func (t *Ticket) Wait(ctx context.Context) error {
 // WaitAsDependency is Wait for a caller that only read the transaction's effects. Its error is
 // ErrNotLeader or the cause of ctx. A nil Ticket is already done.
 func (t *Ticket) WaitAsDependency(ctx context.Context) error {
-	if t.Wait(ctx) == nil {
+	return ConvertDependencyError(ctx, t.Wait(ctx))
+}
+
+// ConvertDependencyError turns the result of waiting for another's Ticket into ErrNotLeader or the cause of ctx, so that
+// it does not look like the outcome of the caller's own transaction.
+func ConvertDependencyError(ctx context.Context, err error) error {
+	if err == nil {
 		return nil
 	}
 	if ctx.Err() != nil {

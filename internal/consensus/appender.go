@@ -112,6 +112,9 @@ func (a *appender) writeGroup(messages []*raftpb.Message) (count int, err error)
 	if err := node.log.Append(a.hardState, entries); err != nil {
 		return 0, err
 	}
+	if len(entries) > 0 {
+		node.proposals.markStored(entries[len(entries)-1].GetIndex())
+	}
 	return count, node.recordWitness()
 }
 

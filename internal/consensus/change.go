@@ -155,7 +155,8 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 	case next == current.configuration:
 		return response, nil
 	}
-	proposal := &Proposal{term: current.term, cost: proposalOverhead, configurationVersion: next.Version}
+	proposal := newProposal(current.term, 0)
+	proposal.configurationVersion = next.Version
 	if proposal.entry, err = encodeConfigurationEntry(next.Encode()); err == nil {
 		err = n.submitProposal(ctx, proposal, nil)
 	}

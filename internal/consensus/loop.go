@@ -174,6 +174,9 @@ func (r *replica) handleReady(proposals []*Proposal) {
 	if r.committedIndex > r.applyTarget.Load() && r.node.log.State().Term == r.status.GetTerm() {
 		r.applyTarget.Store(r.committedIndex)
 		notify(r.wakeApplier)
+		if r.status.RaftState == raft.StateLeader {
+			r.node.proposals.markCommitted(r.status.GetTerm(), r.committedIndex)
+		}
 	}
 }
 

@@ -28,8 +28,17 @@ type Proposal struct {
 	// configurationVersion is that of a configuration entry, and otherwise zero.
 	configurationVersion uint64
 
-	done chan struct{}
-	err  error // readable once done is closed
+	// stored and committed are closed no later than done, whatever the outcome. The queue's mutex guards the flags.
+	stored, committed, done chan struct{}
+	isStored, isCommitted   bool
+	err                     error // readable once done is closed
+}
+
+func newProposal(term uint64, dataSize int) *Proposal {
+	return &Proposal{
+		term: term, cost: int64(dataSize) + proposalOverhead,
+		stored: make(chan struct{}), committed: make(chan struct{}), done: make(chan struct{}),
+	}
 }
 
 // Wait returns nil once the entry is applied on this node, or an error that
@@ -51,7 +60,33 @@ func (p *Proposal) Wait(ctx context.Context) error {
 // Done is closed when Wait no longer blocks.
 func (p *Proposal) Done() <-chan struct{} { return p.done }
 
+// Stored is closed when the entry is in this node's synced log, or Wait no longer blocks.
+func (p *Proposal) Stored() <-chan struct{} { return p.stored }
+
+// WaitForCommit reports whether the entry is committed. It returns before the entry is applied, and no later than Wait.
+// ReadIndex covers the entry from then on.
+func (p *Proposal) WaitForCommit(ctx context.Context) bool {
+	select {
+	case <-p.committed:
+		return p.isCommitted
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (p *Proposal) markStored() {
+	if !p.isStored {
+		p.isStored = true
+		close(p.stored)
+	}
+}
+
 func (p *Proposal) resolve(err error) {
+	p.markStored()
+	if !p.isCommitted {
+		p.isCommitted = err == nil
+		close(p.committed)
+	}
 	p.err = err
 	close(p.done)
 }
@@ -63,7 +98,8 @@ func (n *Node) Propose(ctx context.Context, term uint64, data []byte, files []co
 	if len(data) > MaximumEntrySize || len(files) > maximumFileCount {
 		return nil, fmt.Errorf("%w: %d bytes and %d files; the limits are %d and %d", ErrEntryTooLarge, len(data), len(files), MaximumEntrySize, maximumFileCount)
 	}
-	proposal := &Proposal{term: term, entry: encodeDataEntry(data, files), cost: int64(len(data)) + proposalOverhead}
+	proposal := newProposal(term, len(data))
+	proposal.entry = encodeDataEntry(data, files)
 	if err := n.submitProposal(ctx, proposal, files); err != nil {
 		return nil, err
 	}
@@ -78,7 +114,6 @@ func (n *Node) submitProposal(ctx context.Context, proposal *Proposal, files []c
 	if err := n.uploads.markProposed(files, true); err != nil {
 		return err
 	}
-	proposal.done = make(chan struct{})
 	err := n.proposals.enqueue(ctx, proposal)
 	if err != nil {
 		_ = n.uploads.markProposed(files, false) // It fails only if the term has ended.
@@ -221,6 +256,29 @@ func (q *proposalQueue) releaseWindow(appliedIndex, quorumAppliedIndex uint64, c
 		q.charges = q.charges[1:]
 	}
 	q.signalChangeLocked()
+}
+
+// markStored signals the proposals through index, which this node has synced.
+func (q *proposalQueue) markStored(index uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, proposal := range q.appended {
+		if proposal.index <= index {
+			proposal.markStored()
+		}
+	}
+}
+
+// markCommitted signals the proposals of term through index. The caller is the leader of term, so none was replaced.
+func (q *proposalQueue) markCommitted(term, index uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, proposal := range q.appended {
+		if proposal.term == term && proposal.index <= index && !proposal.isCommitted {
+			proposal.isCommitted = true
+			close(proposal.committed)
+		}
+	}
 }
 
 // resolveApplied decides the proposals that the applied entries determine. Terms

@@ -120,7 +120,8 @@ func TestAppliedEntriesDecideProposals(t *testing.T) {
 	queue := newProposalQueue()
 	var proposals []*Proposal
 	for index := range uint64(4) {
-		proposals = append(proposals, &Proposal{term: 2, index: 10 + index, done: make(chan struct{})})
+		proposals = append(proposals, newProposal(2, 0))
+		proposals[index].index = 10 + index
 	}
 	queue.recordAppended(proposals)
 	queue.resolveApplied([]command.Entry{{Index: 10, Term: 2}})

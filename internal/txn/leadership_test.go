@@ -213,3 +213,24 @@ func TestTrialOnTheCommittedRowDefersTheWait(t *testing.T) {
 	require.Equal(t, []row{{10, 106, 1}, {20, 205, 2}}, second.mustScan(byID, 0, 99, txn.ScanOptions{}))
 	require.NoError(t, <-committed)
 }
+
+func TestCommitWaitsForItsApplyOnlyIfTheSessionReadsLocally(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	first, second := f.begin(repeatableRead), f.begin(txn.Options{LocalReads: true})
+	require.NoError(t, first.add(10, 1))
+	require.NoError(t, second.add(20, 1))
+	f.Log.SetPaused(true)
+	firstResult := startCommit(first)
+	f.waitForProposals(1)
+	secondResult := startCommit(second)
+	f.waitForProposals(2)
+	f.Log.CommitPending()
+	require.NoError(t, <-firstResult)
+	locked, err := f.begin(repeatableRead).get(10, txn.ReadOptions{Lock: txn.LockShared})
+	require.NoError(t, err)
+	require.Equal(t, 101, locked.value)
+	require.Never(t, func() bool { return len(secondResult) > 0 }, 100*time.Millisecond, 5*time.Millisecond)
+	f.Log.SetPaused(false)
+	require.NoError(t, <-secondResult)
+	require.Equal(t, []row{{10, 101, 1}, {20, 201, 2}}, f.begin(txn.Options{LocalReads: true}).mustScan(byID, 0, 99, txn.ScanOptions{}))
+}

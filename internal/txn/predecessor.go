@@ -41,7 +41,7 @@ func (h *releaseHistory) findPredecessor(mode modeSet) (predecessor *commit.Tick
 }
 
 // waitForPredecessor returns once the earlier holders of the transaction's locks, and the writers of the pending rows
-// that it has read, are applied.
+// that it has read, have committed.
 func (t *Transaction) waitForPredecessor(ctx context.Context) error {
 	if t.scope == nil {
 		return nil

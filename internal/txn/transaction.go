@@ -161,8 +161,16 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	return cmp.Or(t.handleError(cmp.Or(t.changes.getError(), err)), statementErr)
 }
 
+// waitForTicket returns once later snapshots of the session have the transaction of ticket. Only local reads need it applied.
+func (t *Transaction) waitForTicket(ctx context.Context, ticket *commit.Ticket) error {
+	if t.options.LocalReads {
+		return ticket.Wait(ctx)
+	}
+	return ticket.WaitForCommit(ctx)
+}
+
 func (t *Transaction) waitForDependency(ctx context.Context) error {
-	err := t.dependency.WaitAsDependency(ctx)
+	err := commit.ConvertDependencyError(ctx, t.waitForTicket(ctx, t.dependency))
 	if err == nil {
 		t.dependency = nil
 	}
@@ -229,7 +237,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	t.finish(ErrFinished)
 	// The log decides every entry within a bounded time, so a KILL need not make the outcome unknown.
-	return ConvertError(ticket.Wait(context.WithoutCancel(ctx)))
+	return ConvertError(t.waitForTicket(context.WithoutCancel(ctx), ticket))
 }
 
 // Rollback ends the transaction without a change. It does nothing if the transaction has ended.

@@ -26,19 +26,20 @@ type Log struct {
 
 	mutex sync.Mutex
 	// changed is broadcast when a field below changes.
-	changed                      *sync.Cond
-	term                         uint64
-	leadership                   context.Context
-	endLeadership                context.CancelFunc
-	queue                        []*Proposal
-	isPaused, isIsolated, closed bool
+	changed                                  *sync.Cond
+	term                                     uint64
+	leadership                               context.Context
+	endLeadership                            context.CancelFunc
+	queue                                    []*Proposal
+	isPaused, isIsolated, isDiskSlow, closed bool
 }
 
 // Proposal implements commit.Proposal.
 type Proposal struct {
 	entry command.Entry
-	done  chan struct{}
-	err   error
+	// committed is closed by Log.CommitPending.
+	committed, done, stored chan struct{}
+	err                     error
 }
 
 // Wait returns the outcome of the proposal.
@@ -48,6 +49,21 @@ func (p *Proposal) Wait(ctx context.Context) error {
 		return p.err
 	case <-ctx.Done():
 		return consensus.ErrOutcomeUnknown
+	}
+}
+
+// Stored implements commit.Proposal.
+func (p *Proposal) Stored() <-chan struct{} { return p.stored }
+
+// WaitForCommit implements commit.Proposal.
+func (p *Proposal) WaitForCommit(ctx context.Context) bool {
+	select {
+	case <-p.committed:
+		return true
+	case <-p.done:
+		return p.err == nil
+	case <-ctx.Done():
+		return false
 	}
 }
 
@@ -127,6 +143,18 @@ func (l *Log) SetPaused(isPaused bool) {
 // SetIsolated makes ReadIndex fail with ErrNoQuorum, or succeed again, without ending the term.
 func (l *Log) SetIsolated(isIsolated bool) { l.update(func() { l.isIsolated = isIsolated }) }
 
+// CommitPending reports the proposals of a paused log as committed, and leaves them to be applied when it resumes.
+func (l *Log) CommitPending() {
+	l.update(func() {
+		for _, proposal := range l.queue {
+			close(proposal.committed)
+		}
+	})
+}
+
+// SetDiskSlow makes later proposals count as stored only once they are decided, instead of at once.
+func (l *Log) SetDiskSlow(isSlow bool) { l.update(func() { l.isDiskSlow = isSlow }) }
+
 // PendingCount returns the number of proposals that wait for their commit.
 func (l *Log) PendingCount() (count int) {
 	l.update(func() { count = len(l.queue) })
@@ -172,7 +200,7 @@ func (l *Log) WaitForLeadership(ctx context.Context) (term uint64, leadership co
 
 // Propose implements commit.Log.
 func (l *Log) Propose(_ context.Context, term uint64, data []byte, files []command.FileReference) (proposal *Proposal, err error) {
-	proposal = &Proposal{entry: command.Entry{Term: term, Data: bytes.Clone(data)}, done: make(chan struct{})}
+	proposal = &Proposal{entry: command.Entry{Term: term, Data: bytes.Clone(data)}, committed: make(chan struct{}), done: make(chan struct{})}
 	for _, file := range files {
 		proposal.entry.FilePaths = append(proposal.entry.FilePaths, file.ID)
 	}
@@ -180,6 +208,10 @@ func (l *Log) Propose(_ context.Context, term uint64, data []byte, files []comma
 		if term != l.term || l.leadership.Err() != nil {
 			proposal, err = nil, consensus.ErrNotLeader
 			return
+		}
+		if proposal.stored = proposal.done; !l.isDiskSlow {
+			proposal.stored = make(chan struct{})
+			close(proposal.stored)
 		}
 		l.queue = append(l.queue, proposal)
 	})
