@@ -164,6 +164,12 @@ func (c *jsonTableColumn) convert(state *State, node *binaryjson.Node) (sqlvalue
 	case kind.IsNumeric():
 	case node.Kind == binaryjson.KindString, node.Kind == binaryjson.KindOpaque && kind.IsTemporal() && trial.GetJSONScalar(node).Type.Kind.IsTemporal():
 		value = trial.GetJSONScalar(node)
+	case kind.IsTemporal() && trial.GetJSONScalar(node).Type.IsNumber(): // MySQL parses the text of the number.
+		text := trial.ToUTF8(value)
+		if strings.Contains(text, "e") {
+			return nil, sqlerror.NewUnsupported("a number with an exponent in the %s column '%s' of JSON_TABLE", kind, c.Name)
+		}
+		value = sqlvalue.Value{Type: sqlvalue.TypeJSONText, Datum: text}
 	case kind.IsTemporal():
 		return nil, sqlerror.New(3156, "Invalid JSON value for CAST to DATE/TIME/DATETIME/TIMESTAMP from column %s at row 1", c.Name)
 	case !kind.IsString():

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"github.com/transload/transload/internal/mysqlcompat/builtin"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
@@ -43,7 +44,21 @@ func (f *PlanFacts) recordParameterUses(c *call) {
 	case hasOperand((*sqlvalue.Type).IsNumber), c.function.Type.IsNumber() && !c.function.Type.IsBoolean:
 		use = useNumber
 	}
-	for _, operand := range c.operands {
+	f.recordUse(c.operands, use)
+}
+
+// recordProjections notes the placeholders that are result columns.
+func (f *PlanFacts) recordProjections(projections []sql.Expression) {
+	if f != nil && f.IsRead {
+		f.recordUse(projections, useAnyType)
+	}
+}
+
+func (f *PlanFacts) recordUse(operands []sql.Expression, use parameterUse) {
+	for _, operand := range operands {
+		if alias, isAlias := operand.(*expression.Alias); isAlias {
+			operand = alias.Child
+		}
 		if parameter, isParameter := operand.(*Parameter); isParameter {
 			if f.parameterUses == nil {
 				f.parameterUses = map[int]parameterUse{}

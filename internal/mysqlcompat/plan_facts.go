@@ -7,9 +7,11 @@ import (
 
 // PlanFacts is what ExactRewriter collects from a plan for each of its executions.
 type PlanFacts struct {
+	// IsRead is set by the planner for a statement that stores nothing.
+	IsRead bool
 	// checkedCalls have constant arguments that MySQL evaluates before it reads a row.
 	checkedCalls []*call
-	// parameterUses maps the index of a placeholder to its use. A placeholder that is missing is only stored or sent.
+	// parameterUses maps the index of a placeholder to its use. A placeholder that is missing has useFixed.
 	parameterUses map[int]parameterUse
 }
 

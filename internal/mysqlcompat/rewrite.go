@@ -188,6 +188,9 @@ func convertConditions(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) 
 }
 
 func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	if project, isProject := node.(*plan.Project); isProject {
+		GetState(ctx).Facts.recordProjections(project.Projections)
+	}
 	switch node := node.(type) {
 	case *plan.Filter, *plan.Having, *plan.JoinNode:
 		markConditions(ctx, node.(sql.Expressioner).Expressions())

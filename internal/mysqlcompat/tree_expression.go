@@ -194,7 +194,7 @@ func (p *TreePreparer) replaceUnary(e *sqlparser.UnaryExpr) sqlparser.Expr {
 	case "!":
 		return &sqlparser.NotExpr{Expr: e.Expr}
 	case "binary":
-		return injectCall("convert using", e.Expr, injectName(operator))
+		return injectCall("unary binary", e.Expr)
 	default:
 		return p.replaceIntroducer(strings.TrimPrefix(operator, "_"), e.Expr)
 	}

@@ -37,7 +37,7 @@ type normalizer struct {
 func (n *normalizer) normalize(text string, mode sqllexer.Mode) (remainder string, ok bool) {
 	*n = normalizer{template: n.template[:0]}
 	lexer := sqllexer.NewLexer(text, mode)
-	var previous sqllexer.Token
+	var previous, beforePrevious sqllexer.Token
 	copied, signOffset := 0, -1
 	for token := lexer.Next(); ; {
 		if token.Kind == sqllexer.End || token.Is(";") {
@@ -52,6 +52,7 @@ func (n *normalizer) normalize(text string, mode sqllexer.Mode) (remainder strin
 		case token.Kind == sqllexer.Unterminated, token.Is("?"), n.depth >= maxDepth, len(n.parameters) > maxParameterCount,
 			len(n.template)+token.Offset-copied > maxTemplateSize:
 			return "", false
+		case n.continuesConstantArgument(beforePrevious, previous) && (isNumber(token) || token.Is("-")):
 		case token.Is("-") && next.Offset == token.EndOffset() && isNumber(next) && n.expectsValue(previous):
 			signOffset = token.Offset
 		case (isNumber(token) || token.Kind == sqllexer.String) && n.expectsValue(previous) && !continuesLiteral(token, next):
@@ -66,8 +67,15 @@ func (n *normalizer) normalize(text string, mode sqllexer.Mode) (remainder strin
 		default:
 			n.trackPosition(previous, token)
 		}
-		previous, token = token, next
+		beforePrevious, previous, token = previous, token, next
 	}
+}
+
+// continuesConstantArgument reports whether operator is a + or - in an argument such as the second one of ROUND(price, -2),
+// whose value may decide the type of the result.
+func (n *normalizer) continuesConstantArgument(operand, operator sqllexer.Token) bool {
+	return n.depth > 0 && n.listLevels&(1<<(n.depth-1)) == 0 && (operator.Is("-") || operator.Is("+")) &&
+		(operand.Is(",") || operand.Is("(") || operand.Is("-") || isNumber(operand))
 }
 
 func isNumber(token sqllexer.Token) bool {

@@ -16,6 +16,7 @@ func TestNormalizeReplacesOnlyValues(t *testing.T) {
 		{"UPDATE t SET k=k-1, c='' WHERE id = - 2", "UPDATE t SET k=k-?, c=? WHERE id = - ?", "1||2"},
 		{"INSERT INTO t (a) VALUES (1, f(2)), ('a', NULL) ON DUPLICATE KEY UPDATE a = (3)", "INSERT INTO t (a) VALUES (?, f(2)), (?, NULL) ON DUPLICATE KEY UPDATE a = (?)", "1|a|3"},
 		{"SELECT 1 FROM t WHERE a = 1 AND b IN (SELECT 2 + 3) AND c = 4", "SELECT 1 FROM t WHERE a = ? AND b IN (SELECT 2 + 3) AND c = 4", "1"},
+		{"UPDATE t SET a = ROUND(b + 3, -2), c = ROUND(b, 1 + 1)", "UPDATE t SET a = ROUND(b + ?, -2), c = ROUND(b, 1 + 1)", "3"},
 		{"SELECT 1 FROM t WHERE a = 1 UNION SELECT 2 + 3", "SELECT 1 FROM t WHERE a = ? UNION SELECT 2 + 3", "1"},
 		{"SELECT 1 FROM t WHERE a = 'x' 'y' OR a = _binary'x' OR a = DATE '2020-01-01' OR a = 'x' COLLATE c OR a = N'x'", "", ""},
 		{"SELECT 1 FROM t WHERE j->'$.a' OR j->>'$.b' OR CAST(a AS DECIMAL(10, 2)) OR a LIKE 'x' OR a = 1e3 OR a = 9223372036854775808", "", ""},

@@ -122,6 +122,7 @@ func (s *Session) replacePlan(ctx *sql.Context, f *frame, query *syntax.Query, p
 			built.parameterTypes[i] = previous.parameterTypes[i]
 		}
 	}
+	built.facts.IsRead = !query.Writes
 	s.values.ParameterContexts, s.values.Facts = built.contexts, &built.facts
 	defer func() { s.values.ParameterContexts, s.values.Facts = nil, nil }()
 	return built, s.buildPlan(ctx, f, built, parameters)

@@ -129,12 +129,29 @@ func (s session) compareGenerated(counts *tally, settings, statement, changedTab
 // rowwisePattern matches the queries whose result for a row of v must not depend on the other rows.
 var rowwisePattern = regexp.MustCompile(`^(SELECT id, .* AS r FROM v)( WHERE id > \?0)?$`)
 
-// contradictsItself reports whether MySQL gives another outcome than Transload, but Transload's outcome if it evaluates
-// the same expression for one row at a time. Some of its functions overwrite a constant, which corrupts the later rows.
+// keyLookupPattern matches a condition that MySQL answers by a lookup of the primary key.
+var keyLookupPattern = regexp.MustCompile(`\b([co]\.id) = (\d)`)
+
+// contradictsItself reports whether MySQL gives other rows than Transload, but Transload's rows for an equivalent query.
 func (s session) contradictsItself(statement string, expected, actual outcome) bool {
+	if kind, _ := findDifference(expected, actual); kind != "rows" && kind != "error" || actual.errorNumber != 0 || !strings.HasPrefix(statement, "SELECT") {
+		return false
+	}
+	// A window frame over a single row that MySQL has looked up includes that row even if it should not.
+	if scanning := keyLookupPattern.ReplaceAllString(statement, "$1 + 0 = $2"); scanning != statement && strings.Contains(statement, " OVER ") {
+		scanned, err := execute(s.mysql, scanning)
+		require.NoError(s, err)
+		return scanned.errorNumber == 0 && slices.Equal(scanned.types, actual.types) && slices.Equal(scanned.rows, actual.rows)
+	}
+	return s.agreesRowByRow(statement, actual)
+}
+
+// agreesRowByRow reports whether MySQL gives the rows of actual if it evaluates the expression for one row at a time.
+// Some of its functions overwrite a constant, which corrupts the later rows of a statement.
+func (s session) agreesRowByRow(statement string, actual outcome) bool {
 	const rowCount = 7
 	match := rowwisePattern.FindStringSubmatch(statement)
-	if kind, _ := findDifference(expected, actual); match == nil || kind != "rows" && kind != "error" || actual.errorNumber != 0 {
+	if match == nil {
 		return false
 	}
 	var rows []string

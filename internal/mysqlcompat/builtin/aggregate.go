@@ -142,6 +142,7 @@ func (s *doubleSum) GetResult(c *sqlvalue.Context) datum {
 func bindExtremeAggregate(b *binder, sign int) *Aggregate {
 	resultType := b.types[0].With(func(t *sqlvalue.Type) {
 		t.IsColumn, t.IsBitLiteral, t.ZeroFill, t.ShowsOwnScale, t.IsBoolean, t.IsRegexpResult = false, false, false, false, false, false
+		t.ReadsDateFromInteger, t.InvalidDateMayBeNull = false, t.Kind.IsString()
 	})
 	if resultType.Coercibility == sqlvalue.CoercibilityNone {
 		b.FailWith(sqlvalue.NewCollationError(b.name, []*sqlvalue.Type{resultType, resultType}))

@@ -309,6 +309,9 @@ func bindNegation(b *binder) *Function {
 		switch resultType.Class() {
 		case sqlvalue.ClassInteger:
 			number := c.getInteger(0)
+			if argument := &b.arguments[0]; argument.IsComputed && argument.Known == nil && argument.isResolvable() && number.GetMagnitude() >= 1<<63 {
+				return c.Refuse("negating a computed constant of 2^63 or more")
+			}
 			return c.checkInteger(signedMagnitude{magnitude: number.GetMagnitude(), isNegative: !number.IsNegative()})
 		case sqlvalue.ClassDecimal:
 			return c.getDecimal(0).Neg()

@@ -19,6 +19,10 @@ var castDefinitions = map[string]definition{
 	"cast as real":     {1, 1, func(b *binder) *Function { return bindFloatCast(b.Mode.RealAsFloat) }},
 	"cast as char":     {3, 3, func(b *binder) *Function { return bindStringCast(b, b.getKnownLength(1, -1), b.getCharacterSet(2)) }},
 	"convert using":    {2, 2, func(b *binder) *Function { return bindStringCast(b, -1, b.getCharacterSet(1)) }},
+	"unary binary": {1, 1, func(b *binder) *Function {
+		b.adviseDeprecated("BINARY expr", "CAST")
+		return bindStringCast(b, -1, catalog.CollationBinary)
+	}},
 	"collate":          {2, 2, bindCollate},
 	"cast as date":     {1, 1, bindDateCast},
 	"date":             {1, 1, bindDateCast},
@@ -192,7 +196,7 @@ func (b *binder) getScale(index int) int {
 // getTemporalScale returns the count of fractional digits that an argument has as a date or a time.
 func (b *binder) getTemporalScale(index int, prefersTime bool) int {
 	argument := b.arguments[index]
-	if argument.Known != nil && argument.Type.Class() == sqlvalue.ClassString {
+	if argument.Known != nil && !argument.ReadsClock && argument.Type.Class() == sqlvalue.ClassString {
 		if parsed, _ := b.ParseTemporal(*argument.Known, prefersTime, sqlvalue.DateRules{}); parsed.HasDate || parsed.HasTime {
 			return parsed.Scale
 		}

@@ -45,6 +45,9 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if convertsConstant(left.Type, right.Type) && right.ReadsInvalidDate {
 		return m, sqlerror.NewUnsupported("comparing a %s column with a constant that is computed from an invalid date", left.Type.Kind)
 	}
+	if general.Type.Class() == sqlvalue.ClassDateTime && !right.IsConstant && (left.Type.ReadsDateFromInteger || right.Type.ReadsDateFromInteger) {
+		return m, sqlerror.NewUnsupported("comparing NULLIF of a string with a date that is not constant")
+	}
 	m.general.DateText = getDateTextRule(left, right)
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
@@ -129,7 +132,7 @@ func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
 	if m.column.Type.Kind == catalog.KindTime && v.Type.Class() == sqlvalue.ClassString {
 		if _, isValid := c.ParseTemporal(v, true, sqlvalue.DateRules{AllowInvalidDates: true}); !isValid {
-			if c.IsStrict && v.Datum != "" {
+			if c.IsStrict && strings.TrimSpace(c.ToUTF8(v)) != "" {
 				c.Warn(sqlerror.IncorrectValue, "Incorrect time value: '%.128s'", c.ToUTF8(v))
 			}
 			return nil, false
@@ -223,7 +226,7 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 		if !c.function.isCondition {
 			rule = sqlvalue.DateTextComputed
 		}
-		if _, isValid := c.ToComparedDateTime(v, rule); !isValid && c.function.rejectsInvalidDates {
+		if _, isValid := c.ToComparedDateTime(v, rule); !isValid && c.function.rejectsInvalidDates && !c.function.arguments[index].ReadsClock {
 			c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v))
 			c.Fail(1525, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
 		}

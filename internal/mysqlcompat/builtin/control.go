@@ -123,6 +123,7 @@ func bindNullIf(b *binder) *Function {
 	}
 	if resultType.Kind.IsString() {
 		resultType.HasMixedSources, resultType.IsQuietAsDouble = hasNumberOfItsOwn(b.types[0]), b.types[0].IsQuietAsDouble
+		resultType.ReadsDateFromInteger = b.types[0].Kind.IsString()
 	}
 	function := newLazy(resultType, func(c *Call) datum {
 		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
@@ -169,6 +170,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 		})
 	} else if resultType.Kind.IsString() {
 		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, hasNumberOfItsOwn)
+		resultType.InvalidDateMayBeNull = true
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		for branch, index := range conditionIndexes {

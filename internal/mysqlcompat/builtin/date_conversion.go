@@ -89,6 +89,8 @@ func bindUnixTimestamp(b *binder) *Function {
 			if instant, isInRange := getInstant(date.Fields, c.TimeZone); isInRange {
 				microseconds = instant.UnixMicro()
 			}
+		} else if b.types[0].InvalidDateMayBeNull {
+			return nil
 		}
 		if scale == 0 {
 			return microseconds / 1000000
@@ -116,10 +118,12 @@ func bindFromUnixTime(b *binder) *Function {
 		resultType = b.newFormattedType(1)
 	}
 	return newOrdered(resultType, []step{asDecimal(0), asIs(1)}, func(c *Call) datum {
-		if c.IsStrict && math.Abs(c.getDouble(0)) >= 1<<63 {
-			return c.Refuse("FROM_UNIXTIME of 2^63 or more in a strict write")
-		}
 		microseconds := c.getMicroseconds(0)
+		if microseconds == math.MaxInt64 || microseconds == math.MinInt64 {
+			if _, isInRange := sqlvalue.RoundToInteger(c.getDecimal(0).Truncate(0), false); !isInRange {
+				return c.WarnTruncated("DECIMAL", c.getUTF8(0))
+			}
+		}
 		if c.getDouble(0) <= -1e-9 || microseconds/1000000 > maxUnixTime {
 			return nil
 		}

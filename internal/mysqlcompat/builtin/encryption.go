@@ -25,6 +25,9 @@ func defineCipher(apply func(block cipher.Block, data []byte) datum) definition 
 			if c.count() > vectorIndex {
 				c.Advise(1618, "<IV> option ignored")
 			}
+			if len(c.getBytes(1)) > aes.BlockSize {
+				c.Advise(3237, "AES key size should be %d bytes length or secure KDF methods hkdf or pbkdf2_hmac should be used", aes.BlockSize)
+			}
 			block := deriveOnce(c, 1, func() cipher.Block { return newCipher(c.getBytes(1)) })
 			if data := c.getBytes(0); c.fitsPacket(b.name, len(data)+aes.BlockSize) {
 				return apply(block, []byte(data))

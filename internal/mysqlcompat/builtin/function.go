@@ -154,7 +154,7 @@ func newBinder(settings *sqlvalue.Settings, name string, arguments []Argument) *
 
 // getKnownInteger reports false if the argument is missing, NULL or not known before execution.
 func (b *binder) getKnownInteger(index int) (number int64, isKnown bool) {
-	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() {
+	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() || b.arguments[index].ReadsClock {
 		return 0, false
 	}
 	return b.ToInteger(*b.arguments[index].Known).Saturate(), true
@@ -162,7 +162,7 @@ func (b *binder) getKnownInteger(index int) (number int64, isKnown bool) {
 
 // getKnownText is like getKnownInteger.
 func (b *binder) getKnownText(index int) (text string, isKnown bool) {
-	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() {
+	if index >= len(b.arguments) || b.arguments[index].Known == nil || b.arguments[index].Known.IsNull() || b.arguments[index].ReadsClock {
 		return "", false
 	}
 	return b.ToUTF8(*b.arguments[index].Known), true
@@ -252,6 +252,13 @@ func markNonASCII(t *sqlvalue.Type) { t.IsASCII = false }
 
 func newBinaryType(length int) *sqlvalue.Type {
 	return sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityLiteral, length)
+}
+
+// adviseDeprecated makes each execution of the statement warn of a deprecated feature. The function must have an argument.
+func (b *binder) adviseDeprecated(feature, replacement string) {
+	b.constantChecks = append(b.constantChecks, step{0, func(c *Call, _ int) {
+		c.Advise(1287, "'%s' is deprecated and will be removed in a future release. Please use %s instead", feature, replacement)
+	}})
 }
 
 // refuse ends a bind function with error 1235.

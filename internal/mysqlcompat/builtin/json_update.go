@@ -19,9 +19,7 @@ var jsonUpdateDefinitions = map[string]definition{
 	"json_array_insert":   defineJSONEdit(2, jsonEdit.insertElement),
 	"json_merge_preserve": {2, anyCount, bindJSONMergePreserve},
 	"json_merge": {2, anyCount, func(b *binder) *Function {
-		b.constantChecks = []step{{0, func(c *Call, _ int) {
-			c.Advise(1287, "'JSON_MERGE' is deprecated. Please use JSON_MERGE_PRESERVE instead")
-		}}}
+		b.adviseDeprecated("JSON_MERGE", "JSON_MERGE_PRESERVE/JSON_MERGE_PATCH")
 		return bindJSONMergePreserve(b)
 	}},
 	"json_merge_patch": {2, anyCount, bindJSONMergePatch},

@@ -70,4 +70,3 @@ func (b *binder) convertRowMember(leftIndex, index int) {
 func ComparesAlikeInRow(t *sqlvalue.Type) bool {
 	return t.Kind != catalog.KindTime && t.Kind != catalog.KindYear
 }
-

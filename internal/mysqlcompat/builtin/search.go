@@ -185,6 +185,9 @@ func bindField(b *binder) *Function {
 	isInteger := comparison.Type.Class() == sqlvalue.ClassInteger // MySQL ignores the signedness.
 	if isText {
 		resultType = keepTextRule(resultType, b.mergeCollations(false, b.types[0]))
+		for i := 1; i < len(b.types); i++ {
+			b.checkConvertedConstant(i, resultType.NumberCollation)
+		}
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))

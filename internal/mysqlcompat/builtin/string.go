@@ -74,13 +74,13 @@ func dropCharacters(text string, collation catalog.Collation, count int) string 
 // newTextType returns the type of a result that has the collation of the first argument.
 func (b *binder) newTextType(length int) *sqlvalue.Type {
 	t := b.mergeCollations(false, b.types[0]).NewString(length)
-	t.MayBeBinary = b.arguments[0].mayGiveBinaryText()
+	t.MayBeBinary, t.MayBeLatin1 = b.arguments[0].mayGiveBinaryText(), b.types[0].Collation == 0 || b.types[0].MayBeLatin1
 	return t
 }
 
 // checkConvertedConstant is for an argument that MySQL converts to collation while it resolves the statement, if it is constant.
 func (b *binder) checkConvertedConstant(index int, collation catalog.Collation) {
-	if t := b.types[index]; t.Collation != 0 && t.Collation != catalog.CollationBinary && collation != catalog.CollationBinary && t.Collation.CharsetName() != collation.CharsetName() {
+	if t := b.types[index]; t.Collation != catalog.CollationBinary && collation != catalog.CollationBinary && sqlvalue.GetTextRule(t).Collation.CharsetName() != collation.CharsetName() {
 		b.checkConstants(step{index, func(c *Call, index int) { c.ToString(c.get(index), collation) }})
 	}
 }
@@ -214,6 +214,13 @@ func bindInsert(b *binder) *Function {
 	})
 }
 
+// refuseLatin1Label is for a function whose result has, in MySQL, the character set of the text of the argument at index.
+func (c *Call) refuseLatin1Label(name string, index int, addedText string) {
+	if c.get(index).Type.MayBeLatin1 && !sqlvalue.IsASCII(addedText) && sqlvalue.IsASCII(c.getBytes(index)) {
+		c.Refuse("%s of text that may come from a number or date and text that is not ASCII", name)
+	}
+}
+
 func bindPad(b *binder) *Function {
 	resultType := b.newTextType(b.getKnownLength(1, maxBlobWidth))
 	collation := resultType.Collation
@@ -222,7 +229,6 @@ func bindPad(b *binder) *Function {
 	}
 	b.checkConvertedConstant(2, collation)
 	b.checkConstants(asInteger(1))
-	isComputedASCII := b.types[0].IsASCII && b.arguments[0].isComputedString()
 	return newOrdered(resultType, []step{asText(0), asText(2), asInteger(1)}, func(c *Call) datum {
 		text, length, filler := c.getText(0), min(c.getInt(1), math.MaxInt32), c.getText(2)
 		missingCount := length - sqlvalue.CountCharacters(text, collation)
@@ -237,9 +243,7 @@ func bindPad(b *binder) *Function {
 			return ""
 		}
 		padding := takeCharacters(strings.Repeat(filler, missingCount/sqlvalue.CountCharacters(filler, collation)+1), collation, missingCount)
-		if isComputedASCII && !sqlvalue.IsASCII(padding) { // If the text stems from a number, MySQL labels the result as latin1.
-			return c.Refuse("%s of computed ASCII text with other characters", b.name)
-		}
+		c.refuseLatin1Label(b.name, 0, padding)
 		if b.name == "lpad" {
 			return padding + text
 		}

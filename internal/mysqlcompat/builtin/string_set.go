@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math/bits"
 	"strings"
 
@@ -30,9 +31,11 @@ func bindMakeSet(b *binder) *Function {
 	resultType := b.requireSearchable(b.mergeCollations(false, b.types[1:]...).NewString(sumLengths(b.types[1:]) + len(b.types) - 2))
 	return newOrdered(resultType, []step{asInteger(0)}, func(c *Call) datum {
 		var parts []string
+		var firstIndex int
 		for members := c.getInteger(0).Bits; members != 0; members &= members - 1 {
 			if index := bits.TrailingZeros64(members) + 1; index < c.count() && !c.get(index).IsNull() {
-				parts = append(parts, c.getText(index))
+				firstIndex, parts = cmp.Or(firstIndex, index), append(parts, c.getText(index))
+				c.refuseLatin1Label(b.name, firstIndex, parts[len(parts)-1])
 			}
 		}
 		return c.joinTexts(b.name, parts, ",")

@@ -35,20 +35,6 @@ func (s *scope) resolveComparison(e *sqlparser.ComparisonExpr) {
 		return
 	}
 	e.Right, e.Escape = s.resolveExpression(e.Right), s.resolveExpression(e.Escape)
-	// In MySQL, a row subquery without a row is unequal to a row of NULLs.
-	refuseIf(e.Operator == sqlparser.NullSafeEqualStr && (isRowSubquery(e.Left) || isRowSubquery(e.Right)), "<=> with a subquery of several columns")
-}
-
-func isRowSubquery(e sqlparser.Expr) bool {
-	subquery, ok := removeParentheses(e).(*sqlparser.Subquery)
-	if !ok {
-		return false
-	}
-	for query := unwrapQuery(subquery.Select); ; query = unwrapQuery(query.(*sqlparser.SetOp).Left) {
-		if first, ok := query.(*sqlparser.Select); ok {
-			return len(first.SelectExprs) > 1
-		}
-	}
 }
 
 func hasLimit(query sqlparser.SelectStatement) bool {

@@ -188,8 +188,8 @@ func (m Comparison) Convert(c *Context, v Value) Datum {
 	if !isValid {
 		if c.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", c.ToUTF8(v)); m.DateText == DateTextParameter {
 			return nil
-		} else if v.Type.HasMixedSources {
-			c.Refuse("comparing a date with a string that is no date and may stand for a value of another type")
+		} else if v.Type.InvalidDateMayBeNull {
+			c.Refuse("comparing a date with a string from CASE, IF, MIN or MAX that is no date")
 		}
 	} else {
 		c.adviseDeprecatedForm(v, true)

@@ -46,6 +46,7 @@ func (s *Settings) MergeTypes(operation string, types ...*Type) (*Type, error) {
 		return nil, sqlerror.NewUnsupported("%s of a YEAR and a binary string", operation)
 	}
 	result := rule.NewString(length)
+	result.MayBeLatin1 = !isEvery(func(t *Type) bool { return t.Collation != 0 && !t.MayBeLatin1 })
 	if hasKind(catalog.KindText) || hasKind(catalog.KindBlob) || hasKind(catalog.KindJSON) {
 		if result.Kind = catalog.KindText; rule.Collation == catalog.CollationBinary {
 			result.Kind = catalog.KindBlob

@@ -171,6 +171,8 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 		} else {
 			isTruncated = scanned.hasTrailer
 		}
+	} else if v.Type.HasMixedSources { // The conversion may be refused.
+		number, isInRange = s.ToDecimal(v), true
 	} else {
 		isInRange = s.Try(func(trial *Context) { number = trial.ToDecimal(v) })
 	}

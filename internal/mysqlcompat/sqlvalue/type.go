@@ -89,6 +89,12 @@ type Type struct {
 	IsRegexpResult bool
 	// MayBeBinary marks a string whose type in JSON depends, in MySQL, on the argument that it came from.
 	MayBeBinary bool
+	// ReadsDateFromInteger marks a string from NULLIF. Where a date is expected, MySQL takes the integer that it starts with.
+	ReadsDateFromInteger bool
+	// InvalidDateMayBeNull marks a string from CASE, IF, MIN or MAX, which MySQL takes as NULL in some places if it is no date.
+	InvalidDateMayBeNull bool
+	// MayBeLatin1 marks a string that may be the text of a number or date, which MySQL labels as latin1.
+	MayBeLatin1 bool
 	// NumberCollation is 0, or the collation that a number has where it is used as text.
 	NumberCollation catalog.Collation
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.

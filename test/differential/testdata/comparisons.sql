@@ -60,3 +60,13 @@ refused: SELECT id FROM t WHERE s SOUNDS LIKE 'abc'
 SELECT JSON_ARRAY(b) AS a FROM (SELECT id = 1 AS b FROM t) q
 SELECT JSON_ARRAY(b) AS a FROM (SELECT id = 1 AS b FROM t LIMIT 5) q
 SELECT JSON_ARRAY(id = 1) AS a FROM t GROUP BY id
+
+PREPARE echo FROM 'SELECT ? AS a'
+EXECUTE echo USING @double
+EXECUTE echo USING @whole
+refused: EXECUTE echo USING @word
+
+-- A constant that decides a type is neither a parameter of the plan cache nor read from the clock.
+UPDATE t SET s = CONCAT(ROUND(149.55, -2), ROUND(1.255, 1 + 1)) WHERE id = 1
+SELECT s, UNIX_TIMESTAMP(DATE_FORMAT(NOW(), '%Y-%m-%d')) AS a FROM t
+refused: SELECT DATE(NULLIF('2024-02-29', '')) AS a
