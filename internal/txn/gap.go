@@ -69,14 +69,11 @@ func (g *gapSet) addRange(start, end string) {
 }
 
 func (t *lockTable) getTableLocks(tableID uint32) *tableLocks {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	table := t.tables[tableID]
-	if table == nil {
-		table = &tableLocks{}
-		t.tables[tableID] = table
+	table, found := t.tables.Load(tableID)
+	if !found {
+		table, _ = t.tables.LoadOrStore(tableID, &tableLocks{})
 	}
-	return table
+	return table.(*tableLocks)
 }
 
 // addGap protects [start, end) from the inserts of other scopes. The caller holds the mutex.

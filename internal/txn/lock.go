@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,12 +55,16 @@ const (
 type lockTable struct {
 	epoch *commit.Epoch
 	// mutex also protects every lock, lockScope and tableLocks.
-	mutex  sync.Mutex
-	locks  map[string]*lock
-	tables map[uint32]*tableLocks
+	mutex latch
+	locks map[string]*lock
 	// waiting holds the request that each blocked session waits for.
 	waiting          map[*Session]*waiter
 	releaseHistories [releaseHistoryCount]releaseHistory
+
+	// The fields below need no mutex. tables maps table IDs to *tableLocks.
+	tables sync.Map
+	// globalReadLockCount counts the scopes that hold the global read lock or wait for it.
+	globalReadLockCount atomic.Int64
 }
 
 // lock grants requests in arrival order, except that a session that holds it already goes first, and
@@ -107,6 +112,8 @@ type lockScope struct {
 	// predecessor is the last commit that released a lock that conflicts with one of the scope, and ticket is the
 	// scope's own commit. Either may be nil.
 	predecessor, ticket *commit.Ticket
+	// isGlobalReader is true while the scope is a part of table.globalReadLockCount.
+	isGlobalReader bool
 }
 
 func (l *lock) findHolder(scope *lockScope) int {
@@ -321,6 +328,7 @@ func (s *lockScope) release() {
 	yieldPeriodically := func(count int) {
 		if count%releaseBatchSize == releaseBatchSize-1 {
 			mutex.Unlock()
+			runtime.Gosched()
 			mutex.Lock()
 		}
 	}
@@ -341,4 +349,8 @@ func (s *lockScope) release() {
 		yieldPeriodically(i)
 	}
 	s.held, s.intents, s.gapTables, s.completion = nil, nil, nil, nil
+	if s.isGlobalReader {
+		s.isGlobalReader = false
+		s.table.globalReadLockCount.Add(-1)
+	}
 }

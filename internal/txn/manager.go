@@ -51,7 +51,7 @@ func (m *Manager) getLockTable() (*lockTable, error) {
 			return current, nil
 		}
 		m.locks.CompareAndSwap(current, &lockTable{
-			epoch: epoch, locks: map[string]*lock{}, tables: map[uint32]*tableLocks{}, waiting: map[*Session]*waiter{},
+			epoch: epoch, mutex: latch{wake: make(chan struct{}, 1)}, locks: map[string]*lock{}, waiting: map[*Session]*waiter{},
 		})
 	}
 }

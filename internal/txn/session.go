@@ -162,6 +162,9 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 	// As in MySQL, a deadlock aborts a transaction rather than a statement that locks tables.
 	scope.changeCount.Store(math.MaxInt32)
 	timeout = max(timeout, time.Nanosecond)
+	if scope.isGlobalReader = globalMode == modeShared; scope.isGlobalReader {
+		scope.table.globalReadLockCount.Add(1)
+	}
 	if globalMode != 0 {
 		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
 	}

@@ -220,7 +220,8 @@ func hasSameDependents(a, b *catalog.Catalog, table *catalog.Table) bool {
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
 // a commit holds it off until the transaction is ordered.
 func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
-	if t.statement.hasPassedGlobalLock && !isCommit {
+	if !isCommit && (t.statement.hasPassedGlobalLock || t.scope.table.globalReadLockCount.Load() == 0) {
+		t.statement.hasPassedGlobalLock = true
 		return nil
 	}
 	if t.options.Session.global != nil {
