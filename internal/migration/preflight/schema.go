@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
@@ -60,10 +61,21 @@ func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause
 
 // readSchema starts over if an object is dropped between its listing and its definition.
 func (c *checker) readSchema(ctx context.Context) (*source.Schema, error) {
-	const maximumAttemptCount = 10
+	const maximumAttemptCount, helperCount = 10, 5
+	helpers := make([]*source.Conn, helperCount)
+	var group sync.WaitGroup
+	for i := range helpers {
+		// The definitions can be read without a helper, and checkConnectionLimit reports a lack of connections.
+		group.Go(func() { helpers[i], _ = source.Connect(ctx, c.options.Source) })
+	}
+	group.Wait()
+	helpers = slices.DeleteFunc(helpers, func(helper *source.Conn) bool { return helper == nil })
+	for _, helper := range helpers {
+		defer helper.Close()
+	}
 	vanished := []uint16{mysql.ER_NO_SUCH_TABLE, mysql.ER_BAD_DB_ERROR, mysql.ER_SP_DOES_NOT_EXIST, mysql.ER_TRG_DOES_NOT_EXIST, mysql.ER_EVENT_DOES_NOT_EXIST}
 	for attempt := 1; ; attempt++ {
-		schema, err := c.conn.ReadSchema(ctx, c.options.Databases)
+		schema, err := c.conn.ReadSchema(ctx, c.options.Databases, helpers...)
 		if attempt == maximumAttemptCount || !slices.Contains(vanished, source.GetErrorNumber(err)) {
 			return schema, err
 		}

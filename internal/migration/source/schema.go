@@ -1,10 +1,14 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl"
@@ -74,10 +78,14 @@ var showCreateColumns = map[string]struct{ sql, sqlMode, collation int }{
 	string(catalog.ObjectEvent):     {sql: 3, sqlMode: 1, collation: 5},
 }
 
+// definitionBatchSize is the number of definitions that one connection reads in a turn.
+const definitionBatchSize = 32
+
 // ReadSchema reads the definitions of everything in the selected databases, or in all user
 // databases if selected is empty. Definitions are not transactional: the caller must rule out
 // concurrent DDL. c must not be in a transaction, which would keep a lock on every table.
-func (c *Conn) ReadSchema(ctx context.Context, selected []string) (*Schema, error) {
+// The helpers share the work.
+func (c *Conn) ReadSchema(ctx context.Context, selected []string, helpers ...*Conn) (*Schema, error) {
 	schema, err := c.listSchema(ctx, selected)
 	if err != nil {
 		return nil, err
@@ -86,7 +94,27 @@ func (c *Conn) ReadSchema(ctx context.Context, selected []string) (*Schema, erro
 	for i := range definitions {
 		definitions[i] = &schema.Definitions[i]
 	}
-	return schema, c.readDefinitions(ctx, definitions)
+	return schema, distributeBatches(ctx, append([]*Conn{c}, helpers...), slices.Collect(slices.Chunk(definitions, definitionBatchSize)),
+		func(conn *Conn, batch []*Definition) error { return conn.readDefinitions(ctx, batch) })
+}
+
+// distributeBatches calls read for the batches, in order and on all conns at once, until a call fails.
+func distributeBatches(ctx context.Context, conns []*Conn, batches [][]*Definition, read func(*Conn, []*Definition) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	var nextIndex atomic.Int64
+	for _, conn := range conns {
+		group.Go(func() (err error) {
+			for err == nil && groupContext.Err() == nil {
+				index := int(nextIndex.Add(1)) - 1
+				if index >= len(batches) {
+					return nil
+				}
+				err = read(conn, batches[index])
+			}
+			return cmp.Or(err, context.Cause(groupContext))
+		})
+	}
+	return group.Wait()
 }
 
 // listSchema returns definitions that have only a kind and a name.
@@ -104,7 +132,7 @@ func (c *Conn) listSchema(ctx context.Context, selected []string) (*Schema, erro
 }
 
 // readDefinitions fills in definitions, which are in the order of Schema.Definitions.
-func (c *Conn) readDefinitions(ctx context.Context, definitions []*Definition) error {
+func (c *Conn) readDefinitions(ctx context.Context, definitions []*Definition) (err error) {
 	// A table's text is exact only without conversion, which replaces 4-byte characters. The text
 	// of the other objects, which follow, is stored in the character set of the client that wrote it.
 	isConverting := false
@@ -115,11 +143,14 @@ func (c *Conn) readDefinitions(ctx context.Context, definitions []*Definition) e
 				return err
 			}
 		}
-		if err := c.readDefinition(ctx, definition); err != nil {
-			return err
+		if err = c.readDefinition(ctx, definition); err != nil {
+			break
 		}
 	}
-	return c.Execute(ctx, "SET SESSION character_set_results = 'binary'")
+	if !isConverting {
+		return err
+	}
+	return cmp.Or(err, c.Execute(ctx, "SET SESSION character_set_results = 'binary'"))
 }
 
 func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, error) {

@@ -9,17 +9,14 @@ import (
 	"github.com/transload/transload/internal/ddl"
 )
 
-// definitionBatchSize is the number of definitions that are confirmed together.
-const definitionBatchSize = 32
-
 // ListSchema returns the objects that existed at the snapshot, without their SQL, or ErrDefinitionChanged.
-func (s *Snapshot) ListSchema(ctx context.Context, selected []string) (schema *Schema, err error) {
-	list := func(control *Conn) (err error) {
+func (s *Snapshot) ListSchema(ctx context.Context, selected []string) (*Schema, error) {
+	var schema *Schema
+	readError := s.watcher.useControl(func(control *Conn) (err error) {
 		schema, err = control.listSchema(ctx, selected)
 		return err
-	}
-	err = s.readDictionary(ctx, list, func(history *ddlHistory) bool { return containsSelected(history.relistedDatabases, selected) })
-	return schema, err
+	})
+	return schema, s.confirmDictionaryRead(ctx, readError, func(history *ddlHistory) bool { return containsSelected(history.relistedDatabases, selected) })
 }
 
 // ReadSchema returns the definitions as they were at the snapshot, or ErrDefinitionChanged. DDL on an
@@ -38,17 +35,16 @@ func (s *Snapshot) ReadSchema(ctx context.Context, selected []string, frequently
 		}
 	}
 	batches := slices.AppendSeq(slices.Collect(slices.Chunk(early, definitionBatchSize)), slices.Chunk(others, definitionBatchSize))
-	for _, batch := range batches {
-		read := func(control *Conn) error { return control.readDefinitions(ctx, batch) }
-		err := s.readDictionary(ctx, read, func(history *ddlHistory) bool {
+	return schema, distributeBatches(ctx, s.Connections, batches, func(conn *Conn, batch []*Definition) error {
+		readError := conn.readDefinitions(ctx, batch)
+		if readError == nil {
+			readError = conn.ReleaseMetadataLocks(ctx)
+		}
+		return s.confirmDictionaryRead(ctx, readError, func(history *ddlHistory) bool {
 			return containsSelected(history.renamedDatabases, selected) ||
 				slices.ContainsFunc(batch, func(definition *Definition) bool { return history.redefinedObjects[definition.getName()] })
 		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return schema, nil
+	})
 }
 
 // CollectRedefinedObjects adds to names the objects that DDL is known to have changed after the snapshot.
@@ -58,10 +54,9 @@ func (s *Snapshot) CollectRedefinedObjects(names map[ddl.Name]bool) {
 	maps.Copy(names, s.watcher.history.redefinedObjects)
 }
 
-// readDictionary runs read, and returns ErrDefinitionChanged if isChanged afterward, or if read failed and
-// any object was dropped.
-func (s *Snapshot) readDictionary(ctx context.Context, read func(*Conn) error, isChanged func(*ddlHistory) bool) error {
-	readError := s.watcher.useControl(read)
+// confirmDictionaryRead returns ErrDefinitionChanged if isChanged, or if a read failed and any object
+// was dropped. Otherwise it returns readError.
+func (s *Snapshot) confirmDictionaryRead(ctx context.Context, readError error, isChanged func(*ddlHistory) bool) error {
 	executed, err := s.watcher.readExecuted(ctx)
 	if err == nil {
 		err = s.watcher.check(ctx, executed, "schema", func(history *ddlHistory) bool {

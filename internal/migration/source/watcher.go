@@ -150,7 +150,12 @@ func (s *Snapshot) ConfirmUnchanged(ctx context.Context, table *catalog.Table) e
 // FinishRead is ConfirmUnchanged for a read on conn, whose metadata locks it releases. DDL that waited
 // for those locks does not invalidate the read.
 func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Table) error {
-	executed, err := s.watcher.readExecuted(ctx)
+	readExecuted := conn.ReadExecutedGTIDSet
+	if conn.IsTransload() {
+		// There a transaction reads the set of its snapshot.
+		readExecuted = s.watcher.readExecuted
+	}
+	executed, err := readExecuted(ctx)
 	if err != nil {
 		return err
 	}
