@@ -235,8 +235,8 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 		}
 		child := &reference.Child.Columns[foreignKey.Columns[i]]
 		if !areCompatible(&child.Type, &parent.Columns[position].Type, p.session.DisableForeignKeyChecks && !isNew) {
-			if kind := child.Type.Kind; kind == parent.Columns[position].Type.Kind && (kind == catalog.KindDecimal || kind.IsTemporal()) {
-				p.refuse("a foreign key between columns of different precision")
+			if kind, other := child.Type.Kind, parent.Columns[position].Type.Kind; kind == other && kind == catalog.KindDecimal || kind.IsTemporal() && other.IsTemporal() {
+				p.refuse("a foreign key between columns of different precision or temporal types")
 			}
 			p.fail(3780, "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", child.Name, name, foreignKey.Name)
 		}

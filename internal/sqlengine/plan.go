@@ -209,6 +209,9 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 }
 
 func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound *boundStatement) (err error) {
+	if bound.TargetError != nil {
+		return bound.TargetError
+	}
 	planner := dml.Planner{Analyzer: s.engine.analyzer, Flags: bound.flags, IgnoresDeleteErrors: built.query.IgnoresErrors}
 	if bound.Insert != nil {
 		built.write, err = planner.PlanInsert(ctx, bound.Insert, bound.node, bound.upsertValues)

@@ -43,6 +43,8 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"INSERT INTO a (id) VALUES (1) ON DUPLICATE KEY UPDATE id = (SELECT MAX(id) FROM (SELECT id FROM a) d)",
 		"SELECT id AS body, id AS n FROM (SELECT * FROM a) d GROUP BY body",
 		"(SELECT id FROM a) ORDER BY id",
+		"SELECT id FROM a HAVING EXISTS (SELECT a.id AS n FROM a AS b HAVING n = 1)",
+		"SELECT _rowid FROM a",
 		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",

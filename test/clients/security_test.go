@@ -166,6 +166,15 @@ func testDefiners(t *testing.T, endpoint sqlclient.Endpoint) {
 	c.requireError(1142, "SELECT * FROM inner_view")
 	root.requireError(1449, "SELECT * FROM orphan_view")
 
+	// A write needs the privilege on the view, and each definer needs it on what its view reads.
+	c.requireError(1142, "UPDATE outer_view SET s = 8")
+	root.execute("GRANT UPDATE ON outer_view TO " + user.User)
+	c.requireError(1356, "UPDATE outer_view SET s = 8")
+	root.execute("GRANT UPDATE ON inner_view TO " + owner.User)
+	c.execute("UPDATE outer_view SET s = s - 1", "UPDATE outer_view SET s = 9")
+	c.requireError(1142, "DELETE FROM outer_view")
+	c.requireError(1142, "INSERT INTO outer_view VALUES (1)")
+
 	c.requireError(1370, "CALL as_definer()")
 	root.execute("GRANT EXECUTE ON PROCEDURE as_definer TO "+user.User, "GRANT EXECUTE ON PROCEDURE as_invoker TO "+user.User)
 	c.requireRows("9", "CALL as_definer()")

@@ -26,9 +26,11 @@ import (
 const statementTimeout = 20 * time.Second
 
 var (
-	readPattern    = regexp.MustCompile(`(?is)^[\s(]*(select|with|show|table|values|desc|describe|call|execute|analyze)\b`)
-	changePattern  = regexp.MustCompile(`(?is)^\s*(insert|replace|update|delete)\b`)
-	orderedPattern = regexp.MustCompile(`(?is)order\s+by[^)]*$`)
+	readPattern = regexp.MustCompile(`(?is)^[\s(]*(select|with|show|table|values|desc|describe|call|execute|analyze)\b`)
+	// writingReadPattern matches those statements of readPattern that may change a table or variable.
+	writingReadPattern = regexp.MustCompile(`(?is)^\s*(call|execute)\b|\b(into|update|delete)\b`)
+	changePattern      = regexp.MustCompile(`(?is)^\s*(insert|replace|update|delete)\b`)
+	orderedPattern     = regexp.MustCompile(`(?is)order\s+by[^)]*$`)
 )
 
 // answer is what a server returned for a statement.
@@ -172,17 +174,26 @@ func resetMySQL(t *testing.T, server *mysqltest.Server) *sql.Conn {
 			statements = append(statements, "DROP DATABASE "+catalog.QuoteIdentifier(name))
 		}
 	}
-	for _, statement := range append(statements, "SET foreign_key_checks = 1, time_zone = '+00:00'", "CREATE DATABASE mydb", "USE mydb") {
+	for _, statement := range append(statements, "SET NAMES utf8mb4, foreign_key_checks = 1, time_zone = '+00:00', information_schema_stats_expiry = 0",
+		"CREATE DATABASE mydb", "USE mydb") {
 		require.Zero(t, executeOnMySQL(t, connection, statement).errorNumber, statement)
 	}
 	return connection
 }
 
+// startMySQL returns a server that knows the time zone UTC, and has no triggers of its own.
 func startMySQL(t *testing.T) *mysqltest.Server {
-	return mysqltest.Start(t, "--skip-log-bin", "--gtid-mode=OFF", "--innodb-flush-log-at-trx-commit=0", "--performance-schema=OFF", "--secure-file-priv=NULL")
+	server := mysqltest.Start(t, "--skip-log-bin", "--gtid-mode=OFF", "--innodb-flush-log-at-trx-commit=0", "--performance-schema=OFF", "--secure-file-priv=NULL")
+	database := server.Connect(t, "")
+	for _, statement := range []string{"DROP DATABASE sys", "INSERT INTO mysql.time_zone VALUES (1, 'N')", "INSERT INTO mysql.time_zone_name VALUES ('UTC', 1)",
+		"INSERT INTO mysql.time_zone_transition_type VALUES (1, 0, 0, 0, 'UTC')"} {
+		_, err := database.ExecContext(t.Context(), statement)
+		require.NoError(t, err)
+	}
+	return server
 }
 
-// runScript stops when the two databases may have diverged, and counts the rest of the script as not run.
+// runScript keeps a refused write from MySQL, so that the two databases stay equal. It stops when they may have diverged.
 func runScript(t *testing.T, server *mysqltest.Server, current script, counts map[string]int) {
 	connection, client := resetMySQL(t, server), sqlenginetest.Start(t).Connect(t)
 	client.MustExecute("DROP DATABASE test; CREATE DATABASE mydb; USE mydb; SET time_zone = '+00:00'")
@@ -193,26 +204,36 @@ func runScript(t *testing.T, server *mysqltest.Server, current script, counts ma
 			}
 		}
 	}
+	hasSkippedWrite := false
 	for i, statement := range current.statements {
-		outcome := findReason(notComparable, statement)
-		if outcome == "" {
-			expected, actual := executeOnMySQL(t, connection, statement), executeOnTransload(t, client, statement)
-			result := compareAnswers(statement, expected, actual)
-			if outcome = string(result); result == verdictDifferent {
-				if outcome = findReason(knownDifferences, statement); outcome == "" {
-					t.Errorf("%s\nexpected %s\nactual   %s", statement, expected, actual)
-				}
-			}
-			if result != verdictEqual {
-				t.Logf("%s | %s | %.400s | %s | %s", result, outcome, strings.Join(strings.Fields(statement), " "), expected, actual)
-			}
-			if result == verdictEqual || result == verdictOtherNumber {
-				counts[outcome]++
-				continue
-			}
+		isRead := readPattern.MatchString(statement) && !writingReadPattern.MatchString(statement)
+		if reason := findReason(notComparable, statement); reason != "" {
+			counts["not comparable"]++
+			hasSkippedWrite = hasSkippedWrite || !isRead
+			continue
 		}
-		if counts[outcome]++; !readPattern.MatchString(statement) && !strings.HasPrefix(strings.ToLower(statement), "explain") {
-			counts["not run after a skipped write"] += len(current.statements) - i - 1
+		actual := executeOnTransload(t, client, statement)
+		result, expected := verdictRefused, answer{}
+		if isRead || actual.errorNumber != sqlerror.NotSupportedYet {
+			expected = executeOnMySQL(t, connection, statement)
+			result = compareAnswers(statement, expected, actual)
+		} else {
+			hasSkippedWrite = true
+		}
+		if result == verdictEqual && hasSkippedWrite && expected.errorNumber != 0 {
+			counts["equal error after a skipped write"]++
+			continue
+		}
+		if counts[string(result)]++; result == verdictEqual {
+			continue
+		}
+		reason := findReason(knownDifferences[result], statement)
+		if reason == "" && result != verdictRefused {
+			t.Errorf("%s without a reason: %s\nexpected %s\nactual   %s", result, statement, expected, actual)
+		}
+		t.Logf("%s | %s | %.400s | %s | %s", result, reason, strings.Join(strings.Fields(statement), " "), expected, actual)
+		if !isRead && (result == verdictInvalid || result == verdictDifferent) {
+			counts["not run after a different write"] += len(current.statements) - i - 1
 			return
 		}
 	}

@@ -132,11 +132,16 @@ func (g *nameGenerator) writeBlock(s nameScope, columnCount int) string {
 	if shape == 3 && g.IntN(2) == 0 {
 		groupBy = " GROUP BY " + strings.Join([]string{"1", names[1], "3"}[:columnCount], ", ")
 	}
-	text := "SELECT " + g.pick("", "", "", "DISTINCT ") + strings.Join(items, ", ") + " FROM " + from + g.writeWhere(s) + groupBy
+	// MySQL 8.4 may apply DISTINCT before a HAVING that reads a group key which is not selected.
+	hasHaving, modifier := g.IntN(2) == 0, g.pick("", "", "", "DISTINCT ")
+	if hasHaving && shape < 3 {
+		modifier = ""
+	}
+	text := "SELECT " + modifier + strings.Join(items, ", ") + " FROM " + from + g.writeWhere(s) + groupBy
 	if shape < 3 {
 		selected = slices.Concat(selected, visible.own, []string{g.writeAggregate(s)})
 	}
-	if g.IntN(2) == 0 {
+	if hasHaving {
 		text += " HAVING " + g.writePredicate(s.withOwn(selected))
 	}
 	if len(s.outer) == 0 && columnCount == 3 && g.IntN(2) == 0 {

@@ -208,6 +208,7 @@ func compareGenerated(t *testing.T, setup []string, generate func() string, tole
 	for _, statement := range append(setup, "SET autocommit = 0") {
 		require.Equal(t, verdictEqual, compareAnswers(statement, onMySQL(statement), onTransload(statement)), statement)
 	}
+	t.Logf("setup: %s;", strings.Join(setup, "; "))
 	counts := map[verdict]int{}
 	for range *queryCount {
 		query := generate()

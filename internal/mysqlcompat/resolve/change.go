@@ -69,10 +69,10 @@ func (s scope) resolveRowSelection(only writableTable, where *sqlparser.Where, o
 	return sqlparser.NewWhere(sqlparser.WhereStr, only.condition)
 }
 
-// rejectSubqueryOn rejects a subquery on a table that the statement writes, among the references from index first.
+// rejectSubqueryOn sets targetError for a subquery on a table that the statement writes, among the references from index first.
 func (r *resolver) rejectSubqueryOn(written *catalog.Table, first int) {
 	if slices.ContainsFunc(r.references[first:], func(other *Reference) bool { return other.isInSubquery && other.Table == written }) {
-		fail(1093, "You can't specify target table '%s' for update in FROM clause", written.Name)
+		r.targetError = sqlerror.New(1093, "You can't specify target table '%s' for update in FROM clause", written.Name)
 	}
 }
 
@@ -84,7 +84,7 @@ func rejectReturning(items sqlparser.SelectExprs) {
 
 func (s scope) resolveUpdate(update *sqlparser.Update) {
 	rejectReturning(update.Returning)
-	s, only := s.defineCommonTables(&update.With).resolveChangedTables(update.TableExprs, writeUpdate)
+	s, only := s.defineCommonTables(&update.With, queryUse{}).resolveChangedTables(update.TableExprs, writeUpdate)
 	update.With = s.block.with
 	var earlier []*column
 	for _, assignment := range update.Exprs {
@@ -112,7 +112,7 @@ func rejectGeneratedColumn(stored *column) {
 
 func (s scope) resolveDelete(deletion *sqlparser.Delete) {
 	rejectReturning(deletion.Returning)
-	s, only := s.defineCommonTables(&deletion.With).resolveChangedTables(deletion.TableExprs, writeDelete)
+	s, only := s.defineCommonTables(&deletion.With, queryUse{}).resolveChangedTables(deletion.TableExprs, writeDelete)
 	if len(deletion.Targets) == 0 {
 		markTarget(s.visible.tables[0], only, writeDelete)
 	}

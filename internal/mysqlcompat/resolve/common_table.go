@@ -31,7 +31,7 @@ type recursion struct {
 }
 
 // defineCommonTables removes a WITH clause from the tree, and returns the scope that has its names.
-func (s scope) defineCommonTables(with **sqlparser.With) scope {
+func (s scope) defineCommonTables(with **sqlparser.With, use queryUse) scope {
 	if *with == nil {
 		return s
 	}
@@ -41,7 +41,9 @@ func (s scope) defineCommonTables(with **sqlparser.With) scope {
 		if isDefined[name] {
 			fail(1066, "Not unique table/alias: '%s'", name)
 		}
-		isDefined[name] = true
+		if isDefined[name] = true; use.isOperand {
+			s.operandTableNames = append(s.operandTableNames, name)
+		}
 		subquery, ok := definition.Expr.(*sqlparser.Subquery)
 		refuseIf(!ok, "this kind of common table expression")
 		s.commonTables = &commonTable{name: name, previous: s.commonTables, query: subquery.Select, columnNames: listNames(definition.Columns),
@@ -51,17 +53,10 @@ func (s scope) defineCommonTables(with **sqlparser.With) scope {
 	return s
 }
 
-// withholdCommonTables returns a scope that refuses the names that operand defines. MySQL lets them reach some later operands.
-func (s scope) withholdCommonTables(operand sqlparser.SelectStatement) scope {
-	var with *sqlparser.With
-	switch operand := unwrapQuery(operand).(type) {
-	case *sqlparser.Select:
-		with = operand.With
-	case *sqlparser.SetOp:
-		s, with = s.withholdCommonTables(operand.Left).withholdCommonTables(operand.Right), operand.With
-	}
-	for i := 0; with != nil && i < len(with.Ctes); i++ {
-		s.commonTables = &commonTable{name: with.Ctes[i].As.String(), previous: s.commonTables}
+// withholdCommonTables returns a scope that refuses names, which an earlier operand defines. MySQL lets them reach some later operands.
+func (s scope) withholdCommonTables(names []string) scope {
+	for _, name := range names {
+		s.commonTables = &commonTable{name: name, previous: s.commonTables}
 	}
 	return s
 }

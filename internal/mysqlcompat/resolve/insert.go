@@ -49,7 +49,7 @@ func failValueCount(rowNumber int) {
 func (s scope) resolveInsert(tree *sqlparser.Insert) (*Insert, sqlparser.Statement) {
 	rejectReturning(tree.Returning)
 	refuseIf(tree.Partitions != nil, "PARTITION selection")
-	s = s.defineCommonTables(&tree.With)
+	s = s.defineCommonTables(&tree.With, queryUse{})
 	run := insertion{destination: s.resolveWritableTable(&sqlparser.AliasedTableExpr{Expr: tree.Table}, writeInsert)}
 	run.Insert = &Insert{Table: run.destination.getStoredTable(), Replaces: tree.Action == sqlparser.ReplaceStr, Ignores: tree.Ignore != ""}
 	for _, reference := range run.destination.chain {

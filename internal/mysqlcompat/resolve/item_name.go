@@ -41,7 +41,7 @@ func getExpressionName(node *sqlparser.AliasedExpr) string {
 		}
 	}
 	text := trimItemText(syntax.RemoveMarkers(node.InputExpression))
-	if _, isNot := node.Expr.(*sqlparser.NotExpr); isNot && text != "" && !negationPattern.MatchString(text) {
+	if startsWithNot(node.Expr) && text != "" && !negationPattern.MatchString(text) {
 		return "NOT " + text // The parser drops it from the first select item.
 	}
 	if text == "" {
@@ -63,4 +63,17 @@ func trimItemText(text string) string {
 		last = token
 	}
 	return text[first.Offset:last.EndOffset()]
+}
+
+func startsWithNot(e sqlparser.Expr) bool {
+	switch e := e.(type) {
+	case *sqlparser.AndExpr:
+		return startsWithNot(e.Left)
+	case *sqlparser.OrExpr:
+		return startsWithNot(e.Left)
+	case *sqlparser.XorExpr:
+		return startsWithNot(e.Left)
+	}
+	_, isNot := e.(*sqlparser.NotExpr)
+	return isNot
 }

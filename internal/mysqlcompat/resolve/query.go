@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -57,15 +58,18 @@ func (s scope) resolveQuery(query sqlparser.SelectStatement, use queryUse) []Col
 	case *sqlparser.ParenSelect:
 		return s.resolveQuery(query.Select, use)
 	case *sqlparser.SetOp:
-		return s.defineCommonTables(&query.With).resolveSetOperation(query, use)
+		return s.defineCommonTables(&query.With, use).resolveSetOperation(query, use)
 	case *sqlparser.Select:
-		return s.defineCommonTables(&query.With).resolveSelect(query, use)
+		return s.defineCommonTables(&query.With, use).resolveSelect(query, use)
 	}
 	refuseIf(true, "this kind of query")
 	return nil
 }
 
 func (s scope) resolveSelect(query *sqlparser.Select, use queryUse) []Column {
+	s.blockDepth++
+	defer func() { s.blockDepth-- }()
+	refuseIf(s.blockDepth > maxBlockDepth, "more than "+strconv.Itoa(maxBlockDepth)+" nested queries, views or common table expressions")
 	s.block = &block{isQuery: true, windows: query.Window, hasGroupBy: len(query.GroupBy) > 0}
 	s.visible = s.resolveFrom(query.From)
 	s.applyLock(query.Lock)
@@ -155,9 +159,9 @@ func (s scope) resolveSetOperation(operation *sqlparser.SetOp, use queryUse) []C
 	operation.Lock = nil
 	isPredicate := use.isPredicate && strings.HasPrefix(operation.Type, sqlparser.UnionStr)
 	first := queryUse{needsNames: true, isSorted: use.isSorted || operation.OrderBy != nil, isOperand: true, isPredicate: isPredicate, acceptColumns: use.acceptColumns}
-	later := s.withholdCommonTables(operation.Left)
+	nameCount := len(s.operandTableNames)
 	columns := slices.Clone(s.resolveQuery(operation.Left, first))
-	others := later.resolveQuery(operation.Right, queryUse{needsNames: true, isOperand: true, isPredicate: isPredicate})
+	others := s.withholdCommonTables(s.operandTableNames[nameCount:]).resolveQuery(operation.Right, queryUse{needsNames: true, isOperand: true, isPredicate: isPredicate})
 	if len(others) != len(columns) {
 		fail(1222, "The used SELECT statements have a different number of columns")
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// maxViewExpansions bounds the views that one statement refers to, directly or through other views.
 	maxViewExpansions = 500
+	// maxBlockDepth bounds nested query blocks, including those of views and common table expressions. The analyzer takes cubic time in it.
+	maxBlockDepth = 128
 	// maxColumnCount bounds the columns of all tables and select lists of a statement. The binder's column ids have 16 bits.
 	maxColumnCount = 30_000
 )
@@ -84,6 +86,8 @@ type Statement struct {
 	References []*Reference
 	// Insert is nil for other statements.
 	Insert *Insert
+	// TargetError rejects a write with a subquery on its own table. MySQL reports missing privileges first.
+	TargetError error
 	// CopiedNodeCount measures how much larger than its text the statement has become.
 	CopiedNodeCount int
 }
@@ -98,6 +102,11 @@ type resolver struct {
 	viewCount, subqueryDepth                int
 	// randomCallCount counts the calls whose result differs at each evaluation. volatileCallCount includes stored functions.
 	randomCallCount, volatileCallCount int
+	// operandTableNames lists the common table expressions that operands of set operations have defined.
+	operandTableNames []string
+	// blockDepth is the number of open query blocks.
+	blockDepth  int
+	targetError error
 	// changesRows is true for UPDATE and DELETE.
 	changesRows bool
 	// assignmentCount counts the assignments to user variables.
@@ -156,7 +165,7 @@ func Resolve(environment *Environment, tree sqlparser.Statement) (*Statement, er
 			refuseIf(true, "this kind of statement")
 		}
 	})
-	statement.References, statement.CopiedNodeCount = r.references, r.copiedNodeCount
+	statement.References, statement.CopiedNodeCount, statement.TargetError = r.references, r.copiedNodeCount, r.targetError
 	return statement, err
 }
 

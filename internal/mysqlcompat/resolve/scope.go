@@ -161,6 +161,7 @@ func failAmbiguous(name *sqlparser.ColName, position clause) {
 }
 
 func failUnknown(name *sqlparser.ColName, position clause) {
+	refuseIf(name.Name.EqualString("_rowid"), "_rowid")
 	fail(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", formatColumnName(name), position)
 }
 

@@ -114,16 +114,18 @@ func (s *scope) readItem(level *scope, selected *item) sqlparser.Expr {
 	case selected.hasAggregate && (level.isInAggregate || level.clause == clauseGroup || level != s && s.clause != clauseHaving):
 		fail(1247, "Reference '%s' not supported (reference to group function)", selected.name)
 	}
+	// MySQL loses such an alias, and looks for it in the enclosing block.
+	refuseIf(level.clause == clauseHaving && selected.column != nil && selected.readsOuterColumn && level.outer.clause == clauseHaving &&
+		!strings.EqualFold(selected.name, selected.column.name), "HAVING with the alias of an outer column in a subquery of HAVING")
 	s.countOuterRead(level)
 	if level.block.reads = append(level.block.reads, selected.reads...); selected.readsOuterColumn {
 		level.block.outerReadCount++
 	}
 	// The binder computes aliases before HAVING, but resolves none in the arguments of an aggregate.
-	isComputed := level.clause == clauseHaving && !level.isInAggregate
-	if selected.hasWindow || isComputed && (selected.isVolatile || selected.hasAggregate && level != s) {
+	refuseIf(selected.hasAggregate && level != s, outerAggregate)
+	if selected.hasWindow || selected.isVolatile && level.clause == clauseHaving && !level.isInAggregate {
 		return s.referToItem(selected)
 	}
-	refuseIf(selected.hasAggregate && level != s, outerAggregate)
 	refuseIf(selected.isRandom, "this use of the alias of an expression with random values")
 	return &sqlparser.ParenExpr{Expr: copyTree(s.resolver, selected.node.Expr)}
 }

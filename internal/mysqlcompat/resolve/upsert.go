@@ -132,7 +132,7 @@ func (s scope) resolveUpsert(run *insertion, assignments sqlparser.OnDup, expose
 	}
 	refuseIf(s.assignmentCount > 0, "an assignment to a user variable in INSERT with ON DUPLICATE KEY UPDATE")
 	s.rejectSubqueryOn(run.Table, referenceCount)
-	refuseIf(slices.ContainsFunc(s.references[referenceCount:], func(other *Reference) bool { return other.Table == run.Table }),
+	refuseIf(s.targetError == nil && slices.ContainsFunc(s.references[referenceCount:], func(other *Reference) bool { return other.Table == run.Table }),
 		"reading the destination in a subquery of ON DUPLICATE KEY UPDATE")
 	upsert.Values.From = sqlparser.TableExprs{row.defineTable()}
 }

@@ -32,8 +32,7 @@ func (p *Planner) PlanInsert(ctx *sql.Context, resolved *resolve.Insert, source,
 func (p *Planner) planValues(ctx *sql.Context, resolved *resolve.Insert, tuples [][]sql.Expression) (_ Source, err error) {
 	source := &valuesSource{tuples: tuples}
 	for i, tuple := range tuples {
-		// Only a subquery needs the analyzer, whose cost would dominate a long list of literals.
-		if slices.ContainsFunc(tuple, func(e sql.Expression) bool { return e != nil && mysqlcompat.HasSubquery(ctx, e) }) {
+		if containsSubquery(ctx, tuple) {
 			if resolved.ReadsColumns {
 				return nil, sqlerror.NewUnsupported("a subquery in an INSERT whose values read its columns")
 			}
@@ -44,14 +43,8 @@ func (p *Planner) planValues(ctx *sql.Context, resolved *resolve.Insert, tuples 
 			}
 			continue
 		}
-		for j, e := range tuple {
-			if e == nil {
-				continue
-			}
-			if tuple[j], err = mysqlcompat.PrepareExpression(ctx, e); err != nil {
-				return nil, err
-			}
-			p.IsStateful = p.IsStateful || !mysqlcompat.IsReusableExpression(ctx, tuple[j])
+		if err := p.prepareInPlace(ctx, tuple); err != nil {
+			return nil, err
 		}
 	}
 	for i := 0; i < len(tuples)*len(resolved.Columns) && resolved.ReadsColumns; i++ {
@@ -75,9 +68,8 @@ func (p *Planner) planUpsert(ctx *sql.Context, upsert *resolve.Upsert, bound *pl
 			values[i] = alias.Child
 		}
 	}
-	plans := p.Plans
-	_, values, err := p.analyzeOver(ctx, bound.Child, values)
-	if p.Plans = plans; err != nil {
+	values, err := p.prepareOverOperands(ctx, bound.Child.(*plan.SubqueryAlias), values)
+	if err != nil {
 		return nil, err
 	}
 	assignments := make([]assignment, len(values))
@@ -85,4 +77,49 @@ func (p *Planner) planUpsert(ctx *sql.Context, upsert *resolve.Upsert, bound *pl
 		assignments[i] = assignment{position: resolved.Position, index: resolved.Operand, value: values[i]}
 	}
 	return assignments, nil
+}
+
+// prepareOverOperands makes values, of which some may be nil, executable on the rows of operands.
+func (p *Planner) prepareOverOperands(ctx *sql.Context, operands *plan.SubqueryAlias, values []sql.Expression) (_ []sql.Expression, err error) {
+	if containsSubquery(ctx, values) {
+		plans := p.Plans
+		_, values, err = p.analyzeOver(ctx, operands, values)
+		p.Plans = plans // EXPLAIN does not show the table, which is never read.
+		return values, err
+	}
+	firstID, _ := operands.Columns().Next(1)
+	indexer := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
+		if field, ok := e.(*expression.GetField); ok {
+			return field.WithIndex(int(field.Id() - firstID)), nil
+		}
+		return e, nil
+	}}
+	for i := 0; i < len(values) && err == nil; i++ {
+		if values[i] != nil {
+			values[i], err = indexer.RewriteExpression(ctx, values[i])
+		}
+	}
+	if err == nil {
+		err = p.prepareInPlace(ctx, values)
+	}
+	return values, err
+}
+
+// containsSubquery reports whether values need the analyzer, whose cost would dominate the planning of other values.
+func containsSubquery(ctx *sql.Context, values []sql.Expression) bool {
+	return slices.ContainsFunc(values, func(e sql.Expression) bool { return e != nil && mysqlcompat.HasSubquery(ctx, e) })
+}
+
+// prepareInPlace makes values without subqueries executable. It skips nil.
+func (p *Planner) prepareInPlace(ctx *sql.Context, values []sql.Expression) (err error) {
+	for i, e := range values {
+		if e == nil {
+			continue
+		}
+		if values[i], err = mysqlcompat.PrepareExpression(ctx, e); err != nil {
+			return err
+		}
+		p.IsStateful = p.IsStateful || !mysqlcompat.IsReusableExpression(ctx, values[i])
+	}
+	return nil
 }

@@ -105,7 +105,7 @@ func (c *cursor) translateQuery(query *Query) {
 		text.replace(c.Previous, c.Previous, "SELECT")
 	}
 	var markers markerWriter
-	isDeletion := false
+	isDeletion, isValuesStatement := false, c.Token.Is("values")
 	var hasXOR, hasConcatenation bool
 	var rows rowConstructorWriter
 	// MySQL neither sorts nor converts the rows of a VALUES statement, so that one stays refused.
@@ -157,6 +157,8 @@ func (c *cursor) translateQuery(query *Query) {
 		case first.Kind != sqllexer.Word:
 		case slices.ContainsFunc(schedulingWords, first.Is):
 			text.replace(first, first, "")
+		case first.Is("row") && c.Token.Is("(") && !isValuesStatement:
+			text.replace(first, first, formatInserted("", first.Text))
 		case first.Is("natural") && c.Token.Is("inner"):
 			text.replace(first, c.Advance(), formatInserted(first.Text, first.Text+" "+c.Previous.Text))
 		case first.Is("delete"):
