@@ -166,8 +166,8 @@ func (c *jsonTableColumn) convert(state *State, node *binaryjson.Node) (sqlvalue
 		value = trial.GetJSONScalar(node)
 	case kind.IsTemporal() && trial.GetJSONScalar(node).Type.IsNumber(): // MySQL parses the text of the number.
 		text := trial.ToUTF8(value)
-		if strings.Contains(text, "e") {
-			return nil, sqlerror.NewUnsupported("a number with an exponent in the %s column '%s' of JSON_TABLE", kind, c.Name)
+		if strings.Contains(text, "e") || kind != catalog.KindTime && (text[0] == '0' || strings.Contains(text, ".")) {
+			return nil, sqlerror.NewUnsupported("the number %s in the %s column '%s' of JSON_TABLE", text, kind, c.Name)
 		}
 		value = sqlvalue.Value{Type: sqlvalue.TypeJSONText, Datum: text}
 	case kind.IsTemporal():

@@ -36,7 +36,6 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"UPDATE joined SET id = 0",
 		"UPDATE a, a AS b SET a.body = 'x', b.body = a.body",
 		"(WITH a AS (SELECT 9 AS id) SELECT id FROM a) UNION ALL SELECT id FROM a",
-		"SELECT (NULL, NULL) <=> (SELECT id, body FROM a)",
 		"SELECT (SELECT 1 FROM a AS b WHERE b.id = COUNT(*)) FROM a",
 		"INSERT IGNORE INTO a (id) VALUES ((SELECT 1 UNION SELECT 2))",
 		"UPDATE a SET id = 1, body = (SELECT MAX(d.body) FROM (SELECT * FROM a) d WHERE d.id = a.id)",

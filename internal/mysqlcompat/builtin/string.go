@@ -216,7 +216,8 @@ func bindInsert(b *binder) *Function {
 
 // refuseLatin1Label is for a function whose result has, in MySQL, the character set of the text of the argument at index.
 func (c *Call) refuseLatin1Label(name string, index int, addedText string) {
-	if c.get(index).Type.MayBeLatin1 && !sqlvalue.IsASCII(addedText) && sqlvalue.IsASCII(c.getBytes(index)) {
+	if argument := &c.function.arguments[index]; (argument.Type.MayBeLatin1 || argument.mayGiveBinaryText()) &&
+		!sqlvalue.IsASCII(addedText) && sqlvalue.IsASCII(c.getBytes(index)) {
 		c.Refuse("%s of text that may come from a number or date and text that is not ASCII", name)
 	}
 }
