@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
@@ -133,22 +135,21 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 		}
 	}
 	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount}
-	scanError := scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
-		return comparisonByIndexID[piece.Table.Primary.ID].comparePiece(ctx, piece)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return sumIndexes(ctx, v.comparisons, v.workerCount) })
+	group.Go(func() error {
+		return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, piece *scan.Piece) error {
+			return comparisonByIndexID[piece.Table.Primary.ID].comparePiece(ctx, piece)
+		})
 	})
-	if scanError != nil && !source.IsTransient(scanError) {
-		return scanError
-	}
-	if err := checkIndexes(ctx, v.comparisons, v.workerCount); err != nil {
-		return err
-	}
-	return scanError
+	return group.Wait()
 }
 
 func (v *verifier) finishReport(duration time.Duration) *Report {
 	report := &v.report
 	report.IsEqual, report.Seconds = len(report.SchemaDifferences) == 0, duration.Seconds()
 	for _, comparison := range v.comparisons {
+		comparison.checkIndexes()
 		slices.SortFunc(comparison.result.Differences, func(a, b Difference) int { return strings.Compare(a.Key, b.Key) })
 		report.Tables = append(report.Tables, comparison.result)
 		report.IsEqual = report.IsEqual && comparison.result.DifferenceCount == 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,19 +22,22 @@ type tableComparison struct {
 	table  *catalog.Table
 
 	mutex sync.Mutex
-	// findings.indexSums covers pieceRanges[earlierPieceCount:], the pieces of the current snapshot.
+	// findings.indexSums belongs to the current view.
 	findings
-	compared          scan.RangeSet
-	pieceRanges       []scan.Range
-	earlierPieceCount int
-	areIndexesChecked bool
+	compared    scan.RangeSet
+	pieceRanges []scan.Range
+	// earlierRanges are the pieceRanges of earlier snapshots.
+	earlierRanges []scan.Range
+	// storedSums has, for each secondary index, the sum of the hashes of its entries in the current view.
+	storedSums []uint64
 }
 
 // beginSnapshot continues the comparison in a later view, in which table has the same primary index.
 func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Table) {
 	c.reader, c.table = reader, table
 	c.result.Database, c.result.Name = table.Database, table.Name
-	c.indexSums, c.earlierPieceCount = make([]uint64, len(table.Indexes)), len(c.pieceRanges)
+	c.indexSums, c.earlierRanges = make([]uint64, len(table.Indexes)), slices.Clone(c.pieceRanges)
+	c.storedSums = make([]uint64, len(table.Indexes))
 }
 
 func (c *tableComparison) comparePiece(ctx context.Context, piece *scan.Piece) error {
@@ -72,10 +76,8 @@ func (c *tableComparison) sumIndexEntries(ctx context.Context, keys scan.Range) 
 	return nil
 }
 
-// checkIndex compares the entries of a secondary index with those that the rows imply.
-func (c *tableComparison) checkIndex(ctx context.Context, position int) error {
-	index := c.table.Indexes[position]
-	iterator, err := c.reader.NewIterator(rowcodec.IndexBounds(index.ID))
+func (c *tableComparison) sumStoredEntries(ctx context.Context, position int) error {
+	iterator, err := c.reader.NewIterator(rowcodec.IndexBounds(c.table.Indexes[position].ID))
 	if err != nil {
 		return err
 	}
@@ -83,48 +85,33 @@ func (c *tableComparison) checkIndex(ctx context.Context, position int) error {
 	for ctx.Err() == nil && iterator.Next() {
 		sum += hashIndexEntry(iterator.Key(), iterator.Value())
 	}
-	if err := iterator.Close(); err != nil || ctx.Err() != nil {
-		return cmp.Or(err, context.Cause(ctx))
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if sum != c.indexSums[position] {
-		c.addDifference(func() Difference { return Difference{Kind: IndexMismatch, Key: catalog.QuoteIdentifier(index.Name)} })
-	}
-	return nil
+	c.storedSums[position] = sum
+	return cmp.Or(iterator.Close(), context.Cause(ctx))
 }
 
-// checkIndexes checks the secondary indexes of the tables whose rows are all compared, in the current view.
-func checkIndexes(ctx context.Context, comparisons []*tableComparison, workerCount int) error {
-	var sumTasks, checkTasks []func(context.Context) error
-	for _, c := range comparisons {
-		if c.areIndexesChecked || !c.compared.IsComplete() || len(c.table.Indexes) == 0 {
-			continue
-		}
-		for _, keys := range c.pieceRanges[:c.earlierPieceCount] {
-			sumTasks = append(sumTasks, func(ctx context.Context) error { return c.sumIndexEntries(ctx, keys) })
-		}
-		for position := range c.table.Indexes {
-			checkTasks = append(checkTasks, func(ctx context.Context) error { return c.checkIndex(ctx, position) })
-		}
-	}
-	if err := runTasks(ctx, sumTasks, workerCount); err != nil {
-		return err
-	}
-	if err := runTasks(ctx, checkTasks, workerCount); err != nil {
-		return err
-	}
-	for _, c := range comparisons {
-		c.areIndexesChecked = c.compared.IsComplete()
-	}
-	return nil
-}
-
-func runTasks(ctx context.Context, tasks []func(context.Context) error, workerCount int) error {
+// sumIndexes does the part of the index check that needs no source, so it can run beside the pieces.
+func sumIndexes(ctx context.Context, comparisons []*tableComparison, workerCount int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
-	for _, task := range tasks {
-		group.Go(func() error { return task(ctx) })
+	for _, c := range comparisons {
+		if len(c.table.Indexes) == 0 {
+			continue
+		}
+		for position := range c.table.Indexes {
+			group.Go(func() error { return c.sumStoredEntries(ctx, position) })
+		}
+		for _, keys := range c.earlierRanges {
+			group.Go(func() error { return c.sumIndexEntries(ctx, keys) })
+		}
 	}
 	return group.Wait()
+}
+
+// checkIndexes compares each secondary index with the entries that the rows imply, once both are summed.
+func (c *tableComparison) checkIndexes() {
+	for position, index := range c.table.Indexes {
+		if c.storedSums[position] != c.indexSums[position] {
+			c.addDifference(func() Difference { return Difference{Kind: IndexMismatch, Key: catalog.QuoteIdentifier(index.Name)} })
+		}
+	}
 }
