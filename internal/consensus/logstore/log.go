@@ -22,6 +22,7 @@ const (
 	maximumSegmentSize = 1 << 30
 	// maximumRetainedBufferSize bounds the write buffer that is kept for reuse.
 	maximumRetainedBufferSize = 8 << 20
+	pageSize                  = 4 << 10
 	// cachedEntryOverhead approximates the memory of an entry apart from its data.
 	cachedEntryOverhead = 160
 )
@@ -140,6 +141,8 @@ func (l *Log) writeAndPublish(header batchHeader, entries []*raftpb.Entry) error
 	header.salt = l.active.salt
 	l.buffer = encodeBatch(l.buffer, header, entries)
 	offset, size := l.summary.EndOffset, len(l.buffer)
+	// A write that ends inside an uncached page, as in a recycled segment, first reads that page from the disk.
+	l.buffer = append(l.buffer, make([]byte, -(offset+int64(size))&(pageSize-1))...)
 	if _, err := l.active.file.WriteAt(l.buffer, offset); err != nil {
 		return err
 	}
