@@ -40,6 +40,7 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 	config, err := transport.LoadTLSConfig(filepath.Join(directory, "127.0.0.1"))
 	require.NoError(t, err)
 	cluster := startTestCluster(t, 3, func(node *testNode) { node.config.TLS = config })
+	cluster.requireReadsUseProbeLinks()
 	cluster.writeFiles(1, minimumRelaySize)
 	cluster.requireConverged(cluster.nodes...)
 }

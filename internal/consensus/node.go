@@ -22,6 +22,7 @@ import (
 	"github.com/transload/transload/internal/consensus/bulk"
 	"github.com/transload/transload/internal/consensus/snapshot"
 	"github.com/transload/transload/internal/consensus/transport"
+	"github.com/transload/transload/internal/eventloop"
 )
 
 // Node is one member of a cluster.
@@ -45,8 +46,10 @@ type Node struct {
 	reports   reportTable
 	proposals *proposalQueue
 	reads     *readCoordinator
-	uploads   uploadTable
-	replica   atomic.Pointer[replica]
+	// loop serves the probe links. It is nil on a system that does not support one.
+	loop    *eventloop.Loop
+	uploads uploadTable
+	replica atomic.Pointer[replica]
 	// changeSlot serializes the membership changes of a leader.
 	changeSlot chan struct{}
 	// unknownPeerAddress is that of the last sender that was not a known member.
@@ -81,6 +84,9 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 
 	node.transport.Handle(controlService, node.serveLink)
 	node.transport.Handle(appendService, node.serveLink)
+	if node.loop != nil {
+		node.transport.Handle(probeService, node.serveProbeLink)
+	}
 	node.transport.Handle(describeService, transport.NewCallHandler(node.describeSelf))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
@@ -97,6 +103,10 @@ func (n *Node) openResources() (err error) {
 	if n.store, err = openStore(config); err != nil {
 		return err
 	}
+	if n.loop, err = eventloop.New(n.reads.flush); err != nil {
+		return err
+	}
+	n.reads.loop = n.loop
 	n.transport, err = transport.New(transport.Options{
 		ListenAddress: config.ListenAddress, DialAddresses: config.DialAddresses,
 		TLS: config.TLS, Secret: config.Secret, Authorize: n.authorizeStream, Logger: n.logger,
@@ -133,6 +143,7 @@ func (n *Node) closeResources() error {
 	if n.transport != nil {
 		n.transport.Close()
 	}
+	n.loop.Release()
 	n.uploads.waitForTransfers()
 	if n.files != nil {
 		n.files.Close()

@@ -21,6 +21,8 @@ const linkReadBufferSize = 64 << 10
 type peer struct {
 	control *transport.Link[frame]
 	appends *transport.Link[*raftpb.Message]
+	// probes is nil while there is no probe link.
+	probes atomic.Pointer[probeLink]
 	// hasLostAppends is set by the link and cleared by the Raft loop.
 	hasLostAppends atomic.Bool
 	stop           context.CancelFunc
@@ -60,6 +62,7 @@ func (r *replica) startPeer(member Member) *peer {
 	})
 	r.workers.Go(func() { started.control.Run(ctx) })
 	r.workers.Go(func() { started.appends.Run(ctx) })
+	r.workers.Go(func() { r.maintainProbeLink(ctx, member, started) })
 	return started
 }
 
@@ -101,9 +104,17 @@ func (r *replica) sendUrgently(to uint64, outgoing frame) {
 }
 
 func (n *Node) sendSignal(to uint64, outgoing signal) {
-	if running := n.replica.Load(); running != nil {
-		running.sendUrgently(to, frame{signal: outgoing})
+	running := n.replica.Load()
+	if running == nil {
+		return
 	}
+	if recipient := (*running.peers.Load())[to]; recipient != nil && outgoing.kind == frameReadProbe {
+		if link := recipient.probes.Load(); link != nil {
+			link.sendSignal(outgoing)
+			return
+		}
+	}
+	running.sendUrgently(to, frame{signal: outgoing})
 }
 
 // serveLink feeds an incoming link to the current replica. Without one, as while

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/transload/transload/internal/eventloop"
 )
 
 const (
@@ -14,16 +16,23 @@ const (
 	readApplyTimeout   relativeDuration = 30
 	// maximumReadBatchCount bounds the unconfirmed batches of one node.
 	maximumReadBatchCount = 64
+	// ticketTimeout is how long the tasks of a batch wait for it.
+	ticketTimeout = 20 * time.Millisecond
+	// probeInterval is the time after which a probe need not wait for the answers to the previous one.
+	probeInterval = 200 * time.Microsecond
 )
 
 // ReadIndex returns once this node has applied every entry that was committed
 // before the call. It returns ErrNoQuorum or ErrBehind within a bounded time.
 func (n *Node) ReadIndex(ctx context.Context) error {
-	batch, err := n.reads.joinBatch()
-	if batch == nil {
-		return err
+	ticket := takeReadTicket(ctx)
+	if !ticket.isEnabled {
+		ticket.batch, ticket.err = n.reads.joinBatch()
 	}
-	return batch.wait(ctx)
+	if ticket.batch == nil {
+		return ticket.err
+	}
+	return ticket.batch.wait(ctx)
 }
 
 // ConfirmCaughtUp is ReadIndex until that has succeeded once since the start,
@@ -40,17 +49,22 @@ func (n *Node) ConfirmCaughtUp(ctx context.Context) error {
 type readCoordinator struct {
 	electionTimeout time.Duration
 	send            func(to uint64, outgoing signal)
-	appliedIndex    *atomic.Uint64
-	hasSucceeded    atomic.Bool
+	// loop runs the tasks of tickets.
+	loop         *eventloop.Loop
+	appliedIndex *atomic.Uint64
+	hasSucceeded atomic.Bool
 	// activity wakes the timer, which sleeps while there is nothing to retry.
 	activity chan struct{}
-	// open collects new reads. It is written under mutex.
-	open atomic.Pointer[readBatch]
+	// needsFlush is true if open has tickets, or has become ready to be probed, since the last flush.
+	needsFlush atomic.Bool
 
 	mutex sync.Mutex
 	state readState
 	// lastID starts at random, so an answer to an earlier process matches nothing.
-	lastID uint64
+	lastID        uint64
+	lastProbeTime time.Time
+	// open collects new reads.
+	open *readBatch
 	// probed await a quorum, and confirmed the apply of their index.
 	probed, confirmed  []*readBatch
 	isAwaitingSnapshot bool
@@ -64,6 +78,7 @@ type readEffects struct {
 	probe      signal
 	recipients memberList
 	finished   []*readBatch
+	tasks      []func()
 }
 
 func newReadCoordinator(electionTimeout time.Duration, send func(uint64, signal), appliedIndex *atomic.Uint64) *readCoordinator {
@@ -84,32 +99,54 @@ func (c *readCoordinator) unlock() {
 	for _, batch := range effects.finished {
 		batch.wakeWaiters()
 	}
+	if len(effects.tasks) > 0 {
+		c.loop.Submit(effects.tasks...)
+	}
 }
 
 // joinBatch returns the batch to wait for, or nil and the result of the read.
 func (c *readCoordinator) joinBatch() (*readBatch, error) {
-	if batch := c.open.Load(); batch != nil {
-		return batch, nil
-	}
 	c.mutex.Lock()
 	defer c.unlock()
+	batch, err := c.getOpenBatch()
+	if batch != nil {
+		batch.hasWaiters = true
+		c.probeIfDue()
+	}
+	return batch, err
+}
+
+// getOpenBatch is joinBatch without the probe.
+func (c *readCoordinator) getOpenBatch() (*readBatch, error) {
 	switch {
 	case c.isStopped:
 		return nil, ErrClosed
 	case c.isAwaitingSnapshot:
 		return nil, ErrBehind
-	case c.open.Load() != nil:
-		return c.open.Load(), nil
+	case c.open != nil:
 	case c.state.hasCommittedInTerm && c.appliedIndex.Load() >= c.state.commitIndex && c.state.configuration.Quorum() == 1:
 		c.markSucceeded()
-		return nil, nil
-	}
-	batch := &readBatch{deadline: time.Now().Add(readConfirmTimeout.scale(c.electionTimeout))}
-	if c.open.Store(batch); len(c.probed) == 0 {
-		c.probeOpenBatch()
+	default:
+		now := time.Now()
+		c.open = &readBatch{startTime: now, deadline: now.Add(readConfirmTimeout.scale(c.electionTimeout))}
 		notify(c.activity)
 	}
-	return batch, nil
+	return c.open, nil
+}
+
+// flush sends the probe for the tickets that the loop has collected.
+func (c *readCoordinator) flush() {
+	if c.needsFlush.Load() && c.needsFlush.Swap(false) {
+		c.mutex.Lock()
+		defer c.unlock()
+		c.probeIfDue()
+	}
+}
+
+func (c *readCoordinator) probeIfDue() {
+	if len(c.probed) == 0 || time.Since(c.lastProbeTime) >= probeInterval {
+		c.probeOpenBatch()
+	}
 }
 
 func (c *readCoordinator) markSucceeded() {
@@ -119,8 +156,8 @@ func (c *readCoordinator) markSucceeded() {
 }
 
 func (c *readCoordinator) probeOpenBatch() {
-	if batch := c.open.Load(); batch != nil && len(c.probed) < maximumReadBatchCount {
-		c.open.Store(nil)
+	if batch := c.open; batch != nil && len(c.probed) < maximumReadBatchCount {
+		c.open, c.lastProbeTime = nil, time.Now()
 		c.lastID++
 		batch.id, c.probed = c.lastID, append(c.probed, batch)
 		c.sendProbe()
@@ -143,8 +180,12 @@ func (c *readCoordinator) confirmBatches() {
 	c.confirmed = append(c.confirmed, c.probed[:count]...)
 	c.probed = slices.Delete(c.probed, 0, count)
 	c.releaseAppliedLocked()
-	if len(c.probed) == 0 {
-		c.probeOpenBatch()
+	switch {
+	case c.open == nil:
+	case c.open.hasWaiters:
+		c.probeIfDue()
+	default:
+		c.needsFlush.Store(true)
 	}
 }
 
@@ -166,11 +207,21 @@ func (c *readCoordinator) finishBatches(batches []*readBatch, err error, matches
 		if !matches(batch) {
 			return false
 		}
+		c.submitTasks(batch)
 		if batch.err, c.effects.finished = err, append(c.effects.finished, batch); err == nil {
 			c.markSucceeded()
 		}
 		return true
 	})
+}
+
+func (c *readCoordinator) submitTasks(batch *readBatch) {
+	if len(c.effects.tasks) == 0 {
+		c.effects.tasks = batch.tasks
+	} else {
+		c.effects.tasks = append(c.effects.tasks, batch.tasks...)
+	}
+	batch.tasks = nil
 }
 
 func (c *readCoordinator) loadCommitIndex() uint64 {
@@ -199,8 +250,8 @@ func (c *readCoordinator) runTimer(ctx context.Context) {
 	}
 	c.mutex.Lock()
 	defer c.unlock()
-	c.finishBatches(slices.Concat(c.probed, c.confirmed, []*readBatch{c.open.Swap(nil)}), ErrClosed, func(batch *readBatch) bool { return batch != nil })
-	c.probed, c.confirmed, c.isStopped = nil, nil, true
+	c.finishBatches(slices.Concat(c.probed, c.confirmed, []*readBatch{c.open}), ErrClosed, func(batch *readBatch) bool { return batch != nil })
+	c.open, c.probed, c.confirmed, c.isStopped = nil, nil, nil, true
 }
 
 func (c *readCoordinator) retryAndExpire() (isBusy bool) {
@@ -209,10 +260,15 @@ func (c *readCoordinator) retryAndExpire() (isBusy bool) {
 	now := time.Now()
 	isExpired := func(batch *readBatch) bool { return now.After(batch.deadline) }
 	c.probed, c.confirmed = c.finishBatches(c.probed, ErrNoQuorum, isExpired), c.finishBatches(c.confirmed, ErrBehind, isExpired)
+	for _, batch := range slices.Concat(c.probed, c.confirmed, []*readBatch{c.open}) {
+		if batch != nil && now.Sub(batch.startTime) > ticketTimeout {
+			c.submitTasks(batch)
+		}
+	}
 	// The next probe goes to every voter, which bounds the delay that a failed one
 	// causes. Over a slow link the open batch does not wait for the earlier ones.
 	c.evidence.fastestVoters.count = 0
-	if c.open.Load() != nil && len(c.probed) < maximumReadBatchCount {
+	if c.open != nil && len(c.probed) < maximumReadBatchCount {
 		c.probeOpenBatch()
 	} else if len(c.probed) > 0 {
 		c.sendProbe()

@@ -10,8 +10,11 @@ import (
 // readBatch is a set of reads that share one read index. No read joins it after
 // its first probe, so any answer to its id, or to a later one, is fresh enough.
 type readBatch struct {
-	id, index uint64
-	deadline  time.Time
+	id, index           uint64
+	startTime, deadline time.Time
+	// tasks belong to tickets, and hasWaiters is true if a goroutine waits. The coordinator's mutex guards both.
+	tasks      []func()
+	hasWaiters bool
 	// waiters is a stack, until finishedMarker replaces it and err becomes readable.
 	waiters atomic.Pointer[readWaiter]
 	err     error
@@ -30,6 +33,9 @@ var (
 )
 
 func (b *readBatch) wait(ctx context.Context) error {
+	if b.waiters.Load() == finishedMarker {
+		return b.err
+	}
 	waiter := waiterPool.Get().(*readWaiter)
 	for waiter.next = b.waiters.Load(); waiter.next != finishedMarker; waiter.next = b.waiters.Load() {
 		if !b.waiters.CompareAndSwap(waiter.next, waiter) {

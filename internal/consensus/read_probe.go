@@ -93,16 +93,21 @@ func (c *readCoordinator) sendProbe() {
 }
 
 func (c *readCoordinator) answerProbe(from uint64, probe signal) {
-	c.mutex.Lock()
-	state := c.state
-	c.unlock()
-	if id, term := probe.values[0], probe.values[1]; state.id != 0 && term == state.term {
-		answer := signal{frameReadAnswer, [5]uint64{id, term}}
-		if state.hasCommittedInTerm {
-			answer.values[2], answer.values[3] = state.commitIndex, state.configuration.Version
-		}
+	if answer, isInTerm := c.buildAnswer(probe); isInTerm {
 		c.send(from, answer)
 	}
+}
+
+func (c *readCoordinator) buildAnswer(probe signal) (answer signal, isInTerm bool) {
+	c.mutex.Lock()
+	state := c.state
+	c.mutex.Unlock()
+	id, term := probe.values[0], probe.values[1]
+	answer = signal{frameReadAnswer, [5]uint64{id, term}}
+	if state.hasCommittedInTerm {
+		answer.values[2], answer.values[3] = state.commitIndex, state.configuration.Version
+	}
+	return answer, state.id != 0 && term == state.term
 }
 
 func (c *readCoordinator) recordAnswer(from uint64, answer signal) {

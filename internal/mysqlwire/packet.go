@@ -56,6 +56,19 @@ func (r *Reader) peekHeader() (size int, err error) {
 	return int(header[0]) | int(header[1])<<8 | int(header[2])<<16, nil
 }
 
+// PeekPacket returns the next payload without consuming it, or nil if that exceeds the read buffer.
+func (r *Reader) PeekPacket() ([]byte, error) {
+	size, err := r.peekHeader()
+	if err != nil || headerSize+size > readBufferSize {
+		return nil, err
+	}
+	frame, err := r.source.Peek(headerSize + size)
+	if err != nil {
+		return nil, err
+	}
+	return frame[headerSize:], nil
+}
+
 // ReadPacket returns the next payload, which is valid until the next call. A payload above maxSize is refused from its
 // header. Memory grows with the bytes that arrive, not with the size that a header claims.
 func (r *Reader) ReadPacket(maxSize int) ([]byte, error) {

@@ -81,6 +81,12 @@ func (s *Statement) MayCommit() bool {
 	return true
 }
 
+// IsAutocommitRead reports whether the statement reads tables from a linearizable snapshot of its own, without locks.
+func (s *Session) IsAutocommitRead(statement *Statement) bool {
+	query, isQuery := statement.command.(*syntax.Query)
+	return isQuery && query.HasFromClause && !query.Writes && !query.Locks && s.transaction == nil && s.settings.autocommit && !s.settings.readsLocally
+}
+
 // NeedsLeader reports whether the statement must run on the leader: it writes, locks, or starts a transaction that is not
 // READ ONLY. In an open transaction, every statement runs where the transaction is.
 func (s *Session) NeedsLeader(statement *Statement) bool {

@@ -113,7 +113,12 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	mode := c.session.plans.GetMode()
 	c.process.begin(sql.ProcessCommandQuery, parsed.getDisplayText(mode))
 	c.encoder = mysqlwire.ResultEncoder{Packets: c.writer, Capabilities: c.login.Capabilities, Binary: parsed.isPrepared, Status: c.getStatusFlags()}
+	isRead := c.isAutocommitRead(parsed)
+	if isRead {
+		c.ticket.Enable()
+	}
 	result, forwarded, err := c.route(ctx, parsed)
+	c.ticket.Discard()
 	if fileErr := c.finishLocalFile(); fileErr != nil {
 		err = fileErr
 	}
@@ -122,6 +127,9 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		outcome.errorNumber = toSQLError(err).Number
 	}
 	duration := c.process.end(c.session.engine.GetCurrentDatabase(), outcome)
+	if isRead {
+		c.readDuration += max(duration, 1)
+	}
 	if duration >= c.server.config.SlowQueryThreshold && !parsed.keyword.Is(adminKeyword) && c.server.slowQueryLimiter.Allow() {
 		c.server.config.Logger.Warn("slow statement", "duration", duration, "connection_id", c.id, "user", c.process.User,
 			"database", c.session.engine.GetCurrentDatabase(), "forwarded", forwarded, "error_number", outcome.errorNumber,

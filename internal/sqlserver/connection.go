@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/transload/transload/internal/accounts"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/eventloop"
 	"github.com/transload/transload/internal/mysqlwire"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -52,6 +54,10 @@ type connection struct {
 	prepared preparedStatements
 	// localFile is the file that the client is sending, or nil.
 	localFile *localFile
+
+	// ticket is requested only for the current command.
+	ticket consensus.ReadTicket
+	polling
 }
 
 func (s *Server) refuseConnection() *sqlerror.Error {
@@ -60,14 +66,15 @@ func (s *Server) refuseConnection() *sqlerror.Error {
 }
 
 func (s *Server) serveClient(socket net.Conn) {
-	c := &connection{server: s, id: s.processes.allocateID(), nonce: mysqlwire.NewNonce(), socket: &watchedSocket{Conn: socket}}
-	c.reader, c.writer = mysqlwire.NewReader(socket), mysqlwire.NewWriter(c.socket)
+	c := &connection{server: s, id: s.processes.allocateID(), nonce: mysqlwire.NewNonce(), socket: &watchedSocket{Socket: eventloop.NewSocket(socket)}}
+	c.reader, c.writer = mysqlwire.NewReader(c.socket), mysqlwire.NewWriter(c.socket)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.address = address.AddrPort().Addr().Unmap()
 	}
 	c.prepared.server = s
 	c.ctx, c.cancel = context.WithCancel(s.ctx)
-	defer c.cancel()
+	defer c.close()
+	defer context.AfterFunc(s.ctx, c.close)()
 	defer c.closeSession()
 	defer s.connectionCount.Add(-1)
 	if s.connectionCount.Add(1) > int64(s.config.MaxConnections+reservedConnectionCount) {
@@ -77,8 +84,7 @@ func (s *Server) serveClient(socket net.Conn) {
 	if !c.reply(c.runLogin(c.runHandshake)) {
 		return
 	}
-	for c.serveCommand() {
-	}
+	c.serveCommands()
 }
 
 // runLogin runs a login within loginTimeout. Every failure closes the connection.
@@ -112,7 +118,7 @@ func (c *connection) cancelCommand() {
 func (c *connection) beginCommand() context.Context {
 	if c.commandCtx == nil || c.commandCtx.Err() != nil {
 		c.commandMutex.Lock()
-		c.commandCtx, c.cancelCurrent = context.WithCancel(c.ctx)
+		c.commandCtx, c.cancelCurrent = context.WithCancel(consensus.WithReadTicket(c.ctx, &c.ticket))
 		c.commandMutex.Unlock()
 	}
 	return c.commandCtx
@@ -192,6 +198,7 @@ func newPacketMemoryError() error {
 
 // serveCommand reads and answers one command, and reports whether the connection stays open.
 func (c *connection) serveCommand() bool {
+	defer c.ticket.Discard()
 	size, err := c.reader.PeekSize(maxPacketSize)
 	if err != nil {
 		return false

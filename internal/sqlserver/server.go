@@ -24,6 +24,7 @@ import (
 	"github.com/transload/transload/internal/binlogserver"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/eventloop"
 	"github.com/transload/transload/internal/plancache"
 	"github.com/transload/transload/internal/sqlengine"
 )
@@ -56,6 +57,8 @@ type Cluster interface {
 	Members() []consensus.Member
 	WaitForLeader(ctx context.Context) (consensus.Member, context.Context, error)
 	ReadIndex(ctx context.Context) error
+	RetainLoop() *eventloop.Loop
+	RequestRead(ticket *consensus.ReadTicket, resume func())
 	Dial(ctx context.Context, member consensus.Member, service string) (net.Conn, error)
 	Listen(service string) net.Listener
 }
@@ -89,6 +92,9 @@ type Server struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	listeners []listener
+	// loop serves the connections that send mostly reads. It is nil on a system that does not support one.
+	loop        *eventloop.Loop
+	releaseLoop func()
 	// tasks counts Serve and every goroutine that it starts.
 	tasks     sync.WaitGroup
 	processes *processList
@@ -136,6 +142,8 @@ func New(config Config) (*Server, error) {
 		}
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.loop = config.Cluster.RetainLoop()
+	s.releaseLoop = sync.OnceFunc(s.loop.Release)
 	s.listeners = []listener{
 		{config.Listener, s.serveClient},
 		{config.Cluster.Listen(forwardService), s.serveForwardedSession},
@@ -200,5 +208,6 @@ func (s *Server) Close() error {
 		source.Close()
 	}
 	s.tasks.Wait()
+	s.releaseLoop()
 	return nil
 }

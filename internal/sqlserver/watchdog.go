@@ -1,12 +1,12 @@
 package sqlserver
 
 import (
-	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/transload/transload/internal/eventloop"
 )
 
 // watchInterval is the resolution of the connection timeouts. One goroutine enforces them for all connections,
@@ -15,7 +15,7 @@ const watchInterval = 250 * time.Millisecond
 
 // watchedSocket counts the calls of Write, at entry and at exit, so the count is odd during a write.
 type watchedSocket struct {
-	net.Conn
+	*eventloop.Socket
 	writePhase atomic.Uint64
 
 	// observedPhase and observedAt belong to the watchdog.
@@ -26,7 +26,7 @@ type watchedSocket struct {
 func (s *watchedSocket) Write(data []byte) (int, error) {
 	s.writePhase.Add(1)
 	defer s.writePhase.Add(1)
-	return s.Conn.Write(data)
+	return s.Socket.Write(data)
 }
 
 // getBlockedDuration returns for how long the watchdog has seen the same Write in progress.
@@ -39,12 +39,7 @@ func (s *watchedSocket) getBlockedDuration(now time.Time) time.Duration {
 
 // isClosedByPeer detects a disconnect without reading from the socket.
 func (s *watchedSocket) isClosedByPeer() (closed bool) {
-	socket, ok := s.Conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	return err != nil || raw.Control(func(descriptor uintptr) {
+	return s.Control(func(descriptor uintptr) {
 		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}, 0)
 		closed = readyCount > 0
 	}) != nil || closed

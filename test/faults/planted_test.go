@@ -131,3 +131,20 @@ func TestPlantedMissedDuplicateKey(t *testing.T) {
 		"if !bytes.Equal(cursor.primaryKey, w.oldKey) && cursor.primaryKey[len(cursor.primaryKey)-1] != 0 {"})
 	requireViolation(t, `has name \d+ twice|table claims: register \d+ is not linearizable`, "kill")
 }
+
+func TestPlantedStaleReadOnTheEventLoop(t *testing.T) {
+	for name, planted := range map[string]mutation{
+		"no confirmation":        {"internal/consensus/read_ticket.go", "ticket.batch, ticket.err = c.getOpenBatch();", ""},
+		"timeout counts as done": {"internal/consensus/read_ticket.go", "taken = *ticket", "if taken = *ticket; !taken.IsDone() { taken.batch = nil }"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useMutatedBinary(t, planted)
+			require.ErrorContains(t, checkPointReads(t), "stale read")
+		})
+	}
+}
+
+func TestPlantedTicketJoinsAnEarlierProbe(t *testing.T) {
+	requireTestFails(t, "internal/consensus", "TestTicketNeedsAnswersToALaterProbe", mutation{"internal/consensus/read_ticket.go",
+		"ticket.batch, ticket.err = c.getOpenBatch();", "len(c.probed) > 0 { ticket.batch = c.probed[0] } else { ticket.batch, ticket.err = c.getOpenBatch() }; if"})
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,24 @@ func ReadFrame(reader io.Reader, buffer []byte, maximumSize int) ([]byte, error)
 	if _, err := io.ReadFull(reader, payload); err != nil {
 		return nil, err
 	}
+	return verifyPayload(header[:], payload)
+}
+
+// ReadBufferedFrame is ReadFrame for a frame that fits in the buffer of reader. After a read error it has consumed
+// nothing. The payload is valid until the next read.
+func ReadBufferedFrame(reader *bufio.Reader) ([]byte, error) {
+	frame, err := reader.Peek(FrameHeaderSize)
+	if err == nil {
+		frame, err = reader.Peek(FrameHeaderSize + int(binary.LittleEndian.Uint32(frame)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, _ = reader.Discard(len(frame)) // The bytes are buffered.
+	return verifyPayload(frame, frame[FrameHeaderSize:])
+}
+
+func verifyPayload(header, payload []byte) ([]byte, error) {
 	if binary.LittleEndian.Uint32(header[4:]) != diskfile.UpdateChecksum(0, payload) {
 		return nil, errors.New("frame checksum mismatch")
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/transload/transload/internal/eventloop"
 	"github.com/transload/transload/internal/poll"
 )
 
@@ -48,7 +48,7 @@ type Link[Message any] struct {
 
 type linkStream struct {
 	IdleLimitedStream
-	socket syscall.RawConn
+	socket *eventloop.Socket
 	close  func()
 }
 
@@ -144,11 +144,8 @@ func (l *Link[Message]) setStream(stream *linkStream) {
 func (l *Link[Message]) writeMessages(ctx context.Context, stream net.Conn) {
 	closeStream := CloseWhenDone(ctx, stream)
 	defer closeStream()
-	socket, err := unwrapConnection(stream).(syscall.Conn).SyscallConn()
-	if err != nil {
-		return
-	}
-	limitRetransmission(socket)
+	socket := GetSocket(stream)
+	LimitRetransmission(socket)
 	l.setStream(&linkStream{IdleLimitedStream{stream, linkWriteTimeout}, socket, closeStream})
 	defer l.setStream(nil)
 	// The peer writes nothing, so a read returns only when the stream has ended.

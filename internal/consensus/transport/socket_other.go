@@ -2,8 +2,8 @@
 
 package transport
 
-import "syscall"
+import "github.com/transload/transload/internal/eventloop"
 
-// limitRetransmission needs TCP_USER_TIMEOUT. Without it, the write timeout ends
+// LimitRetransmission needs TCP_USER_TIMEOUT. Without it, the write timeout ends
 // a broken connection once its send buffer is full.
-func limitRetransmission(syscall.RawConn) {}
+func LimitRetransmission(*eventloop.Socket) {}

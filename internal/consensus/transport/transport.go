@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/transload/transload/internal/eventloop"
 	"github.com/transload/transload/internal/poll"
 )
 
@@ -127,7 +128,7 @@ func (t *Transport) Serve() {
 				continue
 			}
 			handshakes <- struct{}{}
-			t.group.Go(func() { t.serveConnection(connection, handshakes) })
+			t.group.Go(func() { t.serveConnection(eventloop.NewSocket(connection), handshakes) })
 		}
 	})
 }
@@ -177,6 +178,7 @@ func (t *Transport) Dial(ctx context.Context, address string, hello Hello) (net.
 	if err != nil {
 		return nil, fmt.Errorf("connect to peer %s: %w", address, err)
 	}
+	connection = eventloop.NewSocket(connection)
 	stream := connection
 	if t.options.TLS != nil {
 		config := t.options.TLS.Clone()
@@ -204,6 +206,11 @@ func unwrapConnection(stream net.Conn) net.Conn {
 		return secured.NetConn()
 	}
 	return stream
+}
+
+// GetSocket returns the socket under a stream of a Transport.
+func GetSocket(stream net.Conn) *eventloop.Socket {
+	return unwrapConnection(stream).(*eventloop.Socket)
 }
 
 // CloseWhenDone closes stream when ctx ends or the returned function is called.

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/eventloop"
+)
+
+func TestTicketNeedsAnswersToALaterProbe(t *testing.T) {
+	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20, hasCommittedInTerm: true})
+	var err error
+	leader.loop, err = eventloop.New(func() {})
+	require.NoError(t, err)
+	if leader.loop == nil {
+		t.Skip("this system has no event loop")
+	}
+	defer leader.loop.Release()
+	answerProbe := func(probe [5]uint64) {
+		for _, from := range []uint64{2, 3} {
+			leader.recordAnswer(from, signal{frameReadAnswer, probe})
+		}
+	}
+	_, _ = leader.joinBatch()
+	earlierProbe := leader.takeLastSignal(t, 2, frameReadProbe)
+	var ticket ReadTicket
+	node, resumed := &Node{reads: leader.readCoordinator}, make(chan struct{})
+	node.RequestRead(&ticket, func() { close(resumed) })
+	answerProbe(earlierProbe)
+	require.False(t, ticket.IsDone())
+	leader.flush()
+	answerProbe(leader.takeLastSignal(t, 2, frameReadProbe))
+	<-resumed
+	require.True(t, ticket.IsDone())
+
+	// A ReadIndex that needs a new probe fails at once, since nobody answers and its context has ended.
+	ctx, cancel := context.WithCancel(WithReadTicket(t.Context(), &ticket))
+	cancel()
+	require.Error(t, node.ReadIndex(ctx), "the ticket is not enabled")
+	ticket.Enable()
+	require.NoError(t, node.ReadIndex(ctx))
+	ticket.Enable()
+	require.Error(t, node.ReadIndex(ctx), "the ticket is used up")
+}
+
+// requireReadsUseProbeLinks also checks that the links outlive reads, since the control links would hide their failure.
+func (c *testCluster) requireReadsUseProbeLinks() {
+	for _, node := range c.nodes {
+		if node.node().loop == nil {
+			return
+		}
+		for _, recipient := range *node.node().replica.Load().peers.Load() {
+			c.waitUntil("a probe link carries reads", func() bool {
+				link := recipient.probes.Load()
+				for range 20 {
+					if node.node().ReadIndex(c.ctx) != nil {
+						return false
+					}
+				}
+				return link != nil && link.socket.IsAttached()
+			})
+		}
+	}
+}
+
+func TestProbeLinksReconnect(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	cluster.requireReadsUseProbeLinks()
+	for _, link := range cluster.nodes[0].proxies {
+		link.DropConnections()
+	}
+	cluster.requireReadsUseProbeLinks()
+}
