@@ -22,7 +22,7 @@ var droppedRules = []string{
 	// Each expression checks the column counts of its own operands, and rewriteAnalyzedNode those of the nodes.
 	"validateOperands",
 	// Replaced by the access planner, whose ranges can depend on parameters.
-	"optimizeJoins", "applyIndexesFromOuterScope", "insertTopNNodes", "validateOffsetAndLimit",
+	"optimizeJoins", "applyIndexesFromOuterScope", "insertTopNNodes", "cacheSubqueryAliasesInJoins", "validateOffsetAndLimit",
 	// Replaced by the executors of INSERT, UPDATE and DELETE.
 	"resolveInsertRows", "modifyUpdateExprsForJoin", "processTruncate", "applyForeignKeys", "applyTriggers", "loadTriggers",
 	"validateDeleteFrom", "validateReadOnlyTransaction", "validateReadOnlyDatabase",
@@ -71,11 +71,16 @@ func NewAnalyzer(provider sql.DatabaseProvider, overrides sql.EngineOverrides, p
 	return a
 }
 
-// skipJoins keeps a rule away from plans with joins, whose columns the access planner reorders later.
+// skipJoins keeps a rule away from plans with joins, whose columns the access planner reorders later, and from nested
+// queries and DISTINCT, whose select lists it reads.
 func skipJoins(apply analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(ctx *sql.Context, a *analyzer.Analyzer, node sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
 		flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-		if transform.InspectUp(ctx, node, func(_ *sql.Context, node sql.Node) bool { _, isJoin := node.(*plan.JoinNode); return isJoin }) {
+		if scope != nil || transform.InspectUp(ctx, node, func(_ *sql.Context, node sql.Node) bool {
+			_, isJoin := node.(*plan.JoinNode)
+			_, isDistinct := node.(*plan.Distinct)
+			return isJoin || isDistinct
+		}) {
 			return node, transform.SameTree, nil
 		}
 		return apply(ctx, a, node, scope, selector, flags)

@@ -72,6 +72,9 @@ func (r *retained) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byt
 
 // buildHashLookup builds the whole table at the first probe. The join checks its condition on each row returned.
 func buildHashLookup(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.HashLookup, probe sql.Row) (sql.RowIter, error) {
+	if lookup, isLookup := node.Child.(*derivedLookup); isLookup {
+		return lookup.build(ctx, builder, node.LeftProbeKey, probe)
+	}
 	input := node.Child.(*retained)
 	buckets, err := getCached(ctx, input.key, func() (map[string][]sql.Row, error) {
 		buckets := map[string][]sql.Row{}

@@ -24,6 +24,11 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 			return newSortIterator(ctx, child, node.SortConditions, node.Limit)
 		})
 	case *plan.GroupBy:
+		if input, isAdjacent := node.Child.(*adjacentGroups); isAdjacent {
+			return wrapChild(ctx, builder, input.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
+				return &adjacentGroupIterator{child: child, node: node, encoder: newKeyEncoder(ctx, node.GroupByExprs)}, nil
+			})
+		}
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
 			if isRollup(node) {
 				return newRollupIterator(child, node), nil

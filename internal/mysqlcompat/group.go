@@ -185,3 +185,42 @@ func (s *sortedGroups) readGroup(ctx *sql.Context, input keyedRows, columns []sq
 	}
 	return nil, io.EOF
 }
+
+// adjacentGroups marks the input of a GROUP BY in which the rows of each group are adjacent.
+type adjacentGroups struct{ plan.UnaryNode }
+
+// MarkGroupsAdjacent lets the GROUP BY above input return each group as soon as the next one starts.
+func MarkGroupsAdjacent(input sql.Node) sql.Node {
+	return &adjacentGroups{plan.UnaryNode{Child: input}}
+}
+
+func (a *adjacentGroups) String() string   { return a.Child.String() }
+func (a *adjacentGroups) IsReadOnly() bool { return a.Child.IsReadOnly() }
+
+func (*adjacentGroups) WithChildren(_ *sql.Context, children ...sql.Node) (sql.Node, error) {
+	return MarkGroupsAdjacent(children[0]), nil
+}
+
+type adjacentGroupIterator struct {
+	child   sql.RowIter
+	node    *plan.GroupBy
+	encoder *keyEncoder
+	key     []byte
+	groups  sortedGroups
+}
+
+func (a *adjacentGroupIterator) readNext(ctx *sql.Context) (_ []byte, row sql.Row, err error) {
+	if row, err = a.child.Next(ctx); err == nil {
+		a.key, err = a.encoder.appendKey(ctx, a.key[:0], row)
+	}
+	return a.key, row, err
+}
+
+func (a *adjacentGroupIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	return a.groups.readGroup(ctx, a, a.node.SelectDeps)
+}
+
+func (a *adjacentGroupIterator) Close(ctx *sql.Context) error {
+	a.groups.current.dispose(ctx)
+	return a.child.Close(ctx)
+}

@@ -67,31 +67,18 @@ func copyCondition(ctx *sql.Context, node sql.Node, condition sql.Expression) (_
 		}
 		return node.WithChildren(ctx, left, right)
 	case *plan.SubqueryAlias:
-		project, isProject := node.Child.(*plan.Project)
-		if columns := ListColumns(ctx, condition); !isProject || columns.Empty() || !columns.SubsetOf(node.Columns()) ||
-			node.Columns().Len() != len(project.Projections) || hasVariableAccess(ctx, project.Projections) {
-			return node, nil
-		}
-		first, _ := node.Columns().Next(1)
-		inner, _, err := transform.Expr(ctx, condition, func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if field, ok := e.(*expression.GetField); ok {
-				return unwrapAlias(project.Projections[field.Id()-first]), transform.NewTree, nil
-			}
-			return e, transform.SameTree, nil
-		})
-		if err != nil || !IsMovable(inner) {
+		return filterDerivedTable(ctx, node, condition)
+	case *plan.Filter:
+		child, err := copyCondition(ctx, node.Child, condition)
+		if err != nil || child == node.Child {
 			return node, err
 		}
-		filtered, err := insertFilter(ctx, project, inner)
-		if err != nil || filtered == nil {
-			return node, err
-		}
-		return node.WithChildren(ctx, filtered)
+		return node.WithChildren(ctx, child)
 	}
 	return node, nil
 }
 
-// insertFilter adds condition to the WHERE clause below node. It returns nil if the rows are grouped or limited in between.
+// insertFilter adds condition to the WHERE clause below node. It returns nil if the rows are limited, or grouped by other columns, in between.
 func insertFilter(ctx *sql.Context, node sql.Node, condition sql.Expression) (sql.Node, error) {
 	switch node := node.(type) {
 	case *plan.Project:
@@ -100,17 +87,23 @@ func insertFilter(ctx *sql.Context, node sql.Node, condition sql.Expression) (sq
 				return nil, nil
 			}
 		}
-		child, err := insertFilter(ctx, node.Child, condition)
-		if err != nil || child == nil {
-			return nil, err
+	case *plan.GroupBy:
+		if !restrictsOnlyKeys(ctx, node, condition) {
+			return nil, nil
 		}
-		return node.WithChildren(ctx, child)
+	case *plan.Sort, *plan.Having:
 	case *plan.Filter:
 		child, err := copyCondition(ctx, node.Child, condition)
 		return plan.NewFilter(ctx, expression.NewAnd(node.Expression, condition), child), err
 	case *plan.JoinNode, *plan.TableAlias, *plan.ResolvedTable, *plan.SubqueryAlias:
 		child, err := copyCondition(ctx, node, condition)
 		return plan.NewFilter(ctx, condition, child), err
+	default:
+		return nil, nil
 	}
-	return nil, nil
+	child, err := insertFilter(ctx, node.Children()[0], condition)
+	if err != nil || child == nil {
+		return nil, err
+	}
+	return node.WithChildren(ctx, child)
 }

@@ -2,6 +2,7 @@ package mysqlcompat
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -176,6 +177,29 @@ func unifyRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, e
 		return nil, sqlerror.New(1222, "The used SELECT statements have a different number of columns")
 	}
 	return recursion.WithChildren(ctx, recursion.Left(), newCoercion(recursion.Right(), targets, true))
+}
+
+// roundStoredDecimals drops the digits that a division computes beyond its type, if MySQL stores the derived table instead of
+// merging it into the outer query.
+func roundStoredDecimals(ctx *sql.Context, derived *plan.SubqueryAlias) (sql.Node, error) {
+	var targets []*sqlvalue.Type
+	for _, column := range derived.Child.Schema(ctx) {
+		targets = append(targets, GetType(column.Type))
+	}
+	isComputed := func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal && !t.IsColumn && t.Scale > 0 }
+	isStored := func(_ *sql.Context, node sql.Node) bool {
+		switch node := node.(type) {
+		case *plan.GroupBy, *plan.Having, *plan.Distinct, *plan.Limit, *plan.Window:
+			return true
+		case *plan.ResolvedTable:
+			return plan.IsDualTable(node.Table)
+		}
+		return false
+	}
+	if !slices.ContainsFunc(targets, isComputed) || strings.HasPrefix(derived.Name(), aggregatedTablePrefix) || !transform.InspectUp(ctx, derived.Child, isStored) {
+		return derived, nil
+	}
+	return derived.WithChildren(ctx, newCoercion(derived.Child, targets, false))
 }
 
 // coercion converts the columns of its child. The analyzer does not know the node, so it keeps it and its column ids.

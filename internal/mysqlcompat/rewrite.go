@@ -203,7 +203,12 @@ func rewriteAnalyzedNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 		return node.WithExpressions(ctx, NewRowCount(node.Limit))
 	case *plan.Offset:
 		return node.WithExpressions(ctx, NewRowCount(node.Offset))
+	case *plan.SubqueryAlias:
+		return roundStoredDecimals(ctx, node)
 	case *plan.HashLookup:
+		if _, isLookup := node.Child.(*derivedLookup); isLookup {
+			return node, nil
+		}
 		rows, err := newRowComparator(ctx, "=", node.LeftProbeKey, node.RightEntryKey)
 		lookup := *node
 		lookup.Child = newRetained(node.Child)

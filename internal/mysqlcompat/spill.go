@@ -25,7 +25,6 @@ const (
 // keyedRows yields rows with their keys, and then io.EOF. A key is valid until the next call.
 type keyedRows interface {
 	readNext(ctx *sql.Context) (key []byte, row sql.Row, err error)
-	close(ctx *sql.Context) error
 }
 
 // externalSort orders rows by key in temporary files. Rows with equal keys keep their order. No key may be a prefix of another.

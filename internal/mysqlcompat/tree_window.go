@@ -34,6 +34,9 @@ func dependsOnGroup(e sqlparser.Expr) bool {
 	return IsAggregateCall(e)
 }
 
+// aggregatedTablePrefix starts the name of the derived table of a block without GROUP BY, whose rows MySQL does not store.
+const aggregatedTablePrefix = "!aggregated"
+
 // windowSplitter moves the grouping and HAVING of a block with window functions into a derived table. The binder supports only
 // one of the two in a block, and would apply HAVING after the windows.
 type windowSplitter struct {
@@ -47,10 +50,13 @@ func (p *TreePreparer) splitWindowBlock(query *sqlparser.Select) {
 		len(query.GroupBy) == 0 && query.Having == nil && !containsExpression(IsAggregateCall, query.SelectExprs, query.OrderBy, query.Window) {
 		return
 	}
-	p.derivedTableCount++
+	prefix := "!grouped"
+	if p.derivedTableCount++; len(query.GroupBy) == 0 {
+		prefix = aggregatedTablePrefix
+	}
 	s := windowSplitter{
 		grouped: &sqlparser.Select{From: query.From, Where: query.Where, GroupBy: query.GroupBy, Having: query.Having},
-		table:   &sqlparser.AliasedTableExpr{As: sqlparser.NewTableIdent("!grouped" + strconv.Itoa(p.derivedTableCount))},
+		table:   &sqlparser.AliasedTableExpr{As: sqlparser.NewTableIdent(prefix + strconv.Itoa(p.derivedTableCount))},
 	}
 	var items []*sqlparser.AliasedExpr
 	for _, selected := range query.SelectExprs {

@@ -110,6 +110,8 @@ func TestPlansUseIndexes(t *testing.T) {
 		INSERT INTO customers SELECT n, CONCAT('name', n) FROM numbers WHERE n < 1000;
 		INSERT INTO orders SELECT n, n % 1000, n % 2, '2024-01-01' + INTERVAL n MINUTE FROM numbers;
 		CREATE VIEW recent AS SELECT id, customer AS buyer FROM orders;
+		CREATE VIEW named AS SELECT o.id, UPPER(c.name) AS name FROM orders o JOIN customers c ON c.id = o.customer;
+		CREATE VIEW totals AS SELECT customer, SUM(status) AS total FROM orders GROUP BY customer;
 		ANALYZE TABLE orders`)
 	for _, test := range []struct{ query, expected, unexpected string }{
 		{"SELECT * FROM orders WHERE status = 1 AND customer = 5", "[customer]", "full scan"},
@@ -119,7 +121,17 @@ func TestPlansUseIndexes(t *testing.T) {
 		{"SELECT * FROM orders WHERE created > '2020-01-01'", "[PRIMARY full scan]", "Sort"},
 		{"SELECT * FROM orders WHERE created > '2024-01-07 22:00:00' - INTERVAL 1 MINUTE", "[created]", "full scan"},
 		{"SELECT id AS x FROM orders WHERE (id > 5 OR id = 5 AND status > 0) AND id < 90 ORDER BY x LIMIT 9 OFFSET 2", "[PRIMARY]", "TopN"},
-		{"SELECT MAX(created) FROM orders WHERE customer = 7", "Limit(1)", "full scan"},
+		{"SELECT MAX(created) FROM orders WHERE customer = 7", "[customer reverse first of each group]", "full scan"},
+		{"SELECT MIN(id), MAX(created) FROM orders", "PRIMARY first of each group", "full scan"},
+		{"SELECT DISTINCT status FROM orders", "[status first of each group]", "full scan"},
+		{"SELECT customer, COUNT(*) FROM orders GROUP BY customer ORDER BY customer DESC LIMIT 3", "[customer full scan reverse]", "TopN"},
+		{"SELECT * FROM orders WHERE customer = 5 OR id = 7", "[customer,PRIMARY]", "full scan"},
+		{"SELECT * FROM named ORDER BY id DESC LIMIT 3", "LookupJoin", "TopN"},
+		{"SELECT * FROM orders o LEFT JOIN named n ON n.id = o.id + 1 WHERE o.customer = 5", "ForEachKey", "full scan"},
+		{"SELECT * FROM totals WHERE customer = 5", "[customer]", "full scan"},
+		{"SELECT * FROM customers c JOIN totals t ON t.customer = c.id WHERE c.name = 'name5'", "ForEachKey", "full scan"},
+		{"SELECT * FROM (SELECT id FROM orders UNION SELECT id FROM customers) u WHERE id = 5", "[PRIMARY]", "full scan"},
+		{"SELECT * FROM customers c, orders o WHERE c.id = o.customer AND c.id = 1 OR c.id = o.customer AND c.id = 2", "[customer]", "full scan"},
 		{"SELECT * FROM customers WHERE name LIKE 'name12%'", "[name]", "full scan"},
 		{"SELECT * FROM orders o JOIN customers c ON c.id = o.customer WHERE c.name = 'name5'", "[name]", "full scan"},
 		{"SELECT * FROM customers c JOIN orders o ON c.id = o.customer WHERE o.id = 5", "LookupJoin", "full scan"},

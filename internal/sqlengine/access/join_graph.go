@@ -36,6 +36,8 @@ type joinInput struct {
 	assignsVariables bool
 	// rowCount and scanCost describe reading the input by itself.
 	rowCount, scanCost float64
+	// lookups holds the plans of a derived table for each set of join keys.
+	lookups map[string]derivedLookup
 }
 
 type joinCondition struct {
@@ -62,6 +64,11 @@ func newJoinGraph(ctx *sql.Context, root sql.Node) *joinGraph {
 			conditions := input.conditions
 			input.kind, input.conditions = plan.JoinTypeInner, nil
 			graph.addConditions(conditions)
+		}
+	}
+	graph.addImpliedConditions(ctx)
+	for _, input := range graph.inputs {
+		if input.kind == plan.JoinTypeInner {
 			graph.pushConditions(ctx, input)
 		}
 	}
@@ -202,7 +209,7 @@ func (i *joinInput) isInvariant(ctx *sql.Context) bool {
 			isInvariant = false
 		case sql.Expressioner:
 			for _, e := range node.Expressions() {
-				isInvariant = isInvariant && mysqlcompat.ListColumns(ctx, e).SubsetOf(i.columns)
+				isInvariant = isInvariant && mysqlcompat.ListColumns(ctx, e).SubsetOf(i.columns) && !mysqlcompat.HasLookupValue(e)
 			}
 		}
 		return isInvariant

@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/rowcodec"
 )
 
 // Relative costs, from the benchmarks in journal/sql-engine.md. The unit is one row of a scan of the primary index.
@@ -19,16 +18,15 @@ const (
 )
 
 // path is the way in which one table reference is read. It travels as the index of a plan.IndexedTableAccess whose key
-// expressions are the operands of condition, so the analyzer resolves their references to outer rows.
+// expressions are the operands of the passes, so the analyzer resolves their references to outer rows.
 type path struct {
 	index
-	condition    conjunction
-	isReverse    bool
+	passes []pass
+	// isUnion is true if a row that several passes find is returned once.
+	isUnion      bool
 	operandCount int
 	// reusesRow is true if the node above keeps no row beyond the next one.
 	reusesRow bool
-	// isCovering is true if the keys of a secondary index hold every column that is read.
-	isCovering bool
 	// isFilterColumn, if not nil, marks the columns of the table's schema that the filter above needs.
 	isFilterColumn []bool
 	// isSkipped, if not nil, marks the columns that nothing evaluates, and makes the scan publish State.DirectRow.
@@ -42,31 +40,16 @@ func (p *path) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType {
 
 // Expressions is what EXPLAIN shows as the index.
 func (p *path) Expressions() []string {
-	description := p.definition.Name
-	if p.condition.isEmpty() {
-		description += " full scan"
+	descriptions := make([]string, len(p.passes))
+	for i := range p.passes {
+		descriptions[i] = p.passes[i].String()
 	}
-	if p.isReverse {
-		description += " reverse"
-	}
-	return []string{description}
+	return descriptions
 }
 
 func (p *path) newNode(ctx *sql.Context, table sql.TableNode, operands []sql.Expression) (sql.Node, error) {
 	p.operandCount = len(operands)
 	return plan.NewIndexedAccessForTableNode(ctx, table, plan.NewLookupBuilder(ctx, p, operands, make([]bool, len(operands))))
-}
-
-// isCoveredBy reports whether a snapshot read of a secondary index needs no rows.
-func (t *Table) isCoveredBy(index *catalog.Index) bool {
-	table := t.Definition
-	if index == table.Primary || t.Options.Shared || t.Options.Exclusive {
-		return false
-	}
-	parts := slices.Concat(rowcodec.ListDecodableParts(table, index), rowcodec.ListDecodableParts(table, table.Primary))
-	return !slices.ContainsFunc(t.positions, func(position int) bool {
-		return !slices.ContainsFunc(parts, func(part catalog.IndexPart) bool { return part.Column == position })
-	})
 }
 
 // orderColumn is one element of a requested order.
@@ -85,39 +68,71 @@ type candidate struct {
 	// fetchesRows is true for a secondary index that lacks some of the columns.
 	fetchesRows bool
 	rowCount    float64
+	// A union of several indexes has union and unionCost instead of index.
+	union     []pass
+	unionCost float64
 }
 
 func (c candidate) getScanCost() float64 {
+	if c.union != nil {
+		return c.unionCost
+	}
 	if c.fetchesRows {
 		return c.rowCount * secondaryRowCost
 	}
 	return c.rowCount
 }
 
+func findLowestScanCost(candidates []candidate) candidate {
+	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.getScanCost(), b.getScanCost()) })
+}
+
 // findCheapest returns the candidate that reads all matching rows at the lowest cost.
 func (r *restriction) findCheapest(ctx *sql.Context) (candidate, error) {
-	candidates := r.listCandidates(nil)
+	cheapest, err := r.findCheapestIndex(ctx)
+	if err != nil || cheapest.isUnique {
+		return cheapest, err
+	}
+	union, err := r.findUnion(ctx)
+	if union.union != nil && union.unionCost < cheapest.getScanCost() {
+		return union, err
+	}
+	return cheapest, err
+}
+
+func (r *restriction) findCheapestIndex(ctx *sql.Context) (candidate, error) {
+	candidates := r.listCandidates(ctx, nil)
 	_, err := r.estimateCandidates(ctx, candidates)
 	if first := candidates[0]; first.equalityCount > 0 && len(candidates) == 2 && !candidates[1].isRestricted {
 		return first, err
 	}
-	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.getScanCost(), b.getScanCost()) }), err
+	return findLowestScanCost(candidates), err
 }
 
-func (r *restriction) listCandidates(order []orderColumn) []candidate {
+func (r *restriction) newCandidate(ctx *sql.Context, index *catalog.Index) candidate {
+	c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique,
+		fetchesRows: index != r.table.Definition.Primary && r.findCoverage(ctx, index) == nil}
+	for _, part := range index.Parts {
+		equality := r.findEquality(part.Column)
+		if c.isUnique = c.isUnique && equality != nil && equality.operator == "="; equality == nil {
+			break
+		}
+		c.equalityCount++
+	}
+	return c
+}
+
+func (r *restriction) listCandidates(ctx *sql.Context, order []orderColumn) []candidate {
 	primary := r.table.Definition.Primary
 	var candidates []candidate
 	for _, index := range r.table.listUsableIndexes() {
-		c := candidate{index: index, isRestricted: r.restricts(index.Parts[0].Column), isUnique: index.Unique, fetchesRows: index != primary && !r.table.isCoveredBy(index)}
-		for _, part := range index.Parts {
-			equality := r.findEquality(part.Column)
-			if c.isUnique = c.isUnique && equality != nil && equality.operator == "="; equality == nil {
-				break
-			}
-			c.equalityCount++
-		}
+		c := r.newCandidate(ctx, index)
 		if c.givesOrder, c.isReverse = r.matchOrder(index, order); c.isUnique {
 			c.givesOrder = r.containsColumns(order)
+			return []candidate{c}
+		}
+		// Rows that are only counted are counted in a secondary index, which is smaller.
+		if len(r.table.positions) == 0 && index != primary && index.Kind == catalog.IndexOrdered && !c.fetchesRows {
 			return []candidate{c}
 		}
 		if c.isRestricted || c.givesOrder {
@@ -168,7 +183,16 @@ func (r *restriction) matchOrder(index *catalog.Index, order []orderColumn) (mat
 
 // chooseCandidate returns the cheapest way to read the rows, of which only limit are needed if they come in order.
 func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, limit float64) (candidate, error) {
-	candidates := r.listCandidates(order)
+	candidates := r.listCandidates(ctx, order)
+	if !candidates[0].isUnique {
+		union, err := r.findUnion(ctx)
+		if err != nil {
+			return union, err
+		}
+		if union.union != nil {
+			candidates = append(candidates, union)
+		}
+	}
 	first := candidates[0]
 	// An equality on the only useful index beats the full scan in all but degenerate cases, and keeps the plan reusable.
 	if len(candidates) == 1 || len(candidates) == 2 && first.equalityCount > 0 && !candidates[1].isRestricted && !candidates[1].givesOrder ||
@@ -179,15 +203,16 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 	if err != nil {
 		return first, err
 	}
-	state := getState(ctx)
-	state.UsedValues = state.UsedValues || !r.isCorrelated && len(r.operands) > 0
+	r.noteUsedValues(ctx)
 	getCost := func(c candidate) float64 {
 		cost := c.rowCount
 		if c.givesOrder && limit > 0 {
 			cost = min(cost, limit*c.rowCount/matchingRowCount)
 		}
 		// A small table costs little either way, so prefer the range, which locks fewer rows.
-		if c.fetchesRows {
+		if c.union != nil {
+			cost = c.unionCost
+		} else if c.fetchesRows {
 			cost *= secondaryRowCost
 		} else if !c.isRestricted && c.index == r.table.Definition.Primary {
 			cost += 100
@@ -198,6 +223,12 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 		return cost - float64(c.equalityCount)/100
 	}
 	return slices.MinFunc(candidates, func(a, b candidate) int { return int(1000 * (getCost(a) - getCost(b))) }), nil
+}
+
+// noteUsedValues records that the plan suits only the current parameters.
+func (r *restriction) noteUsedValues(ctx *sql.Context) {
+	state := getState(ctx)
+	state.UsedValues = state.UsedValues || !r.isCorrelated && len(r.operands) > 0
 }
 
 // estimateCandidates sets the row count of each candidate, and returns the smallest.
@@ -229,6 +260,8 @@ func (r *restriction) estimateCandidate(ctx *sql.Context, c *candidate, operands
 	const unknownRangeSelectivity = 0.25
 	planner, table := r.table.planner, r.table.Definition
 	switch {
+	case c.union != nil:
+		return c.rowCount, nil
 	case c.isRestricted && !r.isCorrelated:
 		builder := spanBuilder{ctx: ctx, table: table, index: c.index, operands: operands}
 		spans, err := builder.build(&r.conjunction)

@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/transload/transload/internal/mysqlcompat"
 	"github.com/transload/transload/internal/statemachine"
@@ -73,10 +72,41 @@ type request struct {
 	counts []sql.Expression
 	// reusesRow allows a table directly below to overwrite each row with the next.
 	reusesRow bool
+	// sampling, if not nil, allows a table directly below to skip rows.
+	sampling *sampling
+}
+
+// planning is the state of one call of ChoosePaths.
+type planning struct {
+	root sql.Node
+	// referenceCounts is nil until countReferences needs it.
+	referenceCounts map[sql.ColumnId]int
+	estimateDepth   int
+}
+
+// countReferences returns how often the plan reads a column. Without a projection at the top it may also return the column.
+func (p *planning) countReferences(ctx *sql.Context, id sql.ColumnId) int {
+	if p.referenceCounts == nil {
+		p.referenceCounts = map[sql.ColumnId]int{}
+		counter := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
+			if field, isField := e.(*expression.GetField); isField {
+				p.referenceCounts[field.Id()]++
+			}
+			return e, nil
+		}}
+		_, _ = counter.RewritePlan(ctx, p.root) // It changes nothing, so it cannot fail.
+	}
+	if !transform.InspectUp(ctx, p.root, func(_ *sql.Context, node sql.Node) bool { _, ok := node.(sql.Projector); return ok }) {
+		return p.referenceCounts[id] + 1
+	}
+	return p.referenceCounts[id]
 }
 
 // ChoosePaths implements mysqlcompat.AccessPlanner.
 func (*Planner) ChoosePaths(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	state := getState(ctx)
+	defer func(outer planning) { state.planning = outer }(state.planning)
+	state.planning = planning{root: root}
 	root, _, err := choosePaths(ctx, root, request{})
 	return root, err
 }
@@ -114,10 +144,11 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 	case *plan.Sort:
 		return chooseSort(ctx, node, above)
 	case *plan.GroupBy:
-		if replaced, err := chooseExtremum(ctx, node); replaced != nil || err != nil {
-			return replaced, false, err
-		}
-		below.reusesRow = true
+		return chooseGrouping(ctx, node, above)
+	case *plan.Distinct:
+		below = requestDistinct(node, above)
+	case *plan.SubqueryAlias:
+		below = requestDerived(ctx, node, above)
 	case *plan.Limit:
 		if !node.CalcFoundRows {
 			below.counts = []sql.Expression{node.Limit}
@@ -127,8 +158,11 @@ func choosePaths(ctx *sql.Context, node sql.Node, above request) (_ sql.Node, is
 			below.counts = append(slices.Clip(above.counts), node.Offset)
 		}
 	case *plan.Project:
-		below = request{order: resolveAliases(above.order, node.Projections), counts: above.counts}
-	case *plan.Filter:
+		below = request{order: resolveAliases(above.order, node.Projections), counts: above.counts, reusesRow: true, sampling: above.sampling}
+		if above.order != nil && below.order == nil {
+			below.counts = nil
+		}
+	case *plan.Filter, *plan.Having:
 		if above.order != nil {
 			below = request{order: above.order, counts: above.counts}
 		}
@@ -195,59 +229,18 @@ func chooseSort(ctx *sql.Context, sort *plan.Sort, above request) (sql.Node, boo
 	return plan.NewSort(sort.SortConditions, child), false, nil
 }
 
-// chooseExtremum reads one row for a lone MIN or MAX of an indexed column. It returns nil if that is not possible.
-func chooseExtremum(ctx *sql.Context, group *plan.GroupBy) (sql.Node, error) {
-	reference, ok := matchTableReference(group.Child)
-	if !ok || len(group.GroupByExprs) > 0 || len(group.SelectDeps) != 1 {
-		return nil, nil
-	}
-	aggregate, ok := group.SelectDeps[0].(*mysqlcompat.Aggregate)
-	if !ok || aggregate.Name != "min" && aggregate.Name != "max" {
-		return nil, nil
-	}
-	column := group.SelectDeps[0].Children()[0]
-	id, ok := getColumnID(column)
-	// MIN and MAX compare an ENUM or SET by its text, not in index order.
-	if !ok || mysqlcompat.GetType(column.Type(ctx)).Kind.HasLabels() {
-		return nil, nil
-	}
-	one := expression.NewLiteral(int64(1), types.Int64)
-	child, isOrdered, err := choosePaths(ctx, reference.toNode(), request{
-		order: []orderColumn{{id: id, isDescending: aggregate.Name == "max"}}, counts: []sql.Expression{one},
-	})
-	if err != nil {
-		return nil, err
-	}
-	if isOrdered {
-		child = plan.NewLimit(one, plan.NewFilter(ctx, expression.NewNot(expression.NewIsNull(column)), child))
-	}
-	return group.WithChildren(ctx, child)
-}
-
-func (r tableReference) toNode() sql.Node {
-	switch {
-	case r.filter != nil:
-		return r.filter
-	case r.alias != nil:
-		return r.alias
-	}
-	return r.node
-}
-
 func (r tableReference) applyRestriction(ctx *sql.Context, restriction *restriction, above request) (sql.Node, bool, error) {
 	limit, err := mysqlcompat.EvaluateCount(ctx, above.counts...)
 	if err != nil {
 		return nil, false, err
 	}
-	chosen, err := restriction.chooseCandidate(ctx, above.order, float64(limit))
+	chosenPath, isOrdered, err := restriction.choosePath(ctx, above, float64(limit))
 	if err != nil {
 		return nil, false, err
 	}
-	chosenPath := &path{index: index{table: r.table, definition: chosen.index}, isReverse: chosen.givesOrder && chosen.isReverse,
-		isCovering: r.table.isCoveredBy(chosen.index), reusesRow: above.reusesRow}
 	var operands []sql.Expression
-	if chosen.isRestricted {
-		chosenPath.condition, operands = restriction.conjunction, restriction.operands
+	if slices.ContainsFunc(chosenPath.passes, func(p pass) bool { return !p.condition.isEmpty() }) {
+		operands = restriction.operands
 	}
 	if r.filter != nil {
 		chosenPath.isFilterColumn = restriction.markColumns(ctx, r.filter.Expression)
@@ -256,7 +249,31 @@ func (r tableReference) applyRestriction(ctx *sql.Context, restriction *restrict
 	if err == nil {
 		node, err = r.replaceTable(ctx, node)
 	}
-	return node, chosen.givesOrder, err
+	return node, isOrdered, err
+}
+
+func (r *restriction) choosePath(ctx *sql.Context, above request, limit float64) (_ *path, isOrdered bool, err error) {
+	chosen := &path{reusesRow: above.reusesRow}
+	if above.sampling != nil {
+		chosen.passes, err = r.findSamples(ctx, above.sampling)
+	}
+	switch {
+	case err != nil:
+		return nil, false, err
+	case len(chosen.passes) == 1:
+		matches, isReverse := r.matchOrder(chosen.passes[0].definition, above.order)
+		isOrdered = matches && isReverse == chosen.passes[0].isReverse
+	case chosen.passes == nil:
+		best, err := r.chooseCandidate(ctx, above.order, limit)
+		if err != nil {
+			return nil, false, err
+		}
+		if chosen.passes, chosen.isUnion, isOrdered = best.union, best.union != nil, best.givesOrder; !chosen.isUnion {
+			chosen.passes = []pass{r.newPass(ctx, best)}
+		}
+	}
+	chosen.index = index{table: r.table, definition: chosen.passes[0].definition}
+	return chosen, isOrdered, nil
 }
 
 // markColumns marks the columns of the table's schema that e refers to. It returns nil if e has a subquery.

@@ -192,6 +192,7 @@ func (r *restriction) addTerm(ctx *sql.Context, target *conjunction, operator my
 
 // checkOperand reports whether e has one value throughout a scan.
 func (r *restriction) checkOperand(ctx *sql.Context, e sql.Expression) bool {
+	r.isCorrelated = r.isCorrelated || mysqlcompat.HasLookupValue(e)
 	return !types.IsTuple(e.Type(ctx)) && !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		switch e := e.(type) {
 		case *expression.GetField:

@@ -12,7 +12,7 @@ func ScansWholeTarget(node sql.Node) bool {
 		return false
 	case *plan.IndexedTableAccess:
 		chosen, isPath := node.Index().(*path)
-		return isPath && chosen.table.Options.IsTarget && chosen.condition.isEmpty()
+		return isPath && chosen.table.Options.IsTarget && chosen.passes[0].condition.isEmpty()
 	}
 	for _, child := range node.Children() {
 		if ScansWholeTarget(child) {

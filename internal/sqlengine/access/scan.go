@@ -20,6 +20,8 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		if chosen, ok := node.Index().(*path); ok {
 			return newScanIterator(ctx, chosen, node.Expressions(), outer)
 		}
+	case *plan.PrependNode:
+		return buildPrefixed(ctx, builder, node, outer)
 	case *plan.Filter:
 		child, err := builder.Build(ctx, node.Child, outer)
 		if err != nil {
@@ -35,36 +37,77 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 	return nil, nil
 }
 
+// buildPrefixed lets the scan of a subquery put the outer row in front of its own, so that it also takes over the filter above.
+func buildPrefixed(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.PrependNode, outer sql.Row) (sql.RowIter, error) {
+	if _, isScan := node.Child.(*plan.IndexedTableAccess); !isScan {
+		return nil, nil
+	}
+	child, err := builder.Build(ctx, node.Child, outer)
+	if err != nil {
+		return nil, err
+	}
+	child.(*scanIterator).prefix = node.Row
+	return child, nil
+}
+
 type scanIterator struct {
 	*path
-	state   *State
-	values  *mysqlcompat.State
-	options txn.ReadOptions
-	spans   []span
-	filter  sql.Expression
-	cursor  *txn.Cursor
-	cells   rowcodec.Row
+	state    *State
+	values   *mysqlcompat.State
+	options  txn.ReadOptions
+	operands []any
+	// pass is passes[passIndex]. spans holds what remains of it, starting with the span of cursor.
+	pass      *pass
+	passIndex int
+	spans     []span
+	// isSpanChanged is true if the cursor must be opened again for spans.
+	isSpanChanged bool
+	// assumed is the span of pass.coverage.assumed. isCovering is false if that has no single value.
+	assumed    span
+	isCovering bool
+	// returnedKeys holds the primary keys that a union has returned.
+	returnedKeys      map[string]struct{}
+	reservedByteCount int
+	filter            sql.Expression
+	cursor            *txn.Cursor
+	cells             rowcodec.Row
 	// keyValues holds the bytes of cells if the index is covering.
 	keyValues []byte
-	// row is reused until it is returned.
-	row sql.Row
+	// row starts with prefix, and is reused until it is returned.
+	prefix sql.Row
+	row    sql.Row
 }
 
 func newScanIterator(ctx *sql.Context, chosen *path, operands []sql.Expression, outer sql.Row) (_ sql.RowIter, err error) {
 	scan := &scanIterator{path: chosen, state: getState(ctx), values: mysqlcompat.GetState(ctx)}
 	scan.options = scan.state.getReadOptions(&chosen.table.Options)
-	values, err := evaluateOperands(ctx, make([]any, 0, len(operands)), operands, outer)
-	if err != nil {
+	if scan.operands, err = evaluateOperands(ctx, make([]any, 0, len(operands)), operands, outer); err != nil {
 		return nil, err
 	}
-	builder := spanBuilder{ctx: ctx, table: chosen.table.Definition, index: chosen.definition, operands: values}
-	if scan.spans, err = builder.build(&chosen.condition); err != nil {
-		return nil, err
+	if chosen.isUnion {
+		scan.returnedKeys = map[string]struct{}{}
 	}
-	if chosen.isReverse {
-		slices.Reverse(scan.spans)
+	return scan, scan.beginPass(ctx, 0)
+}
+
+func (s *scanIterator) beginPass(ctx *sql.Context, index int) (err error) {
+	s.pass, s.passIndex = &s.passes[index], index
+	builder := spanBuilder{ctx: ctx, table: s.table.Definition, index: s.pass.definition, operands: s.operands}
+	if s.spans, err = builder.build(&s.pass.condition); err != nil {
+		return err
 	}
-	return scan, nil
+	if s.pass.isReverse {
+		slices.Reverse(s.spans)
+	}
+	s.assumed, s.isCovering = span{}, s.pass.coverage != nil
+	if s.isCovering && !s.pass.coverage.assumed.isEmpty() {
+		spans, err := builder.build(&s.pass.coverage.assumed)
+		if s.isCovering = len(spans) == 1 && len(spans[0].values) == len(s.pass.coverage.assumed.terms); s.isCovering {
+			s.assumed = spans[0]
+		}
+		return err
+	}
+	return nil
 }
 
 func (s *State) getReadOptions(table *mysqlcompat.TableOptions) txn.ReadOptions {
@@ -97,7 +140,13 @@ func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil {
 			return nil, err
 		}
+		if _, isRepeated := s.returnedKeys[string(primaryKey)]; isRepeated {
+			continue
+		}
 		if isMatch {
+			if err := s.recordMatch(primaryKey); err != nil {
+				return nil, err
+			}
 			return s.completeRow(primaryKey)
 		}
 		if s.cursor != nil {
@@ -106,12 +155,25 @@ func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	}
 }
 
-// readNext returns the next row of the spans, or io.EOF. It returns no encoded row if the keys hold the columns needed.
+// recordMatch keeps a union from repeating the current row, and makes a sample leave its group.
+func (s *scanIterator) recordMatch(primaryKey []byte) error {
+	if sample := s.pass.sample; sample != nil && s.cursor != nil && (sample.extremeColumn < 0 || s.cells[sample.extremeColumn] != nil) {
+		s.spans, s.isSpanChanged = sample.skipGroup(s.table.Definition, s.spans, s.cells, s.pass.isReverse), true
+	}
+	if !s.isUnion {
+		return nil
+	}
+	size := len(primaryKey) + mysqlcompat.EntryOverhead
+	s.returnedKeys[string(primaryKey)], s.reservedByteCount = struct{}{}, s.reservedByteCount+size
+	return s.values.Memory.Reserve(size)
+}
+
+// readNext returns the next row of the passes, or io.EOF. It returns no encoded row if the keys hold the columns needed.
 func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, err error) {
 	table := s.table.Definition
 	for {
 		if s.cursor != nil {
-			if s.cursor.Next(ctx) {
+			if !s.isSpanChanged && s.cursor.Next(ctx) {
 				if s.isCovering && s.cursor.IndexKey() != nil {
 					err = s.decodeKeys()
 				} else if len(s.table.positions) > 0 {
@@ -119,45 +181,55 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 				}
 				return s.cursor.PrimaryKey(), encoded, err
 			}
-			if err := s.closeCursor(s.state); err != nil {
+			if !s.isSpanChanged {
+				s.spans = s.spans[1:]
+			}
+			if s.isSpanChanged, err = false, s.closeCursor(s.state); err != nil {
 				return nil, nil, err
 			}
 		}
-		if len(s.spans) == 0 {
+		switch {
+		case len(s.spans) == 0 && s.passIndex+1 == len(s.passes):
 			return nil, nil, io.EOF
+		case len(s.spans) == 0:
+			err = s.beginPass(ctx, s.passIndex+1)
+		case s.pass.definition == table.Primary && len(s.spans[0].values) == len(table.Primary.Parts) && !table.HasRowID():
+			primaryKey, s.spans = s.spans[0].lower, s.spans[1:]
+			encoded, err = s.state.Transaction.Get(ctx, table, primaryKey, s.options)
+		default:
+			err = s.openCursor(ctx, s.spans[0])
 		}
-		next := s.spans[0]
-		s.spans = s.spans[1:]
-		if s.definition == table.Primary && len(next.values) == len(table.Primary.Parts) && !table.HasRowID() {
-			if encoded, err = s.state.Transaction.Get(ctx, table, next.lower, s.options); encoded != nil || err != nil {
-				return next.lower, encoded, err
-			}
-			continue
-		}
-		if err := s.openCursor(ctx, next); err != nil {
-			return nil, nil, err
+		if encoded != nil || err != nil {
+			return primaryKey, encoded, err
 		}
 	}
 }
 
 func (s *scanIterator) decodeKeys() (err error) {
-	table := s.table.Definition
+	table, coverage := s.table.Definition, s.pass.coverage
 	if s.cells == nil {
 		s.cells = make(rowcodec.Row, len(table.Columns))
 	}
-	s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues[:0], s.cells, table, rowcodec.ListDecodableParts(table, s.definition), s.cursor.IndexKey())
-	if err == nil {
-		s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues, s.cells, table, rowcodec.ListDecodableParts(table, table.Primary), s.cursor.PrimaryKey())
+	if len(s.table.positions) == 0 {
+		return nil
+	}
+	for i, value := range s.assumed.values {
+		s.cells[coverage.assumed.terms[i].column] = value
+	}
+	// DecodeKeyParts skips an index prefix, for which the end of the assumed parts stands.
+	key := s.cursor.IndexKey()[max(len(s.assumed.lower)-rowcodec.IndexPrefixSize, 0):]
+	if s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues[:0], s.cells, table, coverage.indexParts, key); err == nil {
+		s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues, s.cells, table, coverage.primaryParts, s.cursor.PrimaryKey())
 	}
 	return err
 }
 
 func (s *scanIterator) openCursor(ctx *sql.Context, keys span) (err error) {
-	options := txn.ScanOptions{ReadOptions: s.options, Lower: keys.lower, Upper: keys.upper, Reverse: s.isReverse}
-	if s.table.Options.IsUpdated && s.filter != nil && s.definition == s.table.Definition.Primary {
+	options := txn.ScanOptions{ReadOptions: s.options, Lower: keys.lower, Upper: keys.upper, Reverse: s.pass.isReverse}
+	if s.table.Options.IsUpdated && s.filter != nil && s.pass.definition == s.table.Definition.Primary {
 		options.IsCandidate = func(encoded []byte) (bool, error) { return s.match(ctx, encoded) }
 	}
-	if s.cursor, err = s.state.Transaction.Scan(ctx, s.table.Definition, s.definition, options); err == nil {
+	if s.cursor, err = s.state.Transaction.Scan(ctx, s.table.Definition, s.pass.definition, options); err == nil {
 		s.state.cursors = append(s.state.cursors, s)
 	}
 	return err
@@ -176,7 +248,8 @@ func (s *scanIterator) closeCursor(state *State) error {
 func (s *scanIterator) match(ctx *sql.Context, encoded []byte) (_ bool, err error) {
 	table := s.table.Definition
 	if s.row == nil {
-		s.row = make(sql.Row, len(s.table.positions))
+		s.row = make(sql.Row, len(s.prefix)+len(s.table.positions))
+		copy(s.row, s.prefix)
 	}
 	if encoded != nil {
 		if s.cells, err = rowcodec.DecodeRow(s.cells, table, encoded); err != nil {
@@ -201,7 +274,7 @@ func (s *scanIterator) decodeColumns(forFilter bool) (err error) {
 		if isForFilter != forFilter || position == len(columns) || s.isSkipped != nil && s.isSkipped[i] {
 			continue
 		}
-		if s.row[i], err = s.values.Decode(&columns[position].Type, s.cells[position]); err != nil {
+		if s.row[len(s.prefix)+i], err = s.values.Decode(&columns[position].Type, s.cells[position]); err != nil {
 			return err
 		}
 	}
@@ -225,4 +298,8 @@ func (s *scanIterator) completeRow(primaryKey []byte) (sql.Row, error) {
 	return row, nil
 }
 
-func (s *scanIterator) Close(*sql.Context) error { return s.closeCursor(s.state) }
+func (s *scanIterator) Close(*sql.Context) error {
+	s.values.Memory.Release(s.reservedByteCount)
+	s.reservedByteCount = 0
+	return s.closeCursor(s.state)
+}

@@ -65,6 +65,7 @@ type State struct {
 	DirectRow rowcodec.Row
 	// Planning sets UsedStatistics if a plan should expire soon, and UsedValues if it suits only these parameters.
 	UsedStatistics, UsedValues bool
+	planning                   planning
 	// cursors holds the open scans, so that none outlives a statement that fails between building and closing an iterator.
 	cursors []*scanIterator
 }
