@@ -324,13 +324,16 @@ func (h *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.
 	return &hashKey{predicate: newPredicate(children...), rows: h.rows, isLeft: h.isLeft}, nil
 }
 
-func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+func (h *hashKey) appendKey(ctx *sql.Context, dst []byte, row sql.Row) ([]byte, error) {
 	value, err := h.operands[0].Eval(ctx, row)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		dst, _, err = h.rows.appendKey(ctx, dst, value, h.isLeft)
 	}
-	var buffer [64]byte
-	key, _, err := h.rows.appendKey(ctx, buffer[:0], value, h.isLeft)
+	return dst, err
+}
+
+func (h *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	key, err := h.appendKey(ctx, nil, row)
 	return string(key), err
 }
 

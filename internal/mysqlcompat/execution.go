@@ -70,34 +70,6 @@ func (r *retained) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byt
 	return sql.GetCoercibility(ctx, r.Child)
 }
 
-// buildHashLookup builds the whole table at the first probe. The join checks its condition on each row returned.
-func buildHashLookup(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.HashLookup, probe sql.Row) (sql.RowIter, error) {
-	if lookup, isLookup := node.Child.(*derivedLookup); isLookup {
-		return lookup.build(ctx, builder, node.LeftProbeKey, probe)
-	}
-	input := node.Child.(*retained)
-	buckets, err := getCached(ctx, input.key, func() (map[string][]sql.Row, error) {
-		buckets := map[string][]sql.Row{}
-		return buckets, VisitNode(ctx, builder, input.Child, probe, func(row sql.Row) error {
-			value, err := node.RightEntryKey.Eval(ctx, row)
-			if err != nil {
-				return err
-			}
-			key := value.(string)
-			buckets[key] = append(buckets[key], row)
-			return GetState(ctx).Memory.Reserve(EntryOverhead + len(key) + EstimateRowSize(row))
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	key, err := node.LeftProbeKey.Eval(ctx, probe)
-	if err != nil {
-		return nil, err
-	}
-	return sql.RowsToRowIter(buckets[key.(string)]...), nil
-}
-
 // buildCachedRows reads a derived table on the inner side of a join once.
 func buildCachedRows(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.CachedResults, outer sql.Row) (sql.RowIter, error) {
 	type cachedRows struct {

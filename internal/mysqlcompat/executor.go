@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 )
 
 // BuildIterator returns the iterator of a node whose stock executor is wrong, or nil for any other node. The stock executors
@@ -26,14 +28,14 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 	case *plan.GroupBy:
 		if input, isAdjacent := node.Child.(*adjacentGroups); isAdjacent {
 			return wrapChild(ctx, builder, input.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
-				return &adjacentGroupIterator{child: child, node: node, encoder: newKeyEncoder(ctx, node.GroupByExprs)}, nil
+				return &adjacentGroupIterator{child: allowRowReuse(child), node: node, encoder: newKeyEncoder(ctx, node.GroupByExprs)}, nil
 			})
 		}
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
 			if isRollup(node) {
 				return newRollupIterator(child, node), nil
 			}
-			return &groupIterator{child: child, node: node}, nil
+			return &groupIterator{child: allowRowReuse(child), node: node}, nil
 		})
 	case *plan.Distinct, *plan.OrderedDistinct:
 		return wrapChild(ctx, builder, node.Children()[0], outer, func(child sql.RowIter) (sql.RowIter, error) {
@@ -45,7 +47,7 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		return buildRecursion(ctx, builder, node, outer)
 	case *plan.Project:
 		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) {
-			return &projectIterator{RowIter: child, projections: node.Projections}, nil
+			return &projectIterator{RowIter: allowRowReuse(child), projections: node.Projections}, nil
 		})
 	case *plan.Window:
 		return buildWindow(ctx, builder, node, outer)
@@ -55,8 +57,14 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 		})
 	case *plan.JSONTable:
 		return buildJSONTable(ctx, node, outer)
-	case *plan.HashLookup:
-		return buildHashLookup(ctx, builder, node, outer)
+	case *plan.JoinNode:
+		if !node.Op.IsLateral() {
+			return buildJoin(ctx, builder, node, outer)
+		}
+	case *plan.TableAlias:
+		return builder.Build(ctx, node.Child, outer)
+	case *plan.Having:
+		return wrapChild(ctx, builder, node.Child, outer, func(child sql.RowIter) (sql.RowIter, error) { return NewFilterIterator(node.Cond, child), nil })
 	case *plan.CachedResults:
 		return buildCachedRows(ctx, builder, node, outer)
 	case *subqueryRoot:
@@ -107,13 +115,47 @@ func VisitNode(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, out
 	return err
 }
 
+// evaluateCondition requires a condition that is nil, or whose value is 1, 0 or NULL.
+func evaluateCondition(ctx *sql.Context, condition sql.Expression, row sql.Row) (bool, error) {
+	if condition == nil {
+		return true, nil
+	}
+	value, err := condition.Eval(ctx, row)
+	return normalizeDatum(value) == sqlvalue.NewBoolean(true), err
+}
+
+type filterIterator struct {
+	sql.RowIter
+	condition sql.Expression
+}
+
+// NewFilterIterator returns the rows of child that satisfy the condition of an analyzed plan.
+func NewFilterIterator(condition sql.Expression, child sql.RowIter) sql.RowIter {
+	return &filterIterator{child, condition}
+}
+
+func (f *filterIterator) allowRowReuse() { allowRowReuse(f.RowIter) }
+
+func (f *filterIterator) Next(ctx *sql.Context) (row sql.Row, err error) {
+	for isMatch := false; !isMatch && err == nil; {
+		if row, err = f.RowIter.Next(ctx); err == nil {
+			isMatch, err = evaluateCondition(ctx, f.condition, row)
+		}
+	}
+	return row, err
+}
+
 // projectIterator keeps a negative zero, which the stock one turns into 0.
 type projectIterator struct {
 	sql.RowIter
 	projections []sql.Expression
 	// memory covers the large values of the last row.
-	memory reservation
+	memory    reservation
+	reusesRow bool
+	output    sql.Row
 }
+
+func (p *projectIterator) allowRowReuse() { p.reusesRow = true }
 
 func (p *projectIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	p.memory.release(ctx)
@@ -121,7 +163,10 @@ func (p *projectIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	output := make(sql.Row, len(p.projections))
+	if !p.reusesRow || p.output == nil {
+		p.output = make(sql.Row, len(p.projections))
+	}
+	output := p.output
 	for i, projection := range p.projections {
 		if output[i], err = projection.Eval(ctx, input); err == nil && !isColumn(projection) {
 			err = p.memory.holdValue(ctx, output[i])

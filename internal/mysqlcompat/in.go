@@ -76,6 +76,8 @@ type quantified struct {
 	operator Operator
 	rows     rowComparator
 	key      cacheKey
+	// lookup, if not nil, belongs to the third operand, which is the subquery restricted to one value.
+	lookup *memberLookup
 }
 
 func newQuantified(ctx *sql.Context, operator Operator, value, subquery sql.Expression) (sql.Expression, error) {
@@ -97,7 +99,11 @@ func (q *quantified) WithChildren(ctx *sql.Context, children ...sql.Expression) 
 	if hasPlaceholder(children) {
 		return &quantified{predicate: newPredicate(children...), operator: q.operator}, nil
 	}
-	return newQuantified(ctx, q.operator, children[0], children[1])
+	created, err := newQuantified(ctx, q.operator, children[0], children[1])
+	if exact, isCreated := created.(*quantified); isCreated {
+		exact.operands, exact.lookup = children, q.lookup
+	}
+	return created, err
 }
 
 func (q *quantified) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -109,6 +115,10 @@ func (q *quantified) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	root := subquery.Query.(*subqueryRoot)
 	if subquery.IsNonDeterministic() {
 		return q.searchRows(ctx, root, row, value)
+	}
+	if q.lookup != nil && value != nil && q.lookup.take(ctx) {
+		q.lookup.value.value = value
+		return q.searchRows(ctx, q.operands[2].(*plan.Subquery).Query.(*subqueryRoot), row, value)
 	}
 	set, err := getCached(ctx, &q.key, func() (*valueSet, error) {
 		set := &valueSet{rows: q.rows, buckets: map[string][]any{}}

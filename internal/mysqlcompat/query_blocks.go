@@ -11,7 +11,7 @@ import (
 
 // This file corrects or refuses the combinations of query blocks that go-mysql-server's binder evaluates differently from MySQL.
 
-// reuseComputedAliases makes a select list read each volatile item that was computed for ORDER BY or HAVING. The binder would
+// reuseComputedAliases makes a select list read each volatile item or subquery that was computed for ORDER BY or HAVING. The binder would
 // compute it again, and so show another value than it sorted by.
 func reuseComputedAliases(ctx *sql.Context, output *plan.Project) (sql.Node, error) {
 	var computed sql.ColSet
@@ -20,7 +20,7 @@ func reuseComputedAliases(ctx *sql.Context, output *plan.Project) (sql.Node, err
 		case *plan.Sort, *plan.Having:
 		case *plan.Project:
 			for _, e := range node.Projections {
-				if alias, ok := e.(*expression.Alias); ok && alias.Id() != 0 && isVolatile(ctx, alias) {
+				if alias, ok := e.(*expression.Alias); ok && alias.Id() != 0 && (isVolatile(ctx, alias) || HasSubquery(ctx, alias)) {
 					computed.Add(alias.Id())
 				}
 			}

@@ -241,11 +241,24 @@ func IsReusable(ctx *sql.Context, root sql.Node) bool {
 
 // IsReusableExpression reports whether e keeps nothing from one execution to the next.
 func IsReusableExpression(ctx *sql.Context, e sql.Expression) bool {
-	return e == nil || !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
-		switch e.(type) {
-		case *plan.Subquery, *expression.UserVar, *variableAccess, *expression.DistinctExpression, sql.Disposable, sql.Closer:
-			return true
+	var operands []sql.Expression
+	switch e := e.(type) {
+	case nil:
+		return true
+	case *plan.Subquery:
+		// The library keeps the value of an uncorrelated scalar subquery in the expression.
+		return e.IsNonDeterministic() && IsReusable(ctx, e.Query)
+	case *plan.ExistsSubquery:
+		return IsReusable(ctx, e.Query.Query)
+	case *quantified:
+		if !IsReusable(ctx, e.operands[1].(*plan.Subquery).Query) {
+			return false
 		}
+		operands = e.operands[:1]
+	case *expression.UserVar, *variableAccess, *expression.DistinctExpression, sql.Disposable, sql.Closer:
 		return false
-	})
+	default:
+		operands = e.Children()
+	}
+	return !slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !IsReusableExpression(ctx, operand) })
 }

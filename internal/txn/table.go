@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/command"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
 )
 
 // escalationThreshold is the number of row and gap locks in one table at which a transaction locks the
@@ -58,7 +59,16 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 // HasSnapshot reports whether Snapshot would return an existing view.
 func (t *Transaction) HasSnapshot() bool { return t.snapshot != nil }
 
+// closeIterators ends the reuse of iterators, which pin memtables and sstables, at the end of a statement.
+func (t *Transaction) closeIterators() {
+	if t.iterators != nil {
+		_ = t.iterators.Close() // Each read has reported its own error.
+		t.iterators = nil
+	}
+}
+
 func (t *Transaction) closeSnapshot() {
+	t.closeIterators()
 	if t.snapshot != nil {
 		t.snapshot.Close()
 		t.snapshot = nil
@@ -114,7 +124,7 @@ func (t *Transaction) openScope() (err error) {
 }
 
 // openSnapshot returns the snapshot, if it can show index as table defines it.
-func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, index *catalog.Index) (*statemachine.View, error) {
+func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, index *catalog.Index) (storage.Reader, error) {
 	snapshot, err := t.Snapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -122,17 +132,20 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if snapshot.Gate.GetMode(table.Database) == command.GateLoading {
 		return nil, statemachine.GateError{Mode: command.GateLoading}
 	}
+	if t.iterators == nil {
+		t.iterators = storage.NewIteratorPool(snapshot.Reader)
+	}
 	stored := snapshot.Catalog.TableByID(table.ID)
 	switch {
 	case stored != nil && stored.Version == table.Version:
-		return snapshot, nil
+		return t.iterators, nil
 	case stored != nil && stored.Version > table.Version, stored == nil && snapshot.Catalog.LastID >= table.ID && t.statement.hasFreshSnapshot:
 		return nil, ErrSchemaChanged
 	case stored == nil || stored.Primary.ID != table.Primary.ID ||
 		index != table.Primary && !slices.ContainsFunc(stored.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID }):
 		return nil, ErrSnapshotTooOld
 	}
-	return snapshot, nil
+	return t.iterators, nil
 }
 
 func (t *Transaction) findTable(id uint32) *tableState {

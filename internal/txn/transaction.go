@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
 )
 
 // MaxSize bounds the keys, row images and index entries that one transaction changes, in bytes.
@@ -58,6 +59,8 @@ type Transaction struct {
 
 	// snapshot is nil until the first snapshot read of the transaction or statement.
 	snapshot *statemachine.View
+	// iterators reads snapshot for the current statement. It is nil until the first read.
+	iterators *storage.IteratorPool
 	// scope is nil until the first write or locking read.
 	scope            *lockScope
 	tables           []*tableState
@@ -136,6 +139,7 @@ func (t *Transaction) BeginStatement() error {
 // the answer is safe to send: the rows read are committed, and an answer that changes nothing comes
 // from a confirmed leader.
 func (t *Transaction) EndStatement(ctx context.Context, statementErr error) error {
+	t.closeIterators()
 	if t.err != nil {
 		return cmp.Or(statementErr, t.err)
 	}

@@ -101,3 +101,19 @@ func estimateNode(ctx *sql.Context, node sql.Node) (rowCount, cost float64, err 
 	}
 	return max(rowCount, 1), cost, nil
 }
+
+// countLookups returns how many evaluations of restricted cost as much as reading whole into a hash table.
+func countLookups(ctx *sql.Context, whole, restricted sql.Node) (int, error) {
+	if hasLateralJoin(ctx, whole) {
+		return 0, nil
+	}
+	rowCount, wholeCost, err := estimateNode(ctx, whole)
+	if err != nil {
+		return 0, err
+	}
+	_, cost, err := estimateNode(ctx, restricted)
+	if cost >= wholeCost {
+		return 0, err
+	}
+	return int((wholeCost + hashBuildCost*rowCount) / (derivedLookupCost + cost)), err
+}

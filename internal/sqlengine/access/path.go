@@ -268,9 +268,12 @@ func (r *restriction) estimateCandidate(ctx *sql.Context, c *candidate, operands
 		if err != nil {
 			return 0, err
 		}
-		return planner.estimateSpans(table, c.index, spans)
+		return planner.estimateSpans(table, c.index, spans, diveKeyCount)
 	case c.equalityCount > 0:
 		return planner.estimateRowsPerKey(table, c.index, c.equalityCount)
+	case c.isRestricted && r.countValues(c.index.Parts[0].Column) > 0:
+		rowsPerKey, err := planner.estimateRowsPerKey(table, c.index, 1)
+		return rowsPerKey * float64(r.countValues(c.index.Parts[0].Column)), err
 	}
 	rowCount, err := planner.EstimateRowCount(table)
 	if c.isRestricted {

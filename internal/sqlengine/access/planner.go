@@ -114,6 +114,19 @@ func (*Planner) ChoosePaths(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 // chooseSubqueryPaths plans the subqueries in the expressions of node itself.
 func chooseSubqueryPaths(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	node, _, err := transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if len(e.Children()) != 2 {
+			return e, transform.SameTree, nil
+		}
+		if _, hasSubquery := e.Children()[1].(*plan.Subquery); !hasSubquery {
+			return e, transform.SameTree, nil
+		}
+		e, err := mysqlcompat.AddMemberLookup(ctx, e, func(whole, restricted sql.Node) (int, error) { return countLookups(ctx, whole, restricted) })
+		return e, transform.NewTree, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	node, _, err = transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		subquery, ok := e.(*plan.Subquery)
 		if !ok {
 			return e, transform.SameTree, nil

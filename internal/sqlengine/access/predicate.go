@@ -58,6 +58,21 @@ func (c *conjunction) findEquality(column int) *term {
 	return nil
 }
 
+// countValues returns the number of values that a list or an OR of equalities allows for column, or 0 if there is neither.
+func (c *conjunction) countValues(column int) int {
+	for _, list := range c.lists {
+		if list[0].column == column {
+			return len(list)
+		}
+	}
+	for _, branches := range c.disjunctions {
+		if !slices.ContainsFunc(branches, func(branch conjunction) bool { return branch.findEquality(column) == nil }) {
+			return len(branches)
+		}
+	}
+	return 0
+}
+
 // restriction is the indexable part of the filter of one table reference.
 type restriction struct {
 	conjunction

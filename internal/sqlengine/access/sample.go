@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -51,25 +52,28 @@ func (r *restriction) findSamples(ctx *sql.Context, requested *sampling) (passes
 	return passes, nil
 }
 
-func (r *restriction) findSample(ctx *sql.Context, groupColumns []int, extremeColumn int, isMaximum bool) (*pass, error) {
+func (r *restriction) findSample(ctx *sql.Context, groupColumns []int, extremeColumn int, isMaximum bool) (best *pass, _ error) {
+	bestGain := 0.0
 	for _, index := range r.table.listUsableIndexes() {
 		partCount, isReverse, matches := r.matchGroups(index, groupColumns, extremeColumn, isMaximum)
 		if !matches {
 			continue
 		}
 		c := r.newCandidate(ctx, index)
-		isCheaper, err := r.isSampleCheaper(ctx, c, partCount)
+		gain, err := r.estimateSampleGain(ctx, c, partCount)
 		if err != nil {
 			return nil, err
 		}
-		if isCheaper {
+		if gain > bestGain {
 			found := r.newPass(ctx, c)
 			found.isReverse, found.sample = isReverse, &sample{leading: *index, extremeColumn: extremeColumn}
 			found.sample.leading.Parts = index.Parts[:partCount]
-			return &found, nil
+			if best, bestGain = &found, gain; math.IsInf(gain, 1) {
+				break
+			}
 		}
 	}
-	return nil, nil
+	return best, nil
 }
 
 // matchGroups reports whether the first partCount parts of index determine groupColumns, and the next one is extremeColumn.
@@ -88,30 +92,34 @@ func (r *restriction) matchGroups(index *catalog.Index, groupColumns []int, extr
 	case extremeColumn < 0 || isLeading(extremeColumn):
 		return partCount, false, true
 	}
-	next := slices.Concat(parts, r.table.Definition.Primary.Parts)[partCount]
+	if parts = slices.Concat(parts, r.table.Definition.Primary.Parts); partCount == len(parts) {
+		return 0, false, false
+	}
+	next := parts[partCount]
 	return partCount, isMaximum != next.Descending, next.Column == extremeColumn && next.PrefixLength == 0
 }
 
-func (r *restriction) isSampleCheaper(ctx *sql.Context, c candidate, partCount int) (bool, error) {
+// estimateSampleGain returns the cost that a sample of c saves over the cheapest scan of all matching rows.
+func (r *restriction) estimateSampleGain(ctx *sql.Context, c candidate, partCount int) (float64, error) {
 	// One group, whose index serves all equalities, needs no estimate. That keeps the plan reusable.
 	if partCount == c.equalityCount && len(r.terms) == partCount && len(r.lists)+len(r.disjunctions) == 0 {
-		return true, nil
+		return math.Inf(1), nil
 	}
 	candidates := append(r.listCandidates(ctx, nil), c)
 	matchingRowCount, err := r.estimateCandidates(ctx, candidates)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	r.noteUsedValues(ctx)
 	c, groupCount := candidates[len(candidates)-1], 1.0
 	if partCount > c.equalityCount {
 		rowsPerKey, err := r.table.planner.estimateRowsPerKey(r.table.Definition, c.index, partCount)
 		if groupCount = max(c.rowCount/max(rowsPerKey, 1), 1); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
 	cost := groupCount*seekCost + c.getScanCost()*min(groupCount/matchingRowCount, 1)
-	return cost < findLowestScanCost(candidates).getScanCost(), nil
+	return findLowestScanCost(candidates).getScanCost() - cost, nil
 }
 
 // skipGroup removes the keys up to the end of the group of row from spans, which are in the order of the scan.

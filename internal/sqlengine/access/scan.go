@@ -32,7 +32,7 @@ func BuildIterator(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node,
 			scan.filter = node.Expression
 			return scan, nil
 		}
-		return plan.NewFilterIter(node.Expression, child), nil
+		return mysqlcompat.NewFilterIterator(node.Expression, child), nil
 	}
 	return nil, nil
 }

@@ -96,17 +96,18 @@ func countKeys(view *statemachine.View, lower, upper []byte, limit int) (count i
 	return count, lastKey, errors.Join(iterator.Err(), iterator.Close())
 }
 
-// estimateSpans counts short spans and takes the share of the index's size for long ones. Of many spans it samples the first.
-func (p *Planner) estimateSpans(table *catalog.Table, index *catalog.Index, spans []span) (float64, error) {
+// estimateSpans counts spans of up to countedKeyCount keys and takes the share of the index's size for long ones. Of many spans it samples the first.
+func (p *Planner) estimateSpans(table *catalog.Table, index *catalog.Index, spans []span, countedKeyCount int) (float64, error) {
 	const maxSampledSpans = 16
 	view := p.machine.View()
 	defer view.Close()
 	sampled, total := spans[:min(len(spans), maxSampledSpans)], 0.0
 	for _, current := range sampled {
-		count, _, err := countKeys(view, current.lower, current.upper, diveKeyCount)
+		count, _, err := countKeys(view, current.lower, current.upper, countedKeyCount)
 		rowCount := float64(count)
-		if count == diveKeyCount && err == nil {
+		if count == countedKeyCount && err == nil {
 			rowCount, err = p.estimateLongSpan(view, table, index, current)
+			rowCount = max(rowCount, float64(count))
 		}
 		if err != nil {
 			return 0, err
@@ -154,7 +155,7 @@ func (p *Planner) estimateRowsPerKey(table *catalog.Table, index *catalog.Index,
 				spans = append(spans, span{lower: prefix, upper: lower})
 			}
 		}
-		rowCount, err := p.estimateSpans(table, index, spans)
+		rowCount, err := p.estimateSpans(table, index, spans, sampleKeyCount/2)
 		return rowCount / float64(max(len(spans), 1)), err
 	})
 }

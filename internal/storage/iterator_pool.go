@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+)
+
+const (
+	// poolPrefixSize is the length of the prefix that the keys of one index share.
+	poolPrefixSize = 5
+	// maxIdleIterators bounds the blocks that a pool keeps in memory.
+	maxIdleIterators = 16
+)
+
+// IteratorPool is a Reader for many short reads. It keeps Pebble's iterators open, so that the next read of the same index finds
+// its sstables and index blocks in place. It is not safe for concurrent use, and its reader must stay open until Close.
+type IteratorPool struct {
+	reader Reader
+	// snapshot is nil if reader is no Snapshot, and after Close. The pool then only passes the calls on.
+	snapshot *Snapshot
+	idle     []*pooledIterator
+	getCount int
+}
+
+// NewIteratorPool returns an empty pool.
+func NewIteratorPool(reader Reader) *IteratorPool {
+	snapshot, _ := reader.(*Snapshot)
+	return &IteratorPool{reader: reader, snapshot: snapshot}
+}
+
+type pooledIterator struct {
+	pebbleIterator
+	pool   *IteratorPool
+	prefix [poolPrefixSize]byte
+	// isBounded is false for an iterator that serves Get.
+	isBounded bool
+}
+
+func (p *IteratorPool) acquire(key []byte, isBounded bool) (*pooledIterator, error) {
+	var prefix [poolPrefixSize]byte
+	copy(prefix[:], key)
+	for i, idle := range p.idle {
+		if idle.prefix == prefix && idle.isBounded == isBounded {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			return idle, nil
+		}
+	}
+	iterator, err := p.snapshot.reader.NewIter(nil)
+	return &pooledIterator{pebbleIterator: pebbleIterator{iterator: iterator}, pool: p, prefix: prefix, isBounded: isBounded}, err
+}
+
+// Close must be called once.
+func (i *pooledIterator) Close() error {
+	if p := i.pool; i.err == nil && p.snapshot != nil && len(p.idle) < maxIdleIterators {
+		p.idle = append(p.idle, i)
+		return nil
+	}
+	return i.pebbleIterator.Close()
+}
+
+// Get implements Reader. The first call opens no iterator, because most statements make no second one.
+func (p *IteratorPool) Get(dst, key []byte) (_ []byte, found bool, err error) {
+	if p.getCount++; p.snapshot == nil || p.getCount == 1 {
+		return p.reader.Get(dst, key)
+	}
+	i, err := p.acquire(key, false)
+	if err != nil {
+		return dst, false, err
+	}
+	// A key is its own prefix, so this finds exactly key or nothing.
+	if found = i.checkMove(i.iterator.SeekPrefixGE(key)); found {
+		dst = append(dst, i.Value()...)
+	}
+	err = i.Close()
+	return dst, found && err == nil, err
+}
+
+// NewIterator implements Reader.
+func (p *IteratorPool) NewIterator(lower, upper []byte) (Iterator, error) {
+	return p.openIterator(lower, upper, false)
+}
+
+// NewReverseIterator implements Reader.
+func (p *IteratorPool) NewReverseIterator(lower, upper []byte) (Iterator, error) {
+	return p.openIterator(lower, upper, true)
+}
+
+func (p *IteratorPool) openIterator(lower, upper []byte, reverse bool) (Iterator, error) {
+	if p.snapshot == nil || bytes.Compare(lower, upper) >= 0 {
+		return OpenIterator(p.reader, lower, upper, reverse)
+	}
+	i, err := p.acquire(lower, true)
+	if err != nil {
+		return nil, err
+	}
+	i.iterator.SetBounds(lower, upper)
+	i.reverse, i.started = reverse, false
+	return i, nil
+}
+
+// Close closes the idle iterators. The others close for good when their users close them.
+func (p *IteratorPool) Close() (err error) {
+	for _, idle := range p.idle {
+		err = errors.Join(err, idle.pebbleIterator.Close())
+	}
+	p.snapshot, p.idle = nil, nil
+	return err
+}
