@@ -32,6 +32,16 @@ func (v *View) Counter(id uint32) (uint64, error) {
 	return binary.BigEndian.Uint64(value), nil
 }
 
+// Clone returns a view of the same state that stays open when v closes. v must be open.
+func (v *View) Clone() *View {
+	clone := &View{Reader: v.Reader, State: v.State}
+	if held := v.version.Load(); held != nil {
+		held.referenceCount.Add(1)
+		clone.version.Store(held)
+	}
+	return clone
+}
+
 // Close releases the view. Its iterators must be closed first. Further calls do nothing.
 func (v *View) Close() {
 	if held := v.version.Swap(nil); held != nil {

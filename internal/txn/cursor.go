@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/rowcodec"
+	"github.com/transload/transload/internal/statemachine"
 	"github.com/transload/transload/internal/storage"
 )
 
@@ -193,6 +194,15 @@ func (c *Cursor) readRow() (row []byte, err error) {
 		return nil, fmt.Errorf("index %s of table %s has an entry for the missing row %x", c.index.Name, c.table.QualifiedName(), c.primaryKey)
 	}
 	return c.rowBuffer, nil
+}
+
+// Share lets other goroutines read the remaining entries of a snapshot read. It returns nil if the cursor locks rows, or merges
+// changes of the transaction. The caller closes view, and stops using iterator before it closes the cursor.
+func (c *Cursor) Share() (iterator storage.Iterator, view *statemachine.View) {
+	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil {
+		return nil, nil
+	}
+	return c.iterator, c.transaction.snapshot.Clone()
 }
 
 // UnlockRow releases the lock that the cursor took on its current row, which the statement's

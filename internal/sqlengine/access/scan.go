@@ -1,15 +1,15 @@
 package access
 
 import (
+	"cmp"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/mysqlcompat"
-	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
-	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -51,35 +51,27 @@ func buildPrefixed(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Pre
 }
 
 type scanIterator struct {
-	*path
+	rowReader
 	state    *State
-	values   *mysqlcompat.State
 	options  txn.ReadOptions
 	operands []any
 	// pass is passes[passIndex]. spans holds what remains of it, starting with the span of cursor.
-	pass      *pass
 	passIndex int
 	spans     []span
 	// isSpanChanged is true if the cursor must be opened again for spans.
 	isSpanChanged bool
-	// assumed is the span of pass.coverage.assumed. isCovering is false if that has no single value.
-	assumed    span
-	isCovering bool
+	cursor        *txn.Cursor
+	// spanCost is the cost of the entries that cursor has returned.
+	spanCost int
+	// readAhead, if not nil, reads the rest of cursor.
+	readAhead *readAhead
 	// returnedKeys holds the primary keys that a union has returned.
 	returnedKeys      map[string]struct{}
 	reservedByteCount int
-	filter            sql.Expression
-	cursor            *txn.Cursor
-	cells             rowcodec.Row
-	// keyValues holds the bytes of cells if the index is covering.
-	keyValues []byte
-	// row starts with prefix, and is reused until it is returned.
-	prefix sql.Row
-	row    sql.Row
 }
 
 func newScanIterator(ctx *sql.Context, chosen *path, operands []sql.Expression, outer sql.Row) (_ sql.RowIter, err error) {
-	scan := &scanIterator{path: chosen, state: getState(ctx), values: mysqlcompat.GetState(ctx)}
+	scan := &scanIterator{rowReader: rowReader{path: chosen, values: mysqlcompat.GetState(ctx)}, state: getState(ctx)}
 	scan.options = scan.state.getReadOptions(&chosen.table.Options)
 	if scan.operands, err = evaluateOperands(ctx, make([]any, 0, len(operands)), operands, outer); err != nil {
 		return nil, err
@@ -129,8 +121,22 @@ func (s *State) getReadOptions(table *mysqlcompat.TableOptions) txn.ReadOptions 
 
 func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	for {
+		if s.readAhead != nil {
+			row, err := s.readAheadNext(ctx)
+			if row != nil || err != nil {
+				return row, err
+			}
+			if s.spans, err = s.spans[1:], s.closeCursor(s.state); err != nil {
+				return nil, err
+			}
+		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
+		}
+		if s.cursor != nil && s.spanCost >= readAheadCost {
+			s.spanCost = math.MinInt
+			s.startReadAhead(ctx)
+			continue
 		}
 		primaryKey, encoded, err := s.readNext(ctx)
 		if err != nil {
@@ -147,7 +153,10 @@ func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 			if err := s.recordMatch(primaryKey); err != nil {
 				return nil, err
 			}
-			return s.completeRow(primaryKey)
+			if err := s.decodeColumns(false); err != nil {
+				return nil, err
+			}
+			return s.returnRow(primaryKey), nil
 		}
 		if s.cursor != nil {
 			s.cursor.UnlockRow()
@@ -174,8 +183,8 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 	for {
 		if s.cursor != nil {
 			if !s.isSpanChanged && s.cursor.Next(ctx) {
-				if s.isCovering && s.cursor.IndexKey() != nil {
-					err = s.decodeKeys()
+				if s.spanCost += s.getEntryCost(); s.isCovering && s.cursor.IndexKey() != nil {
+					err = s.decodeKeys(s.cursor.IndexKey(), s.cursor.PrimaryKey())
 				} else if len(s.table.positions) > 0 {
 					encoded, err = s.cursor.Row()
 				}
@@ -205,26 +214,15 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 	}
 }
 
-func (s *scanIterator) decodeKeys() (err error) {
-	table, coverage := s.table.Definition, s.pass.coverage
-	if s.cells == nil {
-		s.cells = make(rowcodec.Row, len(table.Columns))
+func (s *scanIterator) getEntryCost() int {
+	if s.isCovering || s.pass.definition == s.table.Definition.Primary {
+		return 1
 	}
-	if len(s.table.positions) == 0 {
-		return nil
-	}
-	for i, value := range s.assumed.values {
-		s.cells[coverage.assumed.terms[i].column] = value
-	}
-	// DecodeKeyParts skips an index prefix, for which the end of the assumed parts stands.
-	key := s.cursor.IndexKey()[max(len(s.assumed.lower)-rowcodec.IndexPrefixSize, 0):]
-	if s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues[:0], s.cells, table, coverage.indexParts, key); err == nil {
-		s.keyValues, err = rowcodec.DecodeKeyParts(s.keyValues, s.cells, table, coverage.primaryParts, s.cursor.PrimaryKey())
-	}
-	return err
+	return secondaryRowCost
 }
 
 func (s *scanIterator) openCursor(ctx *sql.Context, keys span) (err error) {
+	s.spanCost = 0
 	options := txn.ScanOptions{ReadOptions: s.options, Lower: keys.lower, Upper: keys.upper, Reverse: s.pass.isReverse}
 	if s.table.Options.IsUpdated && s.filter != nil && s.pass.definition == s.table.Definition.Primary {
 		options.IsCandidate = func(encoded []byte) (bool, error) { return s.match(ctx, encoded) }
@@ -239,52 +237,17 @@ func (s *scanIterator) closeCursor(state *State) error {
 	if s.cursor == nil {
 		return nil
 	}
-	err := s.cursor.Close()
+	var err error
+	if s.readAhead != nil {
+		s.readAhead, err = nil, s.readAhead.stop(s.values)
+	}
+	err = cmp.Or(err, s.cursor.Close())
 	s.cursor, state.cursors = nil, slices.DeleteFunc(state.cursors, func(other *scanIterator) bool { return other == s })
 	return err
 }
 
-// match decodes the columns that the conditions need, and checks the conditions.
-func (s *scanIterator) match(ctx *sql.Context, encoded []byte) (_ bool, err error) {
-	table := s.table.Definition
-	if s.row == nil {
-		s.row = make(sql.Row, len(s.prefix)+len(s.table.positions))
-		copy(s.row, s.prefix)
-	}
-	if encoded != nil {
-		if s.cells, err = rowcodec.DecodeRow(s.cells, table, encoded); err != nil {
-			return false, err
-		}
-	}
-	if s.filter == nil {
-		return true, nil
-	}
-	if err := s.decodeColumns(true); err != nil {
-		return false, err
-	}
-	result, err := s.filter.Eval(ctx, s.row)
-	return result == sqlvalue.NewBoolean(true), err
-}
-
-// decodeColumns decodes either the columns of the filter or the remaining ones.
-func (s *scanIterator) decodeColumns(forFilter bool) (err error) {
-	columns := s.table.Definition.Columns
-	for i, position := range s.table.positions {
-		isForFilter := s.filter != nil && (s.isFilterColumn == nil || s.isFilterColumn[i])
-		if isForFilter != forFilter || position == len(columns) || s.isSkipped != nil && s.isSkipped[i] {
-			continue
-		}
-		if s.row[len(s.prefix)+i], err = s.values.Decode(&columns[position].Type, s.cells[position]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *scanIterator) completeRow(primaryKey []byte) (sql.Row, error) {
-	if err := s.decodeColumns(false); err != nil {
-		return nil, err
-	}
+// returnRow hands out the decoded row.
+func (s *scanIterator) returnRow(primaryKey []byte) sql.Row {
 	row := s.row
 	switch {
 	case s.table.Options.IsTarget:
@@ -295,7 +258,7 @@ func (s *scanIterator) completeRow(primaryKey []byte) (sql.Row, error) {
 	case !s.reusesRow:
 		s.row = nil
 	}
-	return row, nil
+	return row
 }
 
 func (s *scanIterator) Close(*sql.Context) error {
