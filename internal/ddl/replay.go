@@ -46,6 +46,9 @@ func (b *tableBuilder) checkReplayable() {
 	b.checkReplayableOptions()
 	b.checkReplayableIndexes()
 	b.checkReplayablePartitioning()
+	for _, expression := range listExpressions(b.table) {
+		b.checkReplayableComparisons(expression)
+	}
 	for position, column := range b.table.Columns {
 		if b.definitions[position] != nil && column.SRID != nil && !slices.Contains(wellKnownSRIDs, *column.SRID) {
 			b.refuseIfReplayed("SRID %d", *column.SRID)

@@ -17,7 +17,7 @@ func (e *execution) getReplicaSQLMode(p plan) string {
 		return e.Session.SQLMode
 	}
 	omitted := []string{"NO_ZERO_DATE", "NO_ZERO_IN_DATE", "TRADITIONAL"}
-	// Strict mode also turns a warning about a constant in an expression into an error. It matters only where values change.
+	// Strict mode also turns a conversion warning in an expression into an error. It matters only where values change.
 	changesValues := p.Work != nil && (p.Work.RewritesRows() || slices.ContainsFunc(p.Work.Columns, func(source ddl.ColumnSource) bool { return source.NullError != nil }))
 	if !changesValues && slices.ContainsFunc(p.Change.PutTables, hasExpression) {
 		omitted = append(omitted, "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES")

@@ -257,3 +257,14 @@ func TestMySQLReplicaStopsAtPurgedPosition(t *testing.T) {
 		return nil
 	})
 }
+
+// In strict mode, MySQL itself rejects the last two statements.
+func TestMySQLReplicaRepeatsDefinitionsThatStrictModeRejects(t *testing.T) {
+	upstream := clustertest.StartUpstream(t)
+	pool, replica := clustertest.Connect(t, upstream.Endpoint, ""), mysqltest.Start(t).Connect(t, "")
+	pool.SetMaxOpenConns(1)
+	followNode(t, replica, upstream.Endpoint)
+	clustertest.Execute(t, pool, "CREATE DATABASE shop", "SET sql_mode = ''", "CREATE TABLE shop.old (id INT PRIMARY KEY, day DATE DEFAULT '0000-00-00')",
+		"INSERT INTO shop.old (id) VALUES (1)", "SET sql_mode = DEFAULT", "ALTER TABLE shop.old MODIFY id BIGINT", "CREATE TABLE shop.copied LIKE shop.old")
+	requireReplicaEquals(t, replica, pool)
+}

@@ -56,12 +56,12 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.execute("CREATE TABLE shapes (id INT PRIMARY KEY, area DOUBLE AS (ST_AREA(outline)), outline POLYGON)",
 		"CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, size INT AS (LENGTH(body)), FULLTEXT (body))",
-		"CREATE TRIGGER locate BEFORE INSERT ON notes FOR EACH ROW SET NEW.body = ST_ASTEXT(POINT(1, 2))",
+		"CREATE TRIGGER locate BEFORE INSERT ON notes FOR EACH ROW SET NEW.body = ST_ASGEOJSON(POINT(1, 2))",
 		"CREATE TRIGGER mirror AFTER DELETE ON notes FOR EACH ROW DELETE IGNORE FROM shapes WHERE id <=> ABS(OLD.id)",
 		"CREATE PROCEDURE remind(day DATETIME(3)) INSERT INTO notes (id, body) VALUES (1, DATE_ADD(day, INTERVAL 1 DAY))",
 		"CREATE VIEW matches AS SELECT id FROM notes WHERE MATCH (body) AGAINST ('word')",
 		"CREATE VIEW sizes AS SELECT size FROM notes",
-		"CREATE PROCEDURE plot() SELECT ST_ASTEXT(POINT(1, 2))",
+		"CREATE PROCEDURE plot() SELECT ST_ASGEOJSON(POINT(1, 2))",
 		"CREATE PROCEDURE stage() CREATE TEMPORARY TABLE staged (id INT)")
 	output := k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL())
 	for _, name := range []string{"TABLE `shop`.`shapes`", "TRIGGER `shop`.`locate`", "VIEW `shop`.`matches`", "PROCEDURE `shop`.`plot`"} {

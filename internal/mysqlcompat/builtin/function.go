@@ -102,7 +102,7 @@ var definitions = mergeDefinitions(
 	arithmeticDefinitions, mathDefinitions, comparisonDefinitions, controlDefinitions, castDefinitions, stringDefinitions,
 	searchDefinitions, encodingDefinitions, identifierDefinitions, regexpDefinitions, datePartDefinitions, dateArithmeticDefinitions,
 	dateConversionDefinitions, dateFormatDefinitions, jsonQueryDefinitions, jsonUpdateDefinitions, jsonSearchDefinitions,
-	networkDefinitions, encryptionDefinitions, stringSetDefinitions,
+	networkDefinitions, encryptionDefinitions, stringSetDefinitions, spatialDefinitions,
 )
 
 func mergeDefinitions(groups ...map[string]definition) map[string]definition {

@@ -1,12 +1,12 @@
 package sqlvalue
 
 import (
-	"encoding/binary"
 	"math"
 	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/geometry"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -183,7 +183,6 @@ func (s storer) convertJSON(v Value) *JSON {
 
 // convertOpaque checks a geometry or a VECTOR, which arrive in their stored form.
 func (s storer) convertOpaque(v Value) string {
-	const sridSize = 4
 	content, isString := v.Datum.(string)
 	t := &s.column.Type
 	if t.Kind == catalog.KindVector {
@@ -192,60 +191,13 @@ func (s storer) convertOpaque(v Value) string {
 		}
 		return content
 	}
-	name, rest, isValid := scanGeometry(ViewBytes(content[min(len(content), sridSize):]), 0)
-	isCollection := t.Name() == "geomcollection" && strings.HasPrefix(name, "multi")
-	if !isValid || len(rest) > 0 || t.Name() != "geometry" && t.Name() != name && !isCollection {
+	g, srid, isValid := geometry.Decode(ViewBytes(content))
+	isCollection := t.Name() == "geomcollection" && g.Kind >= geometry.MultiPoint
+	if !isValid || t.Name() != "geometry" && !strings.EqualFold(t.Name(), g.Kind.String()) && !isCollection {
 		s.Fail(1416, "Cannot get geometry object from data you send to the GEOMETRY field")
-	} else if srid := binary.LittleEndian.Uint32(ViewBytes(content)); s.column.SRID != nil && *s.column.SRID != srid {
+	} else if s.column.SRID != nil && *s.column.SRID != srid {
 		s.Fail(3643, "The SRID of the geometry does not match the SRID of the column '%s'. The SRID of the geometry is %d, but the SRID of the column is %d.",
 			s.column.Name, srid, *s.column.SRID)
 	}
 	return content
 }
-
-// scanGeometry checks the structure of little-endian well-known binary, and returns its type.
-func scanGeometry(data []byte, depth int) (name string, rest []byte, isValid bool) {
-	const pointSize, maxDepth = 16, 64
-	readCount := func() int {
-		if isValid = isValid && len(data) >= 4; !isValid {
-			return 0
-		}
-		count := binary.LittleEndian.Uint32(data)
-		data = data[4:]
-		return int(count)
-	}
-	skipPoints := func(count, minimum int) {
-		if isValid = isValid && count >= minimum && count <= len(data)/pointSize; isValid {
-			data = data[count*pointSize:]
-		}
-	}
-	if isValid = len(data) > 0 && data[0] == 1 && depth < maxDepth; !isValid {
-		return "", nil, false
-	}
-	data = data[1:]
-	code := readCount()
-	if code < 1 || code >= len(geometryNames) {
-		return "", nil, false
-	}
-	switch name = geometryNames[code]; name {
-	case "point":
-		skipPoints(1, 1)
-	case "linestring":
-		skipPoints(readCount(), 2)
-	default:
-		count := readCount()
-		for isValid = isValid && (count > 0 || name == "geomcollection"); isValid && count > 0; count-- {
-			if name == "polygon" {
-				skipPoints(readCount(), 4)
-				continue
-			}
-			var elementName string
-			elementName, data, isValid = scanGeometry(data, depth+1)
-			isValid = isValid && (name == "geomcollection" || name == "multi"+elementName)
-		}
-	}
-	return name, data, isValid
-}
-
-// geometryNames is indexed by the type code of well-known binary.
-var geometryNames = [...]string{1: "point", "linestring", "polygon", "multipoint", "multilinestring", "multipolygon", "geomcollection"}

@@ -16,7 +16,7 @@ SELECT JSON_SEARCH(j, 'one', 'a') FROM t
 SELECT * FROM JSON_TABLE('[1]', '$[*]' COLUMNS (a INT PATH '$')) q
 SELECT HEX(AES_ENCRYPT('a', 'b'))
 refused: SELECT UNCOMPRESS(COMPRESS('a'))
-refused: SELECT ST_AsText(POINT(1, 2))
+refused: SELECT ST_Area(POINT(1, 2))
 SELECT status, COUNT(*) FROM t GROUP BY status WITH ROLLUP
 SELECT @a := 1
 refused: SELECT CAST(24 AS YEAR)
