@@ -15,7 +15,7 @@ A hundred handwritten probes found 50 more. The tail is long, so listing MySQL's
    programs, and it turns the implicit indexes of foreign keys into explicit ones.
 3. Log without strict mode, so that the replica accepts more. Rejected: where our checks are wrong, the replica would store other values
    instead of stopping. The two zero-date modes are dropped, which cannot change the result of a statement that succeeded under them.
-   Strict mode is dropped only if no value changes and the table has an expression: MySQL fails `CHECK (n NOT IN ('x'))` on the warning for `'x'`.
+   Strict mode is dropped only if no value changes and the table has an expression: MySQL fails `ADD CHECK (code < 1)` on the warning for an existing `'abc'`.
 4. Chosen: MySQL's error wherever the rule is simple, and an allowlist while the reverse stream exists wherever it is not (`ddl/replay.go`).
 
 ## Wrong guesses
@@ -23,6 +23,7 @@ A hundred handwritten probes found 50 more. The tail is long, so listing MySQL's
 - A plain RENAME COLUMN is always in place. The random ALTER TABLE test found that MySQL copies a table that has both a check and an expression
   default, and then rejects the rename of a foreign key's column.
 - Keeping an index that MySQL replaced is harmless. A later DROP INDEX of it succeeds here and fails there.
+- `CHECK (n NOT IN ('x'))` fails on MySQL only in strict mode. A test with a real replica showed error 1292 in every mode, so it is refused instead.
 - A number as an ENUM default is an index. It is, but MySQL first requires a label with that text.
 
 ## A fault found on the way
