@@ -25,6 +25,11 @@ func IsAggregateCall(e sqlparser.Expr) bool {
 	return isConcatenation || isCall && call.Over == nil && call.Qualifier.IsEmpty() && slices.Contains(aggregateNames, call.Name.Lowered())
 }
 
+// HasAggregateOrWindow ignores subqueries.
+func HasAggregateOrWindow(items sqlparser.SelectExprs) bool {
+	return containsExpression(IsAggregateCall, items) || containsExpression(isWindowCall, items)
+}
+
 // dependsOnGroup reports whether e itself may have another value for each group.
 func dependsOnGroup(e sqlparser.Expr) bool {
 	switch e.(type) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 )
@@ -212,7 +213,7 @@ func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 }
 
 func describeView(l *listing, view *catalog.Object) {
-	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), cmp.Or(view.CheckOption, "NONE"), "NO",
+	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), cmp.Or(view.CheckOption, "NONE"), choose(resolve.IsUpdatable(view), "YES", "NO"),
 		formatDefiner(view), formatSecurity(view), "utf8mb4", view.Collation.Name())
 }
 

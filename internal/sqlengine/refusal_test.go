@@ -14,6 +14,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 	client.MustExecute("CREATE VIEW random AS SELECT UUID() AS u")
 	client.MustExecute("CREATE VIEW checked AS SELECT id FROM a WHERE id > 0 WITH CHECK OPTION")
 	client.MustExecute("CREATE VIEW joined AS SELECT a.id FROM a JOIN a AS b USING (id)")
+	client.MustExecute("CREATE TABLE hidden (id INT, next INT INVISIBLE DEFAULT (id + 1))")
 	for _, query := range []string{
 		"SELECT (SELECT SUM(a.id)) FROM a",
 		"SELECT id FROM a GROUP BY id HAVING 1 < (SELECT COUNT(a.id) FROM a AS b)",
@@ -44,6 +45,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"(SELECT id FROM a) ORDER BY id",
 		"SELECT id FROM a HAVING EXISTS (SELECT a.id AS n FROM a AS b HAVING n = 1)",
 		"SELECT _rowid FROM a",
+		"INSERT INTO hidden VALUES (1)",
 		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",

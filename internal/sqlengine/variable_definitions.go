@@ -31,7 +31,7 @@ var fixedVariables = strings.Fields(`sql_auto_is_null sql_log_bin completion_typ
 	binlog_format binlog_row_image block_encryption_mode sql_require_primary_key
 	sql_generate_invisible_primary_key default_collation_for_utf8mb4 max_join_size
 	sql_quote_show_create default_storage_engine default_tmp_storage_engine default_table_encryption require_row_format profiling
-	pseudo_replica_mode explain_format restrict_fk_on_non_standard_key`)
+	pseudo_replica_mode explain_format updatable_views_with_limit restrict_fk_on_non_standard_key`)
 
 // refusedVariable is the default of each of refusedVariables.
 type refusedVariable struct{}

@@ -48,6 +48,11 @@ func (s *scope) resolveExpression(e sqlparser.Expr) sqlparser.Expr {
 	case *sqlparser.GroupConcatExpr:
 		s.resolveGroupConcat(e)
 	case *sqlparser.FuncExpr:
+		if e.Name.String() == syntax.RowMarker && len(e.Exprs) == 1 {
+			row, _ := e.Exprs[0].(*sqlparser.AliasedExpr)
+			refuseIf(row == nil, "this use of ROW")
+			return s.resolveExpression(row.Expr)
+		}
 		s.resolveCall(e)
 	default:
 		mysqlcompat.ReplaceOperands(e, s.resolveExpression)

@@ -104,6 +104,9 @@ func (i *insertion) resolveColumnList(names sqlparser.Columns) {
 		if i.destination.reference.View != nil && (candidate.base == nil || shown[candidate.base]) {
 			failNotWritable(writeInsert, i.destination.name)
 		}
+		// MySQL 8.4 does not evaluate that default.
+		refuseIf(len(names) == 0 && candidate.isInvisible() && candidate.definition.Default != nil && candidate.definition.Default.Expression != "",
+			"INSERT without a column list into a table with an invisible column that has a default expression")
 		if shown[candidate.base] = true; len(names) == 0 && !candidate.isInvisible() {
 			listed = append(listed, candidate)
 		}

@@ -115,6 +115,7 @@ func (s *scope) equateColumns(join *sqlparser.JoinTableExpr, preserved, other na
 			failAmbiguous(name, clauseFrom)
 		}
 		common, isEquated[candidate], isEquated[partner] = append(common, candidate), true, true
+		candidate.isCommon = true
 		equality := &sqlparser.ComparisonExpr{Left: s.readColumn(s, candidate), Operator: sqlparser.EqualStr, Right: s.readColumn(s, partner)}
 		join.Condition.On = conjoin(join.Condition.On, equality)
 	}

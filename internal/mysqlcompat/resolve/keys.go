@@ -14,6 +14,8 @@ import (
 
 // This file resolves the keys of GROUP BY and ORDER BY.
 
+const ambiguousGroupKey = "GROUP BY a name that is both a column and this select item"
+
 // getPosition returns the index that a key stands for if it is an integer, which must be at most count.
 func getPosition(key sqlparser.Expr, count int, position clause) (index int, ok bool) {
 	literal, ok := removeParentheses(key).(*sqlparser.SQLVal)
@@ -52,6 +54,7 @@ func (s *scope) groupsByColumn(name *sqlparser.ColName, selected *item) bool {
 	for _, candidate := range s.visible.tables {
 		matches = append(matches, newNamespace(candidate).listMatches(name)...)
 	}
+	refuseIf(len(matches) > 1 && selected.column != nil && selected.readsOuterColumn, ambiguousGroupKey)
 	if len(matches) != 1 || matches[0] == selected.column {
 		return false
 	}
@@ -60,7 +63,7 @@ func (s *scope) groupsByColumn(name *sqlparser.ColName, selected *item) bool {
 	}
 	// MySQL prefers the alias of a column of a merged table, depending on the other aliases of that column and on the kind of statement.
 	isRepeated := slices.ContainsFunc(s.block.items, func(other *item) bool { return other != selected && other.column == selected.column })
-	refuseIf(isRepeated || selected.readsOuterColumn || s.changesRows, "GROUP BY a name that is both a column and this alias")
+	refuseIf(isRepeated || selected.readsOuterColumn || s.changesRows, ambiguousGroupKey)
 	return false
 }
 

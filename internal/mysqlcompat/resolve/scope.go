@@ -63,7 +63,9 @@ type column struct {
 	// build, if not nil, returns the expression that takes the place of a reference to the column.
 	build          func() sqlparser.Expr
 	isNullSupplied bool
-	merge          mergeKind
+	// isCommon is true if USING names the column, so that * shows it even if it is invisible.
+	isCommon bool
+	merge    mergeKind
 }
 
 func (t *table) addColumn(added column) {

@@ -40,7 +40,7 @@ func (s *scope) expandWildcard(star *sqlparser.StarExpr) []*column {
 			fail(1051, "Unknown table '%s'", star.TableName.Name.String())
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(columns), (*column).isInvisible)
+	return slices.DeleteFunc(slices.Clone(columns), func(c *column) bool { return c.isInvisible() && (!c.isCommon || !star.TableName.IsEmpty()) })
 }
 
 // resolveSelectList fills the items of the block. All of them exist before the first subquery can refer to one.

@@ -159,7 +159,7 @@ func (s *scope) resolveInsertedValue(call *sqlparser.ValuesFuncExpr) sqlparser.E
 			s.countOuterRead(level)
 			return row.readOperand(RejectedRow, getStoredPosition(newNamespace(row.destination.table).requireColumn(call.Name, s.clause)))
 		}
-		if len(level.visible.listMatches(call.Name)) == 1 {
+		if len(level.visible.listMatches(call.Name)) > 0 {
 			return &sqlparser.NullVal{}
 		}
 	}

@@ -205,6 +205,9 @@ func (r *insertion) updateDuplicate(ctx *sql.Context, primaryKey []byte, existin
 	if err != nil {
 		return err
 	}
+	if position := r.sequence.position; position >= 0 && updated[position] == nil {
+		updated[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
+	}
 	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned, r.isLenient)
 	if isChanged && err == nil {
 		r.duplicateCount++

@@ -14,6 +14,8 @@ import (
 const (
 	AnyMarker = "!any"
 	AllMarker = "!all"
+	// RowMarker stands for ROW in front of a list of values.
+	RowMarker = "!row"
 	// MemberMarker is the right operand of a LIKE that stands for MEMBER OF.
 	MemberMarker = "!member"
 	// RollupMarker is the last key of a GROUP BY that has WITH ROLLUP.
@@ -76,6 +78,8 @@ func RemoveMarkers(text string) string {
 // markerWriter inserts the markers of one query.
 type markerWriter struct {
 	depth int
+	// keepsOutermostRows is true if ROW outside parentheses belongs to a VALUES clause, which the parser accepts.
+	keepsOutermostRows bool
 	// openDepths holds the depth of parentheses at which each open marker of a subquery ends.
 	openDepths []int
 }
@@ -104,6 +108,9 @@ func (m *markerWriter) visit(c *cursor, text *textEditor, previous, token sqllex
 		m.openDepths = append(m.openDepths, m.depth)
 	case token.Is("interval") && c.Token.Is("(") && startsList(*c):
 		text.replace(token, token, formatQuotedWord(token.Text))
+	case token.Is("row") && c.Token.Is("(") && (m.depth > 0 || !m.keepsOutermostRows):
+		text.replace(token, token, formatMarkerStart(RowMarker, token))
+		m.openDepths = append(m.openDepths, m.depth)
 	case token.Is("member") && c.Token.Is("of"):
 		last := c.Advance()
 		text.replace(token, last, memberOperator+formatMarkerStart(MemberMarker, sqllexer.Token{Text: token.Text + " " + last.Text}))

@@ -104,12 +104,12 @@ func (c *cursor) translateQuery(query *Query) {
 	if query.DiscardsRows = c.Accept("do"); query.DiscardsRows {
 		text.replace(c.Previous, c.Previous, "SELECT")
 	}
-	var markers markerWriter
-	isDeletion, isValuesStatement := false, c.Token.Is("values")
+	markers := markerWriter{keepsOutermostRows: c.IsAt("insert", "replace", "values")}
+	isDeletion := false
 	var hasXOR, hasConcatenation bool
 	var rows rowConstructorWriter
 	// MySQL neither sorts nor converts the rows of a VALUES statement, so that one stays refused.
-	startsWithRows, variableEnd := c.IsAt("insert", "replace", "values"), -1
+	variableEnd := -1
 	for !c.IsAtEnd() {
 		if !c.Token.Is(",") && !c.Token.Is("(") && !c.Token.Is(")") {
 			query.TokenCount++
@@ -121,7 +121,7 @@ func (c *cursor) translateQuery(query *Query) {
 			variableEnd = c.Token.EndOffset()
 		}
 		switch markers.visit(c, &text, previous, first); {
-		case rows.visit(c, &text, first, markers.depth, startsWithRows):
+		case rows.visit(c, &text, first, markers.depth, markers.keepsOutermostRows):
 		case first.Is(":=") && isAfterUserVariable:
 			text.replace(first, first, formatInserted(" OR `"+AssignmentMarker+"`() OR ", first.Text))
 		case first.Kind == sqllexer.String && c.mode.NoBackslashEscapes:
@@ -157,8 +157,6 @@ func (c *cursor) translateQuery(query *Query) {
 		case first.Kind != sqllexer.Word:
 		case slices.ContainsFunc(schedulingWords, first.Is):
 			text.replace(first, first, "")
-		case first.Is("row") && c.Token.Is("(") && !isValuesStatement:
-			text.replace(first, first, formatInserted("", first.Text))
 		case first.Is("natural") && c.Token.Is("inner"):
 			text.replace(first, c.Advance(), formatInserted(first.Text, first.Text+" "+c.Previous.Text))
 		case first.Is("delete"):
