@@ -78,36 +78,19 @@ type request struct {
 
 // planning is the state of one call of ChoosePaths.
 type planning struct {
-	root sql.Node
-	// referenceCounts is nil until countReferences needs it.
-	referenceCounts map[sql.ColumnId]int
-	estimateDepth   int
-}
-
-// countReferences returns how often the plan reads a column. Without a projection at the top it may also return the column.
-func (p *planning) countReferences(ctx *sql.Context, id sql.ColumnId) int {
-	if p.referenceCounts == nil {
-		p.referenceCounts = map[sql.ColumnId]int{}
-		counter := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
-			if field, isField := e.(*expression.GetField); isField {
-				p.referenceCounts[field.Id()]++
-			}
-			return e, nil
-		}}
-		_, _ = counter.RewritePlan(ctx, p.root) // It changes nothing, so it cannot fail.
-	}
-	if !transform.InspectUp(ctx, p.root, func(_ *sql.Context, node sql.Node) bool { _, ok := node.(sql.Projector); return ok }) {
-		return p.referenceCounts[id] + 1
-	}
-	return p.referenceCounts[id]
+	columnUse
+	estimateDepth int
 }
 
 // ChoosePaths implements mysqlcompat.AccessPlanner.
 func (*Planner) ChoosePaths(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	state := getState(ctx)
 	defer func(outer planning) { state.planning = outer }(state.planning)
-	state.planning = planning{root: root}
-	root, _, err := choosePaths(ctx, root, request{})
+	state.planning = planning{columnUse: columnUse{root: root}}
+	root, err := state.planning.pruneTables(ctx)
+	if err == nil {
+		root, _, err = choosePaths(ctx, root, request{})
+	}
 	return root, err
 }
 
