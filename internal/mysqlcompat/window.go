@@ -218,8 +218,15 @@ func (p *partition) getValueAt(index, start, end int) sqlvalue.Datum {
 	return p.Coerce(p.rows[index].arguments[0], p.resultType)
 }
 
-// accumulate extends the previous frame if it has the same start.
+// accumulate moves the previous frame if the accumulator allows it, and otherwise starts again.
 func (p *partition) accumulate(start, end int) sqlvalue.Datum {
+	if remover, canRemove := p.accumulator.(builtin.Remover); canRemove && start <= p.frameEnd {
+		for ; p.frameStart < start; p.frameStart++ {
+			if row := p.rows[p.frameStart]; row.isCounted {
+				remover.Remove(&p.Context, row.arguments)
+			}
+		}
+	}
 	if p.accumulator == nil || start != p.frameStart || end < p.frameEnd {
 		p.accumulator, p.frameStart, p.frameEnd = p.function.NewAccumulator(), start, start
 	}

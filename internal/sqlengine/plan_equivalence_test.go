@@ -22,6 +22,7 @@ var planQueryTemplates = []string{
 	"SELECT {extreme}, {extreme} FROM t WHERE {filter}",
 	"SELECT a, b, COUNT(*), SUM(c) FROM t WHERE {filter} GROUP BY a, b HAVING COUNT(*) > 1 ORDER BY a{direction}, b{direction} LIMIT 9",
 	"SELECT COUNT(*), SUM(c), SUM(id) FROM t WHERE s = {text} AND {filter}",
+	"SELECT id, HEX(s), b FROM t IGNORE INDEX (c) WHERE c {operator} {number} AND {filter}",
 	"SELECT HEX(s), c FROM t WHERE s = {text} AND c < {number}",
 	"SELECT id, HEX(s) FROM t WHERE {point} OR {point} OR {point} AND {filter}",
 	"SELECT u.id, (SELECT {extreme} FROM t WHERE a = u.b AND {filter}) FROM t u WHERE u.id < 6",
@@ -94,9 +95,9 @@ func TestIndexPlansAgreeWithScans(t *testing.T) {
 		query := strings.ReplaceAll(template, "{limit}", "")
 		plan := indexed.MustExecute("EXPLAIN " + query).String()
 		plans.WriteString(plan)
-		require.Equal(t, listRows(scanned, strings.ReplaceAll(template, "{limit}", " LIMIT 99999")), listRows(indexed, query), "%s\n%s", query, plan)
+		require.Equal(t, listRows(scanned, strings.NewReplacer("{limit}", " LIMIT 99999", "IGNORE INDEX (c)", "").Replace(template)), listRows(indexed, query), "%s\n%s", query, plan)
 	}
-	for _, method := range []string{"first of each group", "reverse first of each group", "ForEachKey", ",PRIMARY"} {
+	for _, method := range []string{"first of each group", "reverse first of each group", "ForEachKey", "skip scan", ",PRIMARY"} {
 		require.Greater(t, strings.Count(plans.String(), method), 5, method)
 	}
 }

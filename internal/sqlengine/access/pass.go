@@ -19,6 +19,8 @@ type pass struct {
 	coverage *coverage
 	// sample is nil to return all matching rows.
 	sample *sample
+	// skipsFirstPart applies condition under each value of the first part, which it does not restrict.
+	skipsFirstPart bool
 }
 
 func (p *pass) String() string {
@@ -28,6 +30,9 @@ func (p *pass) String() string {
 	}
 	if p.isReverse {
 		description += " reverse"
+	}
+	if p.skipsFirstPart {
+		description += " skip scan"
 	}
 	if p.sample != nil {
 		description += " first of each group"
@@ -88,7 +93,7 @@ func (r *restriction) newPass(ctx *sql.Context, c candidate) pass {
 	return created
 }
 
-// findUnion returns a candidate with one pass for each branch of an OR whose branches need different indexes. Its union is nil
+// findUnion returns a candidate with one pass for each branch of an OR whose branches need different indexes. It has no passes
 // if there is no such OR.
 func (r *restriction) findUnion(ctx *sql.Context) (cheapest candidate, err error) {
 	const maxBranchCount = 32
@@ -99,7 +104,7 @@ func (r *restriction) findUnion(ctx *sql.Context) (cheapest candidate, err error
 			continue
 		}
 		sum := candidate{isRestricted: true}
-		for i := 0; i < len(branches) && len(sum.union) == i; i++ {
+		for i := 0; i < len(branches) && len(sum.passes) == i; i++ {
 			branch := *r
 			branch.conjunction = branches[i]
 			chosen, err := branch.findCheapestIndex(ctx)
@@ -107,11 +112,11 @@ func (r *restriction) findUnion(ctx *sql.Context) (cheapest candidate, err error
 				return cheapest, err
 			}
 			if chosen.isRestricted {
-				sum.union = append(sum.union, pass{definition: chosen.index, condition: branches[i]})
-				sum.rowCount, sum.unionCost = sum.rowCount+chosen.rowCount, sum.unionCost+lookupCost+chosen.rowCount*secondaryRowCost
+				sum.passes = append(sum.passes, pass{definition: chosen.index, condition: branches[i]})
+				sum.rowCount, sum.passCost = sum.rowCount+chosen.rowCount, sum.passCost+lookupCost+chosen.rowCount*secondaryRowCost
 			}
 		}
-		if len(sum.union) == len(branches) && (cheapest.union == nil || sum.unionCost < cheapest.unionCost) {
+		if len(sum.passes) == len(branches) && (cheapest.passes == nil || sum.passCost < cheapest.passCost) {
 			cheapest = sum
 		}
 	}

@@ -68,14 +68,14 @@ type candidate struct {
 	// fetchesRows is true for a secondary index that lacks some of the columns.
 	fetchesRows bool
 	rowCount    float64
-	// A union of several indexes has union and unionCost instead of index.
-	union     []pass
-	unionCost float64
+	// A union of several indexes, which has no index, and a skip scan have their passes and cost.
+	passes   []pass
+	passCost float64
 }
 
 func (c candidate) getScanCost() float64 {
-	if c.union != nil {
-		return c.unionCost
+	if c.passes != nil {
+		return c.passCost
 	}
 	if c.fetchesRows {
 		return c.rowCount * secondaryRowCost
@@ -93,11 +93,20 @@ func (r *restriction) findCheapest(ctx *sql.Context) (candidate, error) {
 	if err != nil || cheapest.isUnique {
 		return cheapest, err
 	}
-	union, err := r.findUnion(ctx)
-	if union.union != nil && union.unionCost < cheapest.getScanCost() {
-		return union, err
+	candidates, err := r.appendMultiRangeCandidates(ctx, []candidate{cheapest})
+	return findLowestScanCost(candidates), err
+}
+
+// appendMultiRangeCandidates adds a union and, if no index is restricted, a skip scan.
+func (r *restriction) appendMultiRangeCandidates(ctx *sql.Context, candidates []candidate) ([]candidate, error) {
+	found, err := r.findUnion(ctx)
+	if err == nil && found.passes == nil && !slices.ContainsFunc(candidates, func(c candidate) bool { return c.isRestricted }) {
+		found, err = r.findSkipScan(ctx)
 	}
-	return cheapest, err
+	if found.passes != nil {
+		candidates = append(candidates, found)
+	}
+	return candidates, err
 }
 
 func (r *restriction) findCheapestIndex(ctx *sql.Context) (candidate, error) {
@@ -185,12 +194,9 @@ func (r *restriction) matchOrder(index *catalog.Index, order []orderColumn) (mat
 func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, limit float64) (candidate, error) {
 	candidates := r.listCandidates(ctx, order)
 	if !candidates[0].isUnique {
-		union, err := r.findUnion(ctx)
-		if err != nil {
-			return union, err
-		}
-		if union.union != nil {
-			candidates = append(candidates, union)
+		var err error
+		if candidates, err = r.appendMultiRangeCandidates(ctx, candidates); err != nil {
+			return candidate{}, err
 		}
 	}
 	first := candidates[0]
@@ -210,8 +216,8 @@ func (r *restriction) chooseCandidate(ctx *sql.Context, order []orderColumn, lim
 			cost = min(cost, limit*c.rowCount/matchingRowCount)
 		}
 		// A small table costs little either way, so prefer the range, which locks fewer rows.
-		if c.union != nil {
-			cost = c.unionCost
+		if c.passes != nil {
+			cost = c.passCost
 		} else if c.fetchesRows {
 			cost *= secondaryRowCost
 		} else if !c.isRestricted && c.index == r.table.Definition.Primary {
@@ -260,7 +266,7 @@ func (r *restriction) estimateCandidate(ctx *sql.Context, c *candidate, operands
 	const unknownRangeSelectivity = 0.25
 	planner, table := r.table.planner, r.table.Definition
 	switch {
-	case c.union != nil:
+	case c.passes != nil:
 		return c.rowCount, nil
 	case c.isRestricted && !r.isCorrelated:
 		builder := spanBuilder{ctx: ctx, table: table, index: c.index, operands: operands}

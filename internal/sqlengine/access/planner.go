@@ -264,7 +264,7 @@ func (r *restriction) choosePath(ctx *sql.Context, above request, limit float64)
 		if err != nil {
 			return nil, false, err
 		}
-		if chosen.passes, chosen.isUnion, isOrdered = best.union, best.union != nil, best.givesOrder; !chosen.isUnion {
+		if chosen.passes, chosen.isUnion, isOrdered = best.passes, len(best.passes) > 1, best.givesOrder; best.passes == nil {
 			chosen.passes = []pass{r.newPass(ctx, best)}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -61,6 +62,8 @@ type scanIterator struct {
 	// isSpanChanged is true if the cursor must be opened again for spans.
 	isSpanChanged bool
 	cursor        *txn.Cursor
+	// nextValueKey is where a skip scan searches for its next value. It is nil after the last one, and in other scans.
+	nextValueKey []byte
 	// spanCost is the cost of the entries that cursor has returned.
 	spanCost int
 	// readAhead, if not nil, reads the rest of cursor.
@@ -85,7 +88,9 @@ func newScanIterator(ctx *sql.Context, chosen *path, operands []sql.Expression, 
 func (s *scanIterator) beginPass(ctx *sql.Context, index int) (err error) {
 	s.pass, s.passIndex = &s.passes[index], index
 	builder := spanBuilder{ctx: ctx, table: s.table.Definition, index: s.pass.definition, operands: s.operands}
-	if s.spans, err = builder.build(&s.pass.condition); err != nil {
+	if s.pass.skipsFirstPart {
+		s.nextValueKey, _ = rowcodec.IndexBounds(s.pass.definition.ID)
+	} else if s.spans, err = builder.build(&s.pass.condition); err != nil {
 		return err
 	}
 	if s.pass.isReverse {
@@ -198,6 +203,8 @@ func (s *scanIterator) readNext(ctx *sql.Context) (primaryKey, encoded []byte, e
 			}
 		}
 		switch {
+		case len(s.spans) == 0 && s.nextValueKey != nil:
+			err = s.beginNextValue(ctx)
 		case len(s.spans) == 0 && s.passIndex+1 == len(s.passes):
 			return nil, nil, io.EOF
 		case len(s.spans) == 0:

@@ -40,6 +40,8 @@ type Reader struct {
 	input    *bufio.Reader
 	err      error
 	lineSize int
+	// isSpecial marks the first byte of each delimiter.
+	isSpecial [256]bool
 }
 
 // NewReader requires a valid format.
@@ -48,7 +50,13 @@ func NewReader(input io.Reader, format Format) *Reader {
 		// A doubled enclosure already stands for itself.
 		format.Escape = ""
 	}
-	return &Reader{format: format, input: bufio.NewReaderSize(input, 64<<10)}
+	reader := &Reader{format: format, input: bufio.NewReaderSize(input, 64<<10)}
+	for _, delimiter := range []string{format.FieldTerminator, format.LineTerminator, format.Enclosure, format.Escape} {
+		if delimiter != "" {
+			reader.isSpecial[delimiter[0]] = true
+		}
+	}
+	return reader
 }
 
 func (r *Reader) peek(count int) []byte {
@@ -76,6 +84,17 @@ func (r *Reader) readByte() byte {
 	next, _ := r.input.ReadByte()
 	r.lineSize++
 	return next
+}
+
+// appendPlainText consumes the buffered bytes up to the first one that may start a delimiter.
+func (r *Reader) appendPlainText(field []byte) []byte {
+	buffered, length := r.peek(r.input.Buffered()), 0
+	for length < len(buffered) && !r.isSpecial[buffered[length]] {
+		length++
+	}
+	field, r.lineSize = append(field, buffered[:length]...), r.lineSize+length
+	_, _ = r.input.Discard(length) // The bytes are buffered.
+	return field
 }
 
 // ReadLine returns the fields of the next line, with nil for NULL, or io.EOF.
@@ -119,7 +138,7 @@ func (r *Reader) readField() []byte {
 			}
 			field, r.lineSize = append(field, r.format.Enclosure...), r.lineSize+1
 		default:
-			field = append(field, r.readByte())
+			field = r.appendPlainText(append(field, r.readByte()))
 		}
 	}
 	if hasNullEscape && len(field) == 1 || !isEnclosed && r.format.Enclosure != "" && string(field) == "NULL" {
