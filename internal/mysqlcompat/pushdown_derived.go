@@ -186,7 +186,7 @@ func isRepeatable(ctx *sql.Context, input sql.Node) bool {
 	isRepeatable := true
 	inspector := PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
 		volatile, mayBeVolatile := e.(sql.NonDeterministicExpression)
-		isRepeatable = isRepeatable && !(mayBeVolatile && volatile.IsNonDeterministic())
+		isRepeatable = isRepeatable && (!mayBeVolatile || !volatile.IsNonDeterministic())
 		return e, nil
 	}}
 	_, _ = inspector.RewritePlan(ctx, input) // It changes nothing, so it cannot fail.
