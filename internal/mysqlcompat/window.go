@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -51,8 +50,10 @@ type windowRow struct {
 	// key is the partition's key, whose length is partitionSize, and then the key of the window's order.
 	key           []byte
 	partitionSize int
-	arguments     []sqlvalue.Value
-	isCounted     bool
+	// position is the index of the row before the sort, which decides between equal keys.
+	position  int
+	arguments []sqlvalue.Value
+	isCounted bool
 	// The row's peers are those from peerStart up to peerEnd in its partition.
 	peerStart, peerEnd int
 }
@@ -94,7 +95,8 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 	}
 	var inputMemory reservation
 	defer inputMemory.release(ctx)
-	for _, row := range rows {
+	for position, row := range rows {
+		row.position = position
 		if row.key, err = partitionEncoder.appendKey(ctx, row.key[:0], row.input); err != nil {
 			return err
 		}
@@ -113,10 +115,13 @@ func (a *Aggregate) computeWindow(ctx *sql.Context, rows []*windowRow, column in
 			return err
 		}
 	}
-	slices.SortStableFunc(rows, func(a, b *windowRow) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(rows, func(a, b *windowRow) int { return cmp.Or(bytes.Compare(a.key, b.key), a.position-b.position) })
 	state := GetState(ctx)
 	for len(rows) > 0 && !state.HasFailed() {
-		size := sort.Search(len(rows), func(i int) bool { return !bytes.HasPrefix(rows[i].key, rows[0].key[:rows[0].partitionSize]) })
+		size := 1
+		for size < len(rows) && bytes.HasPrefix(rows[size].key, rows[0].key[:rows[0].partitionSize]) {
+			size++
+		}
 		current := partition{ctx: ctx, State: state, Aggregate: a, frame: frame, rows: rows[:size]}
 		current.findPeers()
 		for i := 0; i < size && !state.HasFailed(); i++ {
