@@ -80,8 +80,12 @@ func (p *planner) newObject(existing *catalog.Object) *catalog.Object {
 	if existing != nil && program.DefinerStart == program.DefinerEnd {
 		object.DefinerUser, object.DefinerHost = existing.DefinerUser, existing.DefinerHost
 	}
-	sql := p.result.BinlogSQL
-	p.result.BinlogSQL = sql[:program.DefinerStart] + formatDefiner(object) + " " + sql[program.DefinerEnd:]
+	sql, logged := p.result.BinlogSQL, *object
+	if p.session.IsReplayed && logged.DefinerUser == "root" && logged.DefinerHost == "%" {
+		// The cluster's root account is not replicated, and an object with a missing definer fails with error 1449.
+		logged.DefinerHost = "localhost"
+	}
+	p.result.BinlogSQL = sql[:program.DefinerStart] + formatDefiner(&logged) + " " + sql[program.DefinerEnd:]
 	return object
 }
 
@@ -173,12 +177,13 @@ func (p *planner) createTrigger() {
 	if table == nil {
 		return
 	}
+	// A replica requires the definer even if IF NOT EXISTS makes the statement a no-op.
+	trigger := p.newObject(nil)
 	if p.catalog.Object(catalog.ObjectTrigger, name.Database, name.Name) != nil {
 		p.failUnlessConditional(1359, "Trigger already exists")
 		return
 	}
 	p.checkRowReferences(table)
-	trigger := p.newObject(nil)
 	trigger.Table, trigger.Timing, trigger.Event, trigger.Body = table.Name, program.Timing, program.Event, program.Body
 	trigger.SQL = formatCreateTrigger(trigger)
 	var group []*catalog.Object
@@ -237,16 +242,16 @@ func formatCreateTrigger(trigger *catalog.Object) string {
 func (p *planner) createRoutine() {
 	kind, name := p.statement.Object, p.statement.Names[0]
 	p.checkName(1458, "routine", name.Name)
-	if p.catalog.Object(kind, name.Database, name.Name) != nil {
-		p.failUnlessConditional(1304, "%s %s already exists", kind, name.Name)
-		return
-	}
 	program := &p.statement.Program
 	if sql := p.result.BinlogSQL; kind == catalog.ObjectFunction && !program.IsSafeForBinlog {
 		// A replica without log_bin_trust_function_creators requires this declaration, which has no other effect.
 		p.result.BinlogSQL = sql[:program.BodyStart] + " READS SQL DATA " + sql[program.BodyStart:]
 	}
-	p.putRoutine(p.newObject(nil), program)
+	if routine := p.newObject(nil); p.catalog.Object(kind, name.Database, name.Name) != nil {
+		p.failUnlessConditional(1304, "%s %s already exists", kind, name.Name)
+	} else {
+		p.putRoutine(routine, program)
+	}
 }
 
 func (p *planner) alterRoutine() {

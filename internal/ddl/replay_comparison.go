@@ -67,7 +67,7 @@ func (b *tableBuilder) checkComparedLiterals(column *catalog.Column, tokens []sq
 			if !isLiteralOfKind(token.Unquote(sqllexer.Mode{}), column.Type.Kind) {
 				b.refuseIfReplayed("comparing the %s column %s with %s", column.Type.Kind, column.Name, token.Text)
 			}
-		case isList && (token.Is("(") || token.Is(",")), token.Is("and"), slices.ContainsFunc(comparisonOperators, token.Is):
+		case isList && token.Is(","), token.Is("("), token.Is("and"), slices.ContainsFunc(comparisonOperators, token.Is):
 		default:
 			return
 		}

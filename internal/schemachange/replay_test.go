@@ -6,8 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit/committest"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/sqlerror"
+	"github.com/transload/transload/internal/statemachine"
 )
 
 // replaySetup has an index that MySQL would have created for the foreign key, as the load defines it.
@@ -51,6 +53,7 @@ var unreplayableStatements = []string{
 	"CREATE TABLE t (n bigint, b int AS (n BETWEEN '1' AND 'x'))",
 	"CREATE TABLE t (d date, CHECK ('2020-02-30' < d))",
 	"CREATE TABLE t (d date, CHECK (d > 5))",
+	"CREATE TABLE t (d date, CHECK (d > 2020-01-01))",
 	"CREATE TABLE t (d time, CHECK (d <> 'x'))",
 	"ALTER TABLE logs MODIFY day varchar(10)",
 	"ALTER TABLE child RENAME COLUMN a TO parent_id, MODIFY b char(1)",
@@ -83,4 +86,16 @@ func TestStatementsAreNotRefusedWithoutReverseStream(t *testing.T) {
 	h := newHarness(t, replaySetup...)
 	require.NoError(t, h.execute("CREATE TABLE t (a int) TABLESPACE missing"))
 	require.NoError(t, h.execute("DROP INDEX link ON child"))
+}
+
+func TestRootDefinerIsLoggedAsTheSourcesRootAccount(t *testing.T) {
+	recorder := &statementRecorder{}
+	h := &harness{Node: committest.StartWithOptions(t, statemachine.Options{Observer: recorder}), t: t}
+	h.epoch = h.WaitForEpoch(t)
+	require.NoError(t, h.execute("CREATE DATABASE d"))
+	h.startReverseStream()
+	request := h.newRequest("CREATE VIEW v AS SELECT 1")
+	request.Session.User, request.Session.Host = "root", "%"
+	require.NoError(t, h.executeRequest(request))
+	require.Equal(t, "CREATE DEFINER=`root`@`localhost` VIEW v AS SELECT 1", recorder.last.Load().SQL)
 }

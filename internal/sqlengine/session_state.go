@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -32,6 +33,8 @@ type exportedState struct {
 	Variables     map[string]*string
 	UserVariables map[string]exportedValue `json:",omitempty"`
 	Prepared      map[string][]byte        `json:",omitempty"`
+	// PreparedModes holds the sql_mode at the time of each PREPARE.
+	PreparedModes map[string]string `json:",omitempty"`
 	Diagnostics   diagnostics
 	Next          characteristics
 	Roles         *[]accounts.Name `json:",omitempty"`
@@ -74,7 +77,7 @@ func (s *Session) ExportState() ([]byte, error) {
 	ctx := s.NewContext(context.Background())
 	state := exportedState{
 		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next, Roles: s.roles,
-		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{},
+		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{}, PreparedModes: map[string]string{},
 	}
 	for name, value := range s.variables {
 		if state.Variables[name] = nil; value != nil {
@@ -89,7 +92,7 @@ func (s *Session) ExportState() ([]byte, error) {
 		state.UserVariables[name] = exportedValue{Type: value.Type(), Text: value.Raw(), Collation: mysqlcompat.GetUserVariableCollation(variable.Typ)}
 	}
 	for name, statement := range s.prepared {
-		state.Prepared[name] = []byte(statement.Text)
+		state.Prepared[name], state.PreparedModes[name] = []byte(statement.Text), statement.sqlMode
 	}
 	return json.Marshal(state)
 }
@@ -122,8 +125,9 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 	previous := s.prepared
 	s.prepared = make(map[string]*Statement, len(state.Prepared))
 	for name, text := range state.Prepared {
-		if s.prepared[name] = previous[name]; previous[name] == nil || previous[name].Text != string(text) {
-			if s.prepared[name], _, err = s.parse(string(text)); err != nil {
+		sqlMode := state.PreparedModes[name]
+		if s.prepared[name] = previous[name]; previous[name] == nil || previous[name].Text != string(text) || previous[name].sqlMode != sqlMode {
+			if s.prepared[name], _, err = s.parseInMode(string(text), sqlMode, syntax.ParseMode(sqlMode)); err != nil {
 				return err
 			}
 			s.prepared[name] = s.prepared[name].NewHandle()

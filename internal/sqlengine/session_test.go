@@ -35,6 +35,16 @@ func TestImportedStateEqualsExportedState(t *testing.T) {
 	require.Error(t, target.ImportState([]byte("invalid")))
 }
 
+func TestImportedStatementKeepsTheSQLModeOfItsPrepare(t *testing.T) {
+	engine := sqlenginetest.Start(t)
+	source, target := engine.Connect(t), engine.Connect(t)
+	source.MustExecute(`SET sql_mode = 'ANSI_QUOTES'; PREPARE p FROM 'SELECT "t"."a", "a" FROM (SELECT 7 AS a) t'; SET sql_mode = DEFAULT`)
+	state, err := source.ExportState()
+	require.NoError(t, err)
+	require.NoError(t, target.ImportState(state))
+	target.RequireRows("EXECUTE p", "7,7")
+}
+
 func TestGlobalVariablesAreStoredInTheLog(t *testing.T) {
 	engine := sqlenginetest.Start(t)
 	client := engine.Connect(t)

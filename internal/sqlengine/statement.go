@@ -35,6 +35,8 @@ type Statement struct {
 	HasLiteralParameters bool
 	command              syntax.Command
 	plans                *planCache
+	// sqlMode is the sql_mode under which Text was parsed.
+	sqlMode string
 	// history is nil unless the statement comes from NewHandle.
 	history *mysqlcompat.ParameterHistory
 }
@@ -56,11 +58,16 @@ func (s *Session) Parse(text string) (statement *Statement, remainder string, er
 }
 
 func (s *Session) parse(text string) (statement *Statement, remainder string, err error) {
+	return s.parseInMode(text, s.settings.sqlMode, s.settings.syntaxMode)
+}
+
+// parseInMode requires mode to be the parsed form of sqlMode.
+func (s *Session) parseInMode(text, sqlMode string, mode syntax.Mode) (statement *Statement, remainder string, err error) {
 	memory := mysqlcompat.MemoryAccount{Pool: &s.engine.memory}
 	defer memory.Reset()
 	err = s.runRecovering(func() error {
-		parsed, rest, err := syntax.ParseWithBudget(text, s.settings.syntaxMode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
-		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command, plans: &planCache{}}, rest
+		parsed, rest, err := syntax.ParseWithBudget(text, mode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
+		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command, plans: &planCache{}, sqlMode: sqlMode}, rest
 		return err
 	})
 	return statement, remainder, err

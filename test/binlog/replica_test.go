@@ -258,6 +258,19 @@ func TestMySQLReplicaStopsAtPurgedPosition(t *testing.T) {
 	})
 }
 
+func TestMySQLReplicaRepeatsConditionalCreationOfExistingPrograms(t *testing.T) {
+	upstream := clustertest.StartUpstream(t)
+	pool, replica := clustertest.Connect(t, upstream.Endpoint, ""), mysqltest.Start(t).Connect(t, "")
+	followNode(t, replica, upstream.Endpoint)
+	clustertest.Execute(t, pool, "CREATE DATABASE shop", "CREATE TABLE shop.items (id INT PRIMARY KEY, n INT)")
+	for range 2 {
+		clustertest.Execute(t, pool, "CREATE TRIGGER IF NOT EXISTS shop.fill BEFORE INSERT ON shop.items FOR EACH ROW SET NEW.n = 1",
+			"CREATE FUNCTION IF NOT EXISTS shop.get_one() RETURNS INT RETURN 1", "CREATE PROCEDURE IF NOT EXISTS shop.select_one() SELECT 1")
+	}
+	clustertest.Execute(t, pool, "INSERT INTO shop.items (id) VALUES (1)")
+	requireReplicaEquals(t, replica, pool)
+}
+
 // In strict mode, MySQL itself rejects the last two statements.
 func TestMySQLReplicaRepeatsDefinitionsThatStrictModeRejects(t *testing.T) {
 	upstream := clustertest.StartUpstream(t)
