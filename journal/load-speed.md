@@ -50,6 +50,52 @@ A 1.5 GB mysqldump file loaded into one node in 2.5 to 3.0 s. One goroutine find
 
 Neither change affects large rows, and the rate is at the disk's limit of about 570 MB/s for five copies.
 
+## At the disk's limit
+
+629 MB of freight to five nodes, at a load average of 40 to 90. Each node writes 364 MB, and nothing is compacted. Five `dd` processes that wrote and synced the same bytes took 2.39 and 1.81 s, with a load of 1.98 s between them.
+
+| Change | Wall, s | Leader CPU, s | Written by a node, MB |
+|---|---|---|---|
+| Before | 2.92, 3.02 | 6.5, 6.4 | 364 |
+| A 256 KB write buffer in place of Pebble's 4 KB, and no sync before the transfer (kept) | 2.28, 2.09, 2.57 | 5.5, 5.3, 5.2 | 364 |
+| Later, as the reference for the rest: pieces of 10 MB | 2.04, 2.03, 1.84 | 4.7, 4.6, 4.1 | 364 |
+| Pieces of 20 MB | 2.05, 2.26 | 4.6, 4.8 | 364 |
+| Pieces of 32 MB | 2.24, 1.89 | 4.6, 4.5 | 363 |
+| 32 pieces in flight, with half the size | 2.64, 3.03 | 5.9, 6.2 | 370 |
+| Snappy, 64 KB blocks | 1.74 | 4.6 | 353 |
+| MinLZ level 1 | 2.08 | 4.3 | 356 |
+| MinLZ level 2 | 1.80 | 5.6 | 349 |
+| MinLZ level 2, 64 KB blocks | 1.93 | 5.7 | 336 |
+| zstd level 1 | 2.10 | 9.2 | 209 |
+
+A wrong guess again: the applier was inside an ingestion 70% of the time, which suggested merging ingestions. A third as many gained nothing, so it only waits for the saturated disk. No variant without entropy coding saves more than 8% of the bytes, and zstd tripled the CPU of a later full read. Value separation was not tried: it saves rewrites in compactions, and this load has none.
+
+## Other shapes
+
+One run each, on five nodes. The peer is one MySQL, loaded with `LOAD DATA` on 16 connections with its indexes in place, at a load average of up to 99. Creating the indexes afterward would be faster, so its times are only a rough guide.
+
+| Shape | One MySQL, s | Before, s | After, s | Change |
+|---|---|---|---|---|
+| 2 million rows of 200 bytes, three random indexes | 37.8 | 4.4 | 3.9 | Each index sorts alone and never spills; peak memory fell from 943 to 624 MB |
+| 1 million rows, random 36-character key | 13.1 | 2.6 | | |
+| 1 million rows, key of a string and an integer | 18.3 | 2.0 | | |
+| 1 million rows without a key | 23.6 | 5.6 | 3.0 | The one reader no longer waits for each chunk's commit |
+| 2,000 tables of 50 rows | 26.9 | 7.6 | 2.8 | Definitions are read on several connections, and each read is confirmed on its own connection |
+| 150 incompressible values of 2 MB | 2.6 | 2.6 | | None: five full copies go to one disk |
+
+Planning 2,000 tables copied the catalog for each, which is quadratic. Fixing that changed nothing measurable at this size; the serial round trips did.
+
+## A takeover under traffic
+
+Five nodes, the leader killed halfway through the load, 6,000 tx/s offered, at a load average of about 80. The source never reached that rate.
+
+| Traffic | Reached by the source, tx/s | Data | Until the lag is under 1 s |
+|---|---|---|---|
+| Freight, 64 clients | 250, 622, 737 | 600 MB | 8.4, 3.8, 4.7 s |
+| Single-row updates, 256 clients | 3,200 to 5,300 | 670 MB | 4.6, 4.9, 4.5 s |
+
+With the updates, catching up after the tables were published took under 0.3 s, and a verification under the same traffic found no difference.
+
 ## A fair peer
 
 The benchmark first wrote its backlog with `sync_binlog=0` to save time. For tables with foreign keys a MySQL replica is parallel only within a commit group, so that could slow the peer; the backlog is now written durably. For the same reason Group Replication followed only about 370 tx/s of paced freight traffic on a loaded machine, against 1,143 tx/s of a backlog from 64 unpaced clients. A takeover at 500 tx/s never ended, and the default is 250.

@@ -64,4 +64,4 @@ A table without a key is one query, which holds its metadata lock to the end. Wi
 
 ## Verification
 
-Checksums computed by the source would save bandwidth, but need the same SQL function on both sides to be exact for every type, and only locate a range. Comparing rows reuses the load's exact reader, names the key and the column, and ran at 840 to 1,060 MB/s in one process.
+The first version compared rows: it reuses the load's exact reader and names the key and the column. [verify-digests.md](verify-digests.md) puts digests in front of that.

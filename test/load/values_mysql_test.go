@@ -112,6 +112,8 @@ func testDigestsDetectSubtleChanges(f *fixture) {
 		{"a TEXT, b TEXT", "('x,1,y', 'z')", "('x', 'y,1,z')"},
 		{"a TEXT, b TEXT", "(NULL, 'x')", "('x', NULL)"},
 		{"a TEXT, b TEXT", "(NULL, '')", "('', '')"},
+		{"a TEXT, b TEXT", "('', REPEAT('x', 700)), ('', REPEAT('x', 700))", "('', REPEAT('x', 700)), ('', REPEAT('x', 701))"},
+		{"a TEXT, b INT", "(REPEAT('x', 700), 1), (REPEAT('x', 700), 1)", "(REPEAT('x', 700), 1), (REPEAT('x', 700), 12)"},
 		{"a INT, b INT", "(1, 23)", "(12, 3)"},
 		{"a INT, b INT", "(NULL, 1)", "(1, NULL)"},
 		{"a INT, b INT", "(1, 2), (3, 4)", "(3, 2), (1, 4)"},
@@ -129,9 +131,12 @@ func testDigestsDetectSubtleChanges(f *fixture) {
 		{"a JSON, b INT", "('null', 0)", "(NULL, 0)"},
 		{"a TIMESTAMP(6) NULL, b INT", "(FROM_UNIXTIME(1), 0)", "(FROM_UNIXTIME(1.000001), 0)"},
 	}
+	const primaryKey = "id INT AUTO_INCREMENT PRIMARY KEY, "
 	var before, after []string
 	for i, change := range changes {
-		for table, key := range map[string]string{fmt.Sprint("keyed", i): "id INT AUTO_INCREMENT PRIMARY KEY, ", fmt.Sprint("keyless", i): ""} {
+		for table, key := range map[string]string{
+			fmt.Sprint("narrow", i): primaryKey, fmt.Sprint("wide", i): primaryKey + "filler TEXT DEFAULT (REPEAT('x', 2000)), ", fmt.Sprint("keyless", i): "",
+		} {
 			insert := "INSERT IGNORE INTO " + table + " (a, b) VALUES "
 			before = append(before, "CREATE TABLE "+table+" ("+key+change.columns+")", insert+change.before)
 			after = append(after, "TRUNCATE "+table, insert+change.after)
@@ -142,7 +147,7 @@ func testDigestsDetectSubtleChanges(f *fixture) {
 	require.Zero(f.t, f.verify().TransferredRows)
 	f.execute(slices.Concat([]string{"SET sql_log_bin = 0"}, after, []string{"SET sql_log_bin = 1"})...)
 	report := f.verify()
-	require.Len(f.t, report.Tables, 2*len(changes))
+	require.Len(f.t, report.Tables, 3*len(changes))
 	for _, table := range report.Tables {
 		assert.NotEmpty(f.t, table.Differences, table.Name)
 	}

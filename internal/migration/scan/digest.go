@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"math"
 	"slices"
 	"strconv"
@@ -18,7 +19,7 @@ import (
 	"github.com/transload/transload/internal/rowcodec"
 )
 
-// A row's hash is the first 64 bits of the SHA-256 of its fields, joined by commas:
+// A hash is the first 64 bits of SHA-256. A row is encoded as these fields, joined by commas:
 //
 //	nullable column   1 for NULL, which ends the column; otherwise 0 and then the value
 //	string, geometry  the length in bytes, and the bytes
@@ -29,7 +30,12 @@ import (
 // Different rows have different encodings. Equal rows need not: a mismatch only means that the rows are read.
 const (
 	// The explicit collation makes the result binary, so no argument is converted. A CAST copies each bytewise.
-	rowHashFormat = "CAST(CONV(LEFT(SHA2(CONCAT_WS(_binary',' COLLATE `binary`, %s), 256), 16), 16, 10) AS UNSIGNED)"
+	rowEncodingFormat = "CONCAT_WS(_binary',' COLLATE `binary`, %s)"
+	hashFormat        = "CAST(CONV(LEFT(SHA2(%s, 256), 16), 16, 10) AS UNSIGNED)"
+	// Each call of SHA2 costs MySQL about 2 µs, so rows up to maximumJoinedRowBytes are joined and hashed
+	// together. maximumJoinedBytes bounds the memory that this takes on the source.
+	maximumJoinedRowBytes = 1 << 10
+	maximumJoinedBytes    = 4 << 20
 	// pointHeader is SRID 0 and the start of a little-endian WKB point.
 	pointHeader = "\x00\x00\x00\x00\x01\x01\x00\x00\x00"
 	// digestTimeout bounds a query that returns nothing until its end, and so would outlast its connection.
@@ -40,13 +46,17 @@ const (
 type Digest struct {
 	table     *catalog.Table
 	isOrdered bool
-	rowCount  int64
-	byteCount int64
+	// canJoin is false unless the source aggregates a range in key order.
+	canJoin            bool
+	rowLimit, rowCount int64
+	byteCount          int64
 	// combined is the XOR of the hashes in an ordered table, and their sum in others, which may have equal rows.
 	combined uint64
 	// isInvalid is set if a value could not be encoded.
 	isInvalid bool
-	encoded   []byte
+	// joined, if set, receives the rows separated by commas. The size of the first row decides that.
+	joined  hash.Hash
+	encoded []byte
 }
 
 // NewDigest returns an empty digest for the table of p, or nil if its rows must be read.
@@ -56,16 +66,19 @@ func (p *Piece) NewDigest() *Digest {
 	if !isOrdered && p.limiter != nil && p.limiter.Limit() != rate.Inf {
 		return nil
 	}
-	if p.snapshot.Connections[0].IsTransload() && slices.ContainsFunc(p.Table.Columns, func(column catalog.Column) bool {
+	isTransload := p.snapshot.Connections[0].IsTransload()
+	if isTransload && slices.ContainsFunc(p.Table.Columns, func(column catalog.Column) bool {
 		return slices.Contains([]catalog.Kind{catalog.KindFloat, catalog.KindDouble, catalog.KindJSON}, column.Type.Kind)
 	}) {
 		return nil
 	}
-	return &Digest{table: p.Table, isOrdered: isOrdered}
+	return &Digest{table: p.Table, isOrdered: isOrdered, canJoin: isOrdered && !isTransload && p.Table.Partitioning == nil, rowLimit: int64(p.rowLimit)}
 }
 
-// RowLimit returns the number of rows that the piece should cover, if its table is ordered.
-func (p *Piece) RowLimit() int { return p.rowLimit }
+// IsFull reports whether the piece should end before the next row.
+func (d *Digest) IsFull() bool {
+	return d.isOrdered && (d.rowCount >= d.rowLimit || d.isInvalid || (d.joined != nil && d.byteCount >= maximumJoinedBytes))
+}
 
 // AddRow adds a row of the cluster.
 func (d *Digest) AddRow(row rowcodec.Row) {
@@ -73,29 +86,45 @@ func (d *Digest) AddRow(row rowcodec.Row) {
 	for position, value := range row {
 		column := &d.table.Columns[position]
 		if value == nil {
-			encoded, d.isInvalid = append(encoded, "1,"...), d.isInvalid || !column.Nullable
+			encoded, d.isInvalid = append(encoded, ",1"...), d.isInvalid || !column.Nullable
 			continue
 		}
 		if column.Nullable {
-			encoded = append(encoded, "0,"...)
+			encoded = append(encoded, ",0"...)
 		}
 		var err error
-		if encoded, err = appendFields(encoded, &column.Type, value); err != nil {
+		if encoded, err = appendFields(append(encoded, ','), &column.Type, value); err != nil {
 			d.isInvalid = true
 			return
 		}
-		encoded = append(encoded, ',')
 	}
-	hash := sha256.Sum256(encoded[:len(encoded)-1])
-	d.addHash(binary.BigEndian.Uint64(hash[:]))
 	d.encoded, d.byteCount = encoded, d.byteCount+int64(len(encoded))
+	if d.rowCount == 0 && d.canJoin && len(encoded) <= maximumJoinedRowBytes {
+		d.joined = sha256.New()
+	}
+	if d.joined == nil {
+		sum := sha256.Sum256(encoded[len(","):])
+		d.addHash(binary.BigEndian.Uint64(sum[:]))
+		return
+	}
+	if d.rowCount++; d.rowCount == 1 {
+		encoded = encoded[len(","):]
+	}
+	d.joined.Write(encoded)
 }
 
-func (d *Digest) addHash(hash uint64) {
+func (d *Digest) getCombinedHash() uint64 {
+	if d.joined != nil {
+		return binary.BigEndian.Uint64(d.joined.Sum(nil))
+	}
+	return d.combined
+}
+
+func (d *Digest) addHash(rowHash uint64) {
 	if d.rowCount++; d.isOrdered {
-		d.combined ^= hash
+		d.combined ^= rowHash
 	} else {
-		d.combined += hash
+		d.combined += rowHash
 	}
 }
 
@@ -127,8 +156,8 @@ func appendFields(dst []byte, t *catalog.Type, value rowcodec.Value) ([]byte, er
 	}
 }
 
-// formatRowHash returns the SQL that corresponds to Digest.AddRow. CONCAT_WS omits NULL arguments.
-func formatRowHash(table *catalog.Table) string {
+// formatRowEncoding returns the SQL that corresponds to Digest.AddRow. CONCAT_WS omits NULL arguments.
+func formatRowEncoding(table *catalog.Table) string {
 	var fields []string
 	for position := range table.Columns {
 		column := &table.Columns[position]
@@ -149,7 +178,7 @@ func formatRowHash(table *catalog.Table) string {
 			fields = append(fields, name)
 		}
 	}
-	return fmt.Sprintf(rowHashFormat, strings.Join(fields, ", "))
+	return fmt.Sprintf(rowEncodingFormat, strings.Join(fields, ", "))
 }
 
 // MatchDigest reports whether the source's rows from the start of the piece up to upper are those of
@@ -165,7 +194,7 @@ func (p *Piece) MatchDigest(ctx context.Context, expected *Digest, upper Bound) 
 	var actual *Digest
 	err := p.conn.use(ctx, p.Table, func(conn *source.Conn) (err error) {
 		startTime := time.Now()
-		actual, err = p.readDigest(ctx, conn, keys)
+		actual, err = p.readDigest(ctx, conn, keys, expected)
 		p.readDuration = time.Since(startTime)
 		if source.IsQueryTimeout(err) {
 			actual.isInvalid = true
@@ -174,7 +203,7 @@ func (p *Piece) MatchDigest(ctx context.Context, expected *Digest, upper Bound) 
 		}
 		return p.snapshot.FinishRead(ctx, conn, p.Table)
 	})
-	if err != nil || actual.isInvalid || actual.rowCount != expected.rowCount || actual.combined != expected.combined {
+	if err != nil || actual.isInvalid || actual.rowCount != expected.rowCount || actual.combined != expected.getCombinedHash() {
 		return false, err
 	}
 	if upper != nil {
@@ -186,7 +215,7 @@ func (p *Piece) MatchDigest(ctx context.Context, expected *Digest, upper Bound) 
 
 // readDigest lets the source combine the hashes of a key range. Those of a whole table are streamed,
 // so that the read can yield to DDL.
-func (p *Piece) readDigest(ctx context.Context, conn *source.Conn, keys Range) (*Digest, error) {
+func (p *Piece) readDigest(ctx context.Context, conn *source.Conn, keys Range, expected *Digest) (*Digest, error) {
 	digest := &Digest{isOrdered: IsOrdered(p.Table)}
 	clauses, err := formatRange(p.Table, keys)
 	if err != nil {
@@ -198,8 +227,16 @@ func (p *Piece) readDigest(ctx context.Context, conn *source.Conn, keys Range) (
 		digest.isInvalid = digest.isInvalid || err != nil
 		return number
 	}
+	encoding := formatRowEncoding(p.Table)
+	rowHash := fmt.Sprintf(hashFormat, encoding)
 	if digest.isOrdered {
-		query := fmt.Sprintf("SELECT /*+ MAX_EXECUTION_TIME(%d) */ COUNT(*), BIT_XOR(%s)%s", digestTimeout.Milliseconds(), formatRowHash(p.Table), clauses)
+		hints, combined := fmt.Sprintf("MAX_EXECUTION_TIME(%d)", digestTimeout.Milliseconds()), "BIT_XOR("+rowHash+")"
+		if expected.joined != nil {
+			// The limit exceeds the expected length by at least one byte, so a result that it cuts cannot match.
+			hints += fmt.Sprintf(" SET_VAR(group_concat_max_len = %d)", max(expected.byteCount, maximumJoinedRowBytes))
+			combined = fmt.Sprintf(hashFormat, "GROUP_CONCAT("+encoding+")")
+		}
+		query := "SELECT /*+ " + hints + " */ COUNT(*), " + combined + clauses
 		return digest, conn.VisitRows(ctx, query, func(cells [][]byte) error {
 			digest.rowCount, digest.combined = int64(parseNumber(cells[0])), parseNumber(cells[1])
 			return nil
@@ -207,7 +244,7 @@ func (p *Piece) readDigest(ctx context.Context, conn *source.Conn, keys Range) (
 	}
 	ctx, stopYielding := p.snapshot.YieldToDDL(ctx, p.Table)
 	defer stopYielding()
-	return digest, conn.VisitRows(ctx, "SELECT "+formatRowHash(p.Table)+clauses, func(cells [][]byte) error {
+	return digest, conn.VisitRows(ctx, "SELECT "+rowHash+clauses, func(cells [][]byte) error {
 		digest.addHash(parseNumber(cells[0]))
 		return nil
 	})

@@ -285,7 +285,7 @@ func (s *scheduler) finishPiece(job *Job, target *Target, piece *Piece) {
 	if piece.remainder != nil {
 		target.Ranges = append(target.Ranges, *piece.remainder)
 	}
-	if piece.rowCount == int64(piece.rowLimit) {
+	if piece.remainder != nil || piece.rowCount == int64(piece.rowLimit) {
 		s.pieceShift = max(0, s.pieceShift-1)
 		target.RowBytes = float64(piece.byteCount) / float64(piece.rowCount)
 		target.rowsPerSecond = float64(piece.rowCount) / piece.readDuration.Seconds()

@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"math"
 
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/rowcodec"
@@ -82,5 +81,5 @@ func (c *pieceComparison) visitBothSides(ctx context.Context, piece *scan.Piece,
 		return 0, nil, err
 	}
 	defer local.close()
-	return sourceRowCount, local, local.consumeUpTo(ctx, math.MaxInt64, func(row rowcodec.Row) { visit(hashRow(c.table, row), -1, row) })
+	return sourceRowCount, local, local.consumeUntil(ctx, nil, func(row rowcodec.Row) { visit(hashRow(c.table, row), -1, row) })
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -74,10 +73,6 @@ func (c *pieceComparison) compareDigests(ctx context.Context, piece *scan.Piece,
 		return false, err
 	}
 	defer local.close()
-	rowLimit := int64(math.MaxInt64)
-	if scan.IsOrdered(c.table) {
-		rowLimit = int64(piece.RowLimit())
-	}
 	var key []byte
 	hasWrongKey := false
 	checkKey := func(row rowcodec.Row) {
@@ -86,7 +81,7 @@ func (c *pieceComparison) compareDigests(ctx context.Context, piece *scan.Piece,
 			hasWrongKey = hasWrongKey || !bytes.Equal(key, local.iterator.Key())
 		}
 	}
-	err = local.consumeUpTo(ctx, rowLimit, func(row rowcodec.Row) {
+	err = local.consumeUntil(ctx, digest.IsFull, func(row rowcodec.Row) {
 		checkKey(row)
 		digest.AddRow(row)
 	})
@@ -201,9 +196,9 @@ func (l *localRows) consume(visit func(rowcodec.Row)) error {
 	return nil
 }
 
-// consumeUpTo passes rows to visit until there are no more, or rowLimit have been consumed.
-func (l *localRows) consumeUpTo(ctx context.Context, rowLimit int64, visit func(rowcodec.Row)) (err error) {
-	for l.hasRow && l.rowCount < rowLimit && err == nil && ctx.Err() == nil {
+// consumeUntil passes rows to visit until there are no more, or isDone, which may be nil.
+func (l *localRows) consumeUntil(ctx context.Context, isDone func() bool, visit func(rowcodec.Row)) (err error) {
+	for l.hasRow && (isDone == nil || !isDone()) && err == nil && ctx.Err() == nil {
 		err = l.consume(visit)
 	}
 	return cmp.Or(err, l.iterator.Err(), context.Cause(ctx))

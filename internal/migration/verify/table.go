@@ -3,7 +3,6 @@ package verify
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 
@@ -67,7 +66,7 @@ func (c *tableComparison) sumIndexEntries(ctx context.Context, keys scan.Range) 
 		return err
 	}
 	defer local.close()
-	if err := local.consumeUpTo(ctx, math.MaxInt64, func(rowcodec.Row) {}); err != nil {
+	if err := local.consumeUntil(ctx, nil, func(rowcodec.Row) {}); err != nil {
 		return err
 	}
 	c.mutex.Lock()
