@@ -19,9 +19,10 @@ const planBytesPerCopiedNode = 400
 // boundStatement is a statement that go-mysql-server's binder has turned into a plan.
 type boundStatement struct {
 	*resolve.Statement
-	// node is the plan of Statement.Tree, and upsertValues that of Insert.Upsert.Values or nil.
-	node, upsertValues sql.Node
-	flags              *sql.QueryFlags
+	// node is the plan of Statement.Tree, upsertValues that of Insert.Upsert.Values, and checkedCondition that of CheckOption.Query.
+	// The last two may be nil.
+	node, upsertValues, checkedCondition sql.Node
+	flags                                *sql.QueryFlags
 }
 
 // getNamedSchema returns the result columns with the names that the client sees.
@@ -72,6 +73,9 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 	if insert := resolved.Insert; err == nil && insert != nil && insert.Upsert != nil {
 		insert.Upsert.SourceSchema = bound.node.Schema(ctx)
 		bound.upsertValues, bound.flags, err = mysqlcompat.Bind(ctx, binder, insert.Upsert.Values)
+	}
+	if err == nil && resolved.CheckOption != nil {
+		bound.checkedCondition, bound.flags, err = mysqlcompat.Bind(ctx, binder, resolved.CheckOption.Query)
 	}
 	return bound, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/transload/transload/internal/catalog"
@@ -55,20 +54,7 @@ func (s *Session) compileRowExpression(ctx *sql.Context, table *catalog.Table, t
 	if !ok || len(project.Projections) != 1 {
 		return nil, sqlerror.NewUnsupported("the expression %s in a table definition", text)
 	}
-	indexer := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
-		if field, ok := e.(*expression.GetField); ok {
-			return field.WithIndex(table.FindColumn(field.Name())), nil
-		}
-		return e, nil
-	}}
-	compiled, err := indexer.RewriteExpression(ctx, project.Projections[0])
-	if err == nil {
-		compiled, err = mysqlcompat.PrepareExpression(ctx, compiled)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return dml.NewRowExpression(ctx, table, compiled), nil
+	return dml.CompileRowExpression(ctx, table, project.Projections[0])
 }
 
 // writeHost implements dml.Host.

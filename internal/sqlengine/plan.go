@@ -218,6 +218,9 @@ func (s *Session) planWrite(ctx *sql.Context, built *queryPlan, bound *boundStat
 	} else {
 		built.write, err = planner.PlanChange(ctx, bound.node)
 	}
+	if err == nil && bound.CheckOption != nil {
+		built.write, err = planner.AddCheckOption(ctx, built.write, bound.CheckOption, bound.checkedCondition)
+	}
 	built.trees, built.targets, built.isReusable = planner.Plans, planner.Targets, !planner.IsStateful
 	return err
 }

@@ -12,9 +12,10 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 	client.MustExecute("CREATE TABLE a (id INT PRIMARY KEY, body TEXT, p POINT NOT NULL, FULLTEXT (body), SPATIAL (p))")
 	client.MustExecute("CREATE FUNCTION next_id() RETURNS INT NO SQL RETURN @id")
 	client.MustExecute("CREATE VIEW random AS SELECT UUID() AS u")
-	client.MustExecute("CREATE VIEW checked AS SELECT id FROM a WHERE id > 0 WITH CHECK OPTION")
+	client.MustExecute("CREATE VIEW checked AS SELECT id FROM a WHERE id IN (SELECT 1) WITH CHECK OPTION")
 	client.MustExecute("CREATE VIEW joined AS SELECT a.id FROM a JOIN a AS b USING (id)")
 	client.MustExecute("CREATE TABLE hidden (id INT, next INT INVISIBLE DEFAULT (id + 1))")
+	client.MustExecute("CREATE VIEW sorted AS SELECT id FROM a ORDER BY body")
 	for _, query := range []string{
 		"SELECT (SELECT SUM(a.id)) FROM a",
 		"SELECT id FROM a GROUP BY id HAVING 1 < (SELECT COUNT(a.id) FROM a AS b)",
@@ -42,10 +43,19 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"UPDATE a SET id = 1, body = (SELECT MAX(d.body) FROM (SELECT * FROM a) d WHERE d.id = a.id)",
 		"INSERT INTO a (id) VALUES (1) ON DUPLICATE KEY UPDATE id = (SELECT MAX(id) FROM (SELECT id FROM a) d)",
 		"SELECT id AS body, id AS n FROM (SELECT * FROM a) d GROUP BY body",
-		"(SELECT id FROM a) ORDER BY id",
 		"SELECT id FROM a HAVING EXISTS (SELECT a.id AS n FROM a AS b HAVING n = 1)",
 		"SELECT _rowid FROM a",
 		"INSERT INTO hidden VALUES (1)",
+		"SELECT id FROM a WHERE id IN (SELECT id FROM hidden LIMIT 1)",
+		"SELECT * FROM a PARTITION (p0)",
+		"SELECT (SELECT 1 FROM hidden JOIN LATERAL (SELECT hidden.id) l) FROM a",
+		"WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) SELECT n FROM r EXCEPT SELECT 2",
+		"DELETE FROM sorted",
+		"UPDATE sorted JOIN hidden USING (id) SET sorted.id = 1",
+		"INSERT INTO hidden (id, next) VALUES (next, 1)",
+		"INSERT INTO hidden (id, next) VALUES ((SELECT 1), id)",
+		"UPDATE a SET body = DEFAULT(id)",
+		"INSERT INTO a (id) VALUES (1) ON DUPLICATE KEY UPDATE id = (SELECT VALUES(id) FROM hidden, hidden AS h)",
 		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",

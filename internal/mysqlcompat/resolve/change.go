@@ -16,7 +16,9 @@ func (s scope) resolveChangedTables(nodes sqlparser.TableExprs, kind writeKind) 
 	s.block, s.clause, s.changesRows = &block{}, clauseSelect, true
 	if node, ok := nodes[0].(*sqlparser.AliasedTableExpr); ok && len(nodes) == 1 {
 		only := s.resolveWritableTable(node, kind)
-		s.visible = newNamespace(only.table)
+		if s.visible = newNamespace(only.table); kind == writeUpdate {
+			s.setCheckOption(only, node)
+		}
 		return s, only
 	}
 	s.visible = s.resolveFrom(nodes)

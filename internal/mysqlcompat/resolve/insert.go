@@ -50,7 +50,9 @@ func (s scope) resolveInsert(tree *sqlparser.Insert) (*Insert, sqlparser.Stateme
 	rejectReturning(tree.Returning)
 	refuseIf(tree.Partitions != nil, "PARTITION selection")
 	s = s.defineCommonTables(&tree.With, queryUse{})
-	run := insertion{destination: s.resolveWritableTable(&sqlparser.AliasedTableExpr{Expr: tree.Table}, writeInsert)}
+	node := &sqlparser.AliasedTableExpr{Expr: tree.Table}
+	run := insertion{destination: s.resolveWritableTable(node, writeInsert)}
+	s.setCheckOption(run.destination, node)
 	run.Insert = &Insert{Table: run.destination.getStoredTable(), Replaces: tree.Action == sqlparser.ReplaceStr, Ignores: tree.Ignore != ""}
 	for _, reference := range run.destination.chain {
 		reference.IsDestination = true

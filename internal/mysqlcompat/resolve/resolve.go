@@ -86,6 +86,8 @@ type Statement struct {
 	References []*Reference
 	// Insert is nil for other statements.
 	Insert *Insert
+	// CheckOption is nil unless the statement writes through a view with that clause.
+	CheckOption *CheckOption
 	// TargetError rejects a write with a subquery on its own table. MySQL reports missing privileges first.
 	TargetError error
 	// CopiedNodeCount measures how much larger than its text the statement has become.
@@ -107,6 +109,7 @@ type resolver struct {
 	// blockDepth is the number of open query blocks.
 	blockDepth  int
 	targetError error
+	checkOption *CheckOption
 	// changesRows is true for UPDATE and DELETE.
 	changesRows bool
 	// assignmentCount counts the assignments to user variables.
@@ -166,6 +169,7 @@ func Resolve(environment *Environment, tree sqlparser.Statement) (*Statement, er
 		}
 	})
 	statement.References, statement.CopiedNodeCount, statement.TargetError = r.references, r.copiedNodeCount, r.targetError
+	statement.CheckOption = r.checkOption
 	return statement, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -56,6 +57,8 @@ const (
 type column struct {
 	name, internalName string
 	table              *table
+	// qualifier, if not empty, names the column's table in place of table.name.
+	qualifier string
 	// definition is nil unless the column is that of a stored table.
 	definition *catalog.Column
 	// base is the column that a column of a merged view shows unchanged, or nil.
@@ -81,7 +84,8 @@ func (t *table) matches(qualifier sqlparser.TableName) bool {
 func (c *column) isInvisible() bool { return c.definition != nil && c.definition.Invisible }
 
 func (c *column) matches(name *sqlparser.ColName) bool {
-	return strings.EqualFold(c.name, name.Name.String()) && (name.Qualifier.IsEmpty() || c.table.matches(name.Qualifier))
+	return strings.EqualFold(c.name, name.Name.String()) &&
+		(name.Qualifier.IsEmpty() || c.table.matches(name.Qualifier) || name.Qualifier.Name.String() == c.qualifier)
 }
 
 func (c *column) newName() *sqlparser.ColName {
@@ -126,7 +130,7 @@ func (n namespace) listMatches(name *sqlparser.ColName) (matches []*column) {
 		return matches
 	}
 	for _, candidate := range n.tables {
-		if candidate.matches(name.Qualifier) {
+		if candidate.matches(name.Qualifier) || candidate.name == syntax.ParenthesizedTable {
 			appendMatches(candidate.columns)
 		}
 	}

@@ -145,7 +145,7 @@ func (s *scope) finishSelectList(use queryUse) (nodes sqlparser.SelectExprs, col
 		result, node := Column{Name: current.name, internalName: current.alias, hasOwnName: current.column != nil || !current.node.As.IsEmpty()}, &sqlparser.AliasedExpr{Expr: current.node.Expr}
 		isOwnColumn := current.column != nil && !current.readsOuterColumn
 		if isOwnColumn {
-			result.Table, result.IsNullSupplied = current.column.table.name, current.column.isNullSupplied
+			result.Table, result.IsNullSupplied = cmp.Or(current.column.qualifier, current.column.table.name), current.column.isNullSupplied
 		}
 		if use.needsNames && result.internalName == "" {
 			result.internalName = s.reserveName(usedNames, current.name)

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -71,7 +72,9 @@ func (s scope) resolveTable(node *sqlparser.AliasedTableExpr) *table {
 		}
 		inner.block, inner.visible, inner.isInDerivedTable = nil, namespace{}, true
 		columns := renameColumns(inner.resolveQuery(source.Select, queryUse{needsNames: true}), listNames(source.Columns))
-		source.Columns = nil
+		if source.Columns = nil; node.As.String() == syntax.ParenthesizedTable {
+			return s.newParenthesizedTable(node, columns)
+		}
 		return s.newDerivedTable(node, node.As.String(), requireDistinctNames(columns))
 	case *sqlparser.ValuesStatement:
 		return s.resolveValuesTable(node, source)
@@ -171,6 +174,15 @@ func (s *scope) newDerivedTable(node *sqlparser.AliasedTableExpr, name string, c
 	}
 	s.countColumns(len(columns))
 	return derived
+}
+
+// newParenthesizedTable is newDerivedTable for a query in parentheses, whose columns may have equal names and keep their tables.
+func (s *scope) newParenthesizedTable(node *sqlparser.AliasedTableExpr, columns []Column) *table {
+	created := s.newDerivedTable(node, syntax.ParenthesizedTable, columns)
+	for i, shown := range columns {
+		created.columns[i].qualifier, created.columns[i].merge = shown.Table, notMerged
+	}
+	return created
 }
 
 func (s scope) resolveValuesTable(node *sqlparser.AliasedTableExpr, values *sqlparser.ValuesStatement) *table {

@@ -159,7 +159,8 @@ func (s *scope) resolveInsertedValue(call *sqlparser.ValuesFuncExpr) sqlparser.E
 			s.countOuterRead(level)
 			return row.readOperand(RejectedRow, getStoredPosition(newNamespace(row.destination.table).requireColumn(call.Name, s.clause)))
 		}
-		if len(level.visible.listMatches(call.Name)) > 0 {
+		if matches := level.visible.listMatches(call.Name); len(matches) > 0 {
+			refuseIf(len(matches) > 1, "VALUES() of a column that several tables of a subquery have")
 			return &sqlparser.NullVal{}
 		}
 	}

@@ -33,6 +33,26 @@ type writableTable struct {
 	chain []*Reference
 	// condition is the conjunction of the views' WHERE clauses, or nil.
 	condition sqlparser.Expr
+	// checked is the part of condition that CHECK OPTION requires of each written row, or nil.
+	checked sqlparser.Expr
+}
+
+// CheckOption is what the CHECK OPTION clauses of the views of a write require.
+type CheckOption struct {
+	View  *catalog.Object
+	Table *catalog.Table
+	// Query selects from Table the condition that each written row must satisfy.
+	Query *sqlparser.Select
+}
+
+// setCheckOption records the requirement of written, whose stored table is in node.
+func (r *resolver) setCheckOption(written writableTable, node *sqlparser.AliasedTableExpr) {
+	if written.checked == nil {
+		return
+	}
+	query := &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: written.checked, InputExpression: "!condition"}},
+		From: sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: node.Expr, As: node.As}}}
+	r.checkOption = &CheckOption{View: written.reference.View, Table: written.getStoredTable(), Query: copyTree(r, query)}
 }
 
 func (w writableTable) getStoredTable() *catalog.Table { return w.chain[len(w.chain)-1].Table }
@@ -82,7 +102,6 @@ func (s scope) mergeView(merged *writableTable, node *sqlparser.AliasedTableExpr
 	source, isTable := definition.From[0].(*sqlparser.AliasedTableExpr)
 	refuseIf(!isTable || len(definition.From) > 1 || definition.With != nil, "writes to a view of several tables")
 	refuseIf(definition.OrderBy != nil && kind != writeInsert, "UPDATE and DELETE on a view with ORDER BY")
-	refuseIf(view.CheckOption != "" && kind != writeDelete, "INSERT and UPDATE on a view with CHECK OPTION")
 	*node = *source
 	base := s.resolveWritableTable(node, kind)
 	s.block, s.visible, s.clause = &block{isQuery: true, windows: definition.Window}, newNamespace(base.table), clauseSelect
@@ -90,9 +109,16 @@ func (s scope) mergeView(merged *writableTable, node *sqlparser.AliasedTableExpr
 	s.resolveSelectList(definition.SelectExprs)
 	refuseIf(len(s.references) > referenceCount || s.volatileCallCount > volatileCallCount,
 		"writes to a view with a subquery, random value or stored function in its select list")
-	merged.chain, merged.condition = append([]*Reference{merged.reference}, base.chain...), base.condition
+	var own sqlparser.Expr
 	if s.resolveCondition(definition.Where, clauseWhere); definition.Where != nil {
-		merged.condition = conjoin(base.condition, definition.Where.Expr)
+		own = definition.Where.Expr
+	}
+	merged.chain, merged.condition, merged.checked = append([]*Reference{merged.reference}, base.chain...), conjoin(base.condition, own), base.checked
+	switch view.CheckOption {
+	case "CASCADED":
+		merged.checked = merged.condition
+	case "LOCAL":
+		merged.checked = conjoin(base.checked, own)
 	}
 	if slices.ContainsFunc(s.references[referenceCount:], func(other *Reference) bool { return other.Table == merged.getStoredTable() }) {
 		failNotWritable(kind, s.views[0].Name)

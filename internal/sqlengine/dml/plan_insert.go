@@ -50,7 +50,7 @@ func (p *Planner) planValues(ctx *sql.Context, resolved *resolve.Insert, tuples 
 	for i := 0; i < len(tuples)*len(resolved.Columns) && resolved.ReadsColumns; i++ {
 		var computed *RowExpression
 		if e := tuples[i/len(resolved.Columns)][i%len(resolved.Columns)]; e != nil {
-			computed = NewRowExpression(ctx, resolved.Table, e)
+			computed = newRowExpression(ctx, resolved.Table, e)
 		}
 		source.computed = append(source.computed, computed)
 	}

@@ -22,8 +22,8 @@ type RowExpression struct {
 	row        sql.Row
 }
 
-// NewRowExpression wraps an expression whose field indexes are positions in table.Columns.
-func NewRowExpression(ctx *sql.Context, table *catalog.Table, e sql.Expression) *RowExpression {
+// newRowExpression wraps an expression whose field indexes are positions in table.Columns.
+func newRowExpression(ctx *sql.Context, table *catalog.Table, e sql.Expression) *RowExpression {
 	wrapped := &RowExpression{expression: e, table: table, row: make(sql.Row, len(table.Columns))}
 	transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		if field, ok := e.(*expression.GetField); ok {
@@ -32,6 +32,24 @@ func NewRowExpression(ctx *sql.Context, table *catalog.Table, e sql.Expression) 
 		return false
 	})
 	return wrapped
+}
+
+// CompileRowExpression makes a bound expression over the columns of table, without subqueries, executable.
+func CompileRowExpression(ctx *sql.Context, table *catalog.Table, bound sql.Expression) (*RowExpression, error) {
+	indexer := mysqlcompat.PlanRewriter{Expression: func(_ *sql.Context, e sql.Expression) (sql.Expression, error) {
+		if field, ok := e.(*expression.GetField); ok {
+			return field.WithIndex(table.FindColumn(field.Name())), nil
+		}
+		return e, nil
+	}}
+	compiled, err := indexer.RewriteExpression(ctx, bound)
+	if err == nil {
+		compiled, err = mysqlcompat.PrepareExpression(ctx, compiled)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newRowExpression(ctx, table, compiled), nil
 }
 
 // Type returns the type of the expression.

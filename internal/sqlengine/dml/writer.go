@@ -47,6 +47,8 @@ type Writer struct {
 
 	ignoresErrors, hasCascaded bool
 	rowNumber                  int
+	// checkOption is nil unless the statement writes through a view with that clause.
+	checkOption *checkedWrite
 	// hasTriggerFailed is true after an error inside a trigger, which IGNORE does not cover.
 	hasTriggerFailed bool
 	// defaultsAssignedNull makes a NULL that an INSERT trigger assigns to a NOT NULL column count as one of the source.
@@ -124,6 +126,11 @@ func (w *Writer) validateRow(ctx *sql.Context, rules *Rules, row rowcodec.Row, i
 			}
 			mysqlcompat.Warn(ctx, problem)
 			row[i] = rowcodec.AppendZero(nil, &column.Type)
+		}
+	}
+	if w.checkOption != nil {
+		if err := w.checkOption.checkRow(ctx, row); err != nil {
+			return err
 		}
 	}
 	return rules.checkConstraints(ctx, row)
@@ -224,6 +231,7 @@ func (w *Writer) writeRow(ctx *sql.Context, write func() error) (bool, error) {
 
 var ignorableErrors = []uint16{
 	sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, sqlerror.ColumnCannotBeNull, noPartition,
+	checkOptionFailed,
 }
 
 // DescribeDuplicate returns error 1062.

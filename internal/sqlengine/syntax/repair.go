@@ -99,6 +99,9 @@ func listRepairs(text string, mode Mode, offset int) (candidates []string) {
 			candidates = append(candidates, inner)
 		}
 	}
+	if wrapped, ok := wrapParenthesizedQuery(text, tokens); ok {
+		candidates = append(candidates, wrapped)
+	}
 	// DELETE FROM t AS a is DELETE a FROM t AS a, if it has no ORDER BY or LIMIT.
 	if len(tokens) >= 4 && len(tokens) <= 6 && tokens[0].Is("delete") && tokens[1].Is("from") {
 		alias := tokens[len(tokens)-1]
@@ -151,4 +154,26 @@ func (q *Query) convertParserError(err error) error {
 		return sqlerror.NewUnsupported("the syntax near %.*s", sqllexer.ErrorContextLength, q.Text[offset:])
 	}
 	return sqllexer.NewSyntaxError(q.Text[offset:], 1+strings.Count(q.Text[:offset], "\n"))
+}
+
+// ParenthesizedTable is the alias of the derived table that stands for a query in parentheses with ORDER BY or LIMIT after them.
+const ParenthesizedTable = "!parenthesized"
+
+// wrapParenthesizedQuery applies if tokens end with such a query and the first word of that clause.
+func wrapParenthesizedQuery(text string, tokens []sqllexer.Token) (string, bool) {
+	last := len(tokens) - 1
+	if last < 2 || !tokens[last].Is("order") && !tokens[last].Is("limit") || !tokens[last-1].Is(")") {
+		return "", false
+	}
+	for i, depth := last-1, 0; i >= 0; i-- {
+		if tokens[i].Is(")") {
+			depth++
+		} else if tokens[i].Is("(") {
+			depth--
+		}
+		if start, end := tokens[i].Offset, tokens[last-1].EndOffset(); depth == 0 {
+			return text[:start] + formatInserted(" SELECT * FROM ", "") + text[start:end] + formatInserted(" AS `"+ParenthesizedTable+"` ", "") + text[end:], true
+		}
+	}
+	return "", false
 }
