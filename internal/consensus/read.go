@@ -267,7 +267,7 @@ func (c *readCoordinator) retryAndExpire() (isBusy bool) {
 	}
 	// The next probe goes to every voter, which bounds the delay that a failed one
 	// causes. Over a slow link the open batch does not wait for the earlier ones.
-	c.evidence.fastestVoters.count = 0
+	c.evidence.broadcastID, c.evidence.fastestVoters.count = 0, 0
 	if c.open != nil && len(c.probed) < maximumReadBatchCount {
 		c.probeOpenBatch()
 	} else if len(c.probed) > 0 {

@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/transload/transload/internal/consensus/membership"
+import (
+	"cmp"
+
+	"github.com/transload/transload/internal/consensus/membership"
+)
 
 // The leader's commit index is a valid read index if it was taken after the read
 // began, and a quorum was still in the leader's term at some time after the read
@@ -27,8 +31,8 @@ type evidence struct {
 	// answeredIDs has the last batch id that each member answered.
 	answeredIDs                       map[uint64]uint64
 	leaderAnswerID, leaderCommitIndex uint64
-	// fastestVoters answered broadcastID, the last probe sent to all, in this
-	// order. The leader is not among them.
+	// fastestVoters answered broadcastID or a later probe, in this order. The leader
+	// is not among them. From broadcastID on, probes go to all until they suffice.
 	fastestVoters memberList
 	broadcastID   uint64
 }
@@ -78,7 +82,7 @@ func (c *readCoordinator) sendProbe() {
 			recipients.add(id)
 		}
 	} else {
-		collected.broadcastID, collected.fastestVoters.count = c.lastID, 0
+		collected.broadcastID = cmp.Or(collected.broadcastID, c.lastID)
 		for _, member := range state.configuration.Members {
 			if !member.Learner && member.ID != state.id && member.ID != state.leaderID {
 				recipients.add(member.ID)
@@ -118,9 +122,9 @@ func (c *readCoordinator) recordAnswer(from uint64, answer signal) {
 	if c.state.id == 0 || term != c.state.term || id > c.lastID {
 		return
 	}
-	if id > collected.answeredIDs[from] {
+	if previousID := collected.answeredIDs[from]; id > previousID {
 		collected.answeredIDs[from] = id
-		if id == collected.broadcastID && from != c.state.leaderID {
+		if previousID < collected.broadcastID && id >= collected.broadcastID && from != c.state.leaderID {
 			collected.fastestVoters.add(from)
 		}
 	}

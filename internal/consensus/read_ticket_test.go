@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +74,22 @@ func TestProbeLinksReconnect(t *testing.T) {
 		link.DropConnections()
 	}
 	cluster.requireReadsUseProbeLinks()
+}
+
+func TestProbesReturnToTheFastestVotersWhileSeveralAreInFlight(t *testing.T) {
+	leader := newReadHarness(readState{id: 1, leaderID: 1, term: 7, commitIndex: 20, hasCommittedInTerm: true})
+	sendProbe := func() {
+		clear(leader.sent)
+		leader.lastProbeTime = leader.lastProbeTime.Add(-probeInterval)
+		_, _ = leader.joinBatch()
+	}
+	sendProbe()
+	first := leader.takeLastSignal(t, 2, frameReadProbe)
+	sendProbe()
+	require.Len(t, leader.sent, 4)
+	for _, from := range []uint64{5, 3, 2} {
+		leader.recordAnswer(from, signal{frameReadAnswer, first})
+	}
+	sendProbe()
+	require.ElementsMatch(t, []uint64{3, 5}, slices.Collect(maps.Keys(leader.sent)))
 }

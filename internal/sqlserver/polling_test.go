@@ -133,7 +133,7 @@ func TestAttachedConnectionAnswersPipelinedAndSplitCommandsInOrder(t *testing.T)
 	}
 	require.NoError(t, writer.Flush())
 	for remaining, size := commands.String(), 1; remaining != ""; size = min(size*2, len(remaining)) {
-		_, err := raw.Conn.Conn.Write([]byte(remaining[:size]))
+		_, err := raw.Write([]byte(remaining[:size]))
 		require.NoError(t, err)
 		remaining = remaining[size:]
 	}
