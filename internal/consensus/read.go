@@ -22,11 +22,6 @@ const (
 	probeInterval = 200 * time.Microsecond
 )
 
-// leaseDuration, if not zero, lets a leader skip the probes of its own reads for that long after a confirmed one. It
-// exists to be measured, and is off because a paused clock or an early election makes such a read stale; see
-// journal/point-reads.md. Never turn it on.
-var leaseDuration time.Duration
-
 // ReadIndex returns once this node has applied every entry that was committed
 // before the call. It returns ErrNoQuorum or ErrBehind within a bounded time.
 func (n *Node) ReadIndex(ctx context.Context) error {
@@ -129,7 +124,7 @@ func (c *readCoordinator) getOpenBatch() (*readBatch, error) {
 	case c.isAwaitingSnapshot:
 		return nil, ErrBehind
 	case c.open != nil:
-	case c.state.hasCommittedInTerm && c.appliedIndex.Load() >= c.state.commitIndex && (c.state.configuration.Quorum() == 1 || leaseDuration > 0 && time.Since(c.evidence.leaseStartTime) < leaseDuration):
+	case c.state.hasCommittedInTerm && c.appliedIndex.Load() >= c.state.commitIndex && c.state.configuration.Quorum() == 1:
 		c.markSucceeded()
 	default:
 		now := time.Now()
@@ -179,7 +174,6 @@ func (c *readCoordinator) confirmBatches() {
 		return
 	}
 	for _, batch := range c.probed[:count] {
-		c.evidence.leaseStartTime = batch.startTime
 		batch.index = c.evidence.leaderCommitIndex
 		batch.deadline = batch.deadline.Add(readApplyTimeout.scale(c.electionTimeout))
 	}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/transload/transload/internal/consensus/membership"
 )
@@ -36,8 +35,6 @@ type evidence struct {
 	// is not among them. From broadcastID on, probes go to all until they suffice.
 	fastestVoters memberList
 	broadcastID   uint64
-	// leaseStartTime precedes the probe of the last confirmed batch.
-	leaseStartTime time.Time
 }
 
 // memberList is a list of member ids that needs no allocation.
