@@ -48,6 +48,7 @@ func TestInProcess(t *testing.T) {
 		{"TLS", testTLS},
 		{"VerifyNamesDifferences", testVerifyNamesDifferences},
 		{"DigestsDetectSubtleChanges", testDigestsDetectSubtleChanges},
+		{"VectorsHaveDigests", testVectorsHaveDigests},
 		{"OnlyDifferingRangesAreTransferred", testOnlyDifferingRangesAreTransferred},
 		{"RowUnderAWrongKeyIsReported", testRowUnderAWrongKeyIsReported},
 		{"Mysqldump", testMysqldump},

@@ -179,3 +179,17 @@ func testRowUnderAWrongKeyIsReported(f *fixture) {
 	}}))
 	require.Len(f.t, f.verify().ListDifferences(), 2)
 }
+
+func testVectorsHaveDigests(f *fixture) {
+	var majorVersion int
+	require.NoError(f.t, f.pool.QueryRow("SELECT SUBSTRING_INDEX(@@version, '.', 1)").Scan(&majorVersion))
+	if majorVersion < 9 {
+		f.t.Skip("VECTOR needs MySQL 9")
+	}
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, v VECTOR(2))", "INSERT INTO t VALUES (1, STRING_TO_VECTOR('[1, 2]')), (2, NULL)")
+	f.load(load.Options{})
+	f.requireEqual()
+	require.Zero(f.t, f.verify().TransferredRows)
+	f.execute("SET sql_log_bin = 0", "UPDATE t SET v = STRING_TO_VECTOR('[2, 1]') WHERE id = 1", "SET sql_log_bin = 1")
+	require.Len(f.t, f.verify().ListDifferences(), 1)
+}

@@ -166,6 +166,9 @@ func formatRowEncoding(table *catalog.Table) string {
 			fields = append(fields, "ISNULL("+name+")")
 		}
 		switch kind := column.Type.Kind; {
+		case kind == catalog.KindVector:
+			// CONCAT_WS refuses a VECTOR.
+			fields = append(fields, "LENGTH("+name+")", "CAST("+name+" AS BINARY)")
 		case hasRawBytes(kind):
 			fields = append(fields, "LENGTH("+name+")", name)
 		case isSelectedAsNumber(kind):
