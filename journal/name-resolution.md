@@ -46,7 +46,7 @@ The generator compares the table after each write, which the older one did not. 
   Caching the derived table would not do, because joins merge it.
 - A sorted `UNION` found its columns by ascending id, so a plain column after a computed one was confused with it.
 
-It also finds faults of MySQL, about 1 in 8,000 statements. I checked each by moving the subquery to the select list, or by removing `DISTINCT`.
+It also finds faults of MySQL, about 1 in 5,000 statements. I checked each by moving the subquery to the select list, or by removing `DISTINCT`.
 
 ## What failed
 

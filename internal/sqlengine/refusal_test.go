@@ -56,6 +56,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"INSERT INTO hidden (id, next) VALUES ((SELECT 1), id)",
 		"UPDATE a SET body = DEFAULT(id)",
 		"INSERT INTO a (id) VALUES (1) ON DUPLICATE KEY UPDATE id = (SELECT VALUES(id) FROM hidden, hidden AS h)",
+		"CREATE FUNCTION f RETURNS STRING SONAME 'f.so'",
 		"SELECT NOW() < FROM_DAYS(1)",
 		"SELECT id FROM a WHERE MATCH (body) AGAINST ('word')",
 		"SELECT id FROM a WHERE MBRCONTAINS(p, p)",

@@ -50,6 +50,8 @@ func (c *cursor) parseProgramDefinition() *Program {
 		if c.Accept("follows") || c.Accept("precedes") {
 			c.parseIdentifierOrString()
 		}
+	case kind.Is("function") && c.IsAt("returns"):
+		c.Fail(sqlerror.NewUnsupported("loadable functions"))
 	default:
 		c.Expect("(")
 		if !c.Token.Is(")") {
