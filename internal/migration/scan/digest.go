@@ -199,7 +199,8 @@ func (p *Piece) MatchDigest(ctx context.Context, expected *Digest, upper Bound) 
 		startTime := time.Now()
 		actual, err = p.readDigest(ctx, conn, keys, expected)
 		p.readDuration = time.Since(startTime)
-		if source.IsQueryTimeout(err) {
+		// If the source refuses the query, the rows are read instead, and that reports a lasting cause.
+		if source.IsQueryTimeout(err) || (source.GetErrorNumber(err) != 0 && !source.IsTransient(err)) {
 			actual.isInvalid = true
 		} else if err != nil {
 			return err
