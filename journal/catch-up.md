@@ -53,7 +53,45 @@ The remaining changes were measured on a machine with a load average of 25 to 50
 With `--memory 1GiB`, 4 MB batches gave 14,000 freight tx/s and twice the CPU time on every node, and 16 MB batches gave 27,400 with a peak of 1,032 MB.
 With 256 MiB, 4 MB batches made the garbage collector thrash (3,000 tx/s). 1 MB batches gave 5,700 tx/s, on a smaller data set.
 
+## The roofline was too low
+
+The figures above came from our own reader. A client that only drains the socket, and pauses 200 µs after a short read, got 580 MB/s of sysbench (330,000 tx/s) and
+780 MB/s of freight (56,000 tx/s) from one dump thread on a busy host; without the pause, 399 and 668 MB/s. Wake-ups cost the source more than checksums do.
+
+## Sustained backlogs
+
+The benchmark's backlogs of 0.3 s mostly measure the reconnection and the last batch. These runs apply 400,000 uniform and then 300,000 pareto sysbench
+transactions, or 100,000 freight transactions, to five nodes. The host had a load average of 35 to 60 and a saturated disk, so the leader's CPU time is the figure to trust.
+
+| Change | Gain by itself |
+|---|---|
+| No read for a before image whose digest the stream has kept, nor for an insert above the table's last key | Uniform 99 to 83 µs per transaction, pareto 53 to 46, freight 247 to 187 (one pair each). Reads had been 50% and 30% of the leader's CPU time: each probes one sstable for every uncompacted batch |
+| Rows are merged into the batch's file from where they are, not copied into a sorter | Within the noise of the total; `moveRowsToFile` no longer allocates twice the batch |
+| Pending rows in buckets of one cache line that expire with their batch, in place of a Go map and a second table for the decoders | The sequential stage: 5.5 to 3.1 s for the 700,000 sysbench transactions |
+| A batch size that starts at 4 MB and grows with the backlog, to shorten the last batch | None seen: bursts of 30,000 took 949 and 1,050 ms against 894 and 859. Not kept |
+
+The tag `baseline`, with 2 MB batches in the log, did 42,900 uniform and 60,200 pareto tx/s here in one run at a load average of 73, with twice the CPU time on followers. Its lead in short pareto bursts
+is probably the serial build of one last large batch, but the host was too noisy to show that.
+
+The digests help only rows that change again within the last few million writes. A first change still costs about 28 µs of reads, in parallel with others.
+With `--memory 1GiB`, freight went from 286 to 163 µs and from 8,900 to 17,200 tx/s (one pair). With 256 MiB, where the data exceeds the block cache and the garbage collector
+takes a third of the time, sysbench stayed at 9,100 tx/s. A disk that misses the page cache was not measured.
+
+## Compression on the link
+
+Between machines the link from the source is the limit. Freight through a rate-limited relay, in MB/s before compression, one second each:
+
+| Link | Stream | With zstd | Snapshot on 8 connections | With zstd |
+|---|---|---|---|---|
+| 118 | 118 | 166 | 118 | 361 |
+| 200 | 200 | 151 | 199 | 625 |
+| 300 | 278 | 156 | 293 | 939 |
+| 600 | 455 | 186 | 594 | 851 |
+
+One thread of the source compresses 150 to 190 MB/s, at level 3, which the client library fixes. No default suits every link, so a probe chooses. The snapshot's threshold stays at 350 MB/s, although
+compression still gains above it, because the source would give most of its processors to it. The library's own decompression creates a decoder for each 16 KB frame, so the frames are read here.
+Several dump threads on disjoint GTID ranges would lift the stream's limit, but the commit order between them would have to be reconstructed; that was not built.
+
 ## Left
 
-Freight stays below 30,000 tx/s in these runs. Compaction is the largest cost (24% of all CPU time), then prefetch. DDL that builds an
-index stops the stream for its duration.
+Compaction and the compression of batch files are the largest costs of freight, and first reads those of sysbench. DDL that builds an index stops the stream for its duration.

@@ -128,3 +128,12 @@ The fence must be in the source's data. Measured on 8.0.33, 8.4.2 and 9.6.0, `AL
 
 A cutover by the earlier release has no such fence. Adding it would mean turning `super_read_only` off, so it is added only when that is found off anyway.
 A database that the cluster creates after the cutover has only `super_read_only` on the source.
+
+## Where the freeze goes under saturation
+
+The leader now logs the parts of each freeze. With 244 freight clients that connect as `root`, on a host at a load average near 50, the fence took 188 to 260 ms in
+six runs, and everything after it 7 to 20 ms. The longest commit gaps were 41 to 149 ms; a seventh run, before the log existed, had 318 ms.
+
+Wrong guess: that the query on `data_lock_waits` was slow. It takes 2 to 18 ms. Samples of the source's threads show that `SET PERSIST super_read_only` takes the global read lock twice,
+and that `root` can write in between. Each time, MySQL waits for the commits in progress and then wakes some 200 waiters through one metadata lock. Holding
+`FLUSH TABLES WITH READ LOCK` around the statement might save one round, but it waits for long queries. Nothing was changed.

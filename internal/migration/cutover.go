@@ -215,6 +215,7 @@ func (t *term) completeCutover(ctx context.Context, current record, freezeStart 
 		return err
 	}
 	failpoint.Trigger("cutover-after-fence")
+	fenceEnd := time.Now()
 	final, err := session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
@@ -223,6 +224,7 @@ func (t *term) completeCutover(ctx context.Context, current record, freezeStart 
 	if err != nil {
 		return err
 	}
+	handoverEnd := time.Now()
 	if err := t.waitUntilApplied(ctx, final); err != nil {
 		return err
 	}
@@ -233,11 +235,14 @@ func (t *term) completeCutover(ctx context.Context, current record, freezeStart 
 		return fmt.Errorf("the fenced source committed %s: %w", latest.Subtract(final), source.ErrRetry)
 	}
 	failpoint.Trigger("cutover-before-enable")
+	drainEnd := time.Now()
 	err = t.advancePhase(current, func(updated *record, transaction *command.Transaction) error {
 		return enableWrites(updated, transaction, t.machine.State(), final, taken)
 	})
 	if err == nil {
 		t.freezeDuration.Store(int64(time.Since(*freezeStart)))
+		t.logger.Info("write freeze ended", "fence", fenceEnd.Sub(*freezeStart), "handover", handoverEnd.Sub(fenceEnd),
+			"drain", drainEnd.Sub(handoverEnd), "commit", time.Since(drainEnd))
 		failpoint.Trigger("cutover-after-enable")
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,12 +72,15 @@ func (k *takeover) requireReadOnlyDatabases(expected ...string) {
 
 func TestFenceSurvivesRestartAfterFinish(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string][]string{"option file": nil, "no defaults": {mysqltest.NoDefaults}} {
+	for name, options := range map[string][]string{
+		"option file": nil, "no defaults": {mysqltest.NoDefaults},
+		"option file without performance schema": {"--performance-schema=OFF"}, "no defaults without performance schema": {mysqltest.NoDefaults, "--performance-schema=OFF"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			k, server := newRestartableTakeover(t, 1, options...)
 			k.follow()
 			k.RunCLI("migrate", "cutover", "--no-reverse-stream")
-			if options == nil {
+			if !slices.Contains(options, mysqltest.NoDefaults) {
 				k.requireReadOnlyDatabases()
 			}
 			k.RunCLI("migrate", "finish")

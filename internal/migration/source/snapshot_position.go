@@ -109,7 +109,7 @@ func (s snapshotStarter) tryLock(ctx context.Context, statement string, timeout 
 			// A closed socket would not end the wait at once.
 			_ = observer.Execute(ctx, fmt.Sprintf("KILL %d", s.locker.ConnectionID()))
 			s.locker.Close()
-			<-lockResult
+			<-lockResult //nolint:errcheck // The request is no longer needed.
 			return err
 		}
 	}
