@@ -70,6 +70,16 @@ transactions, or 100,000 freight transactions, to five nodes. The host had a loa
 | Pending rows in buckets of one cache line that expire with their batch, in place of a Go map and a second table for the decoders | The sequential stage: 5.5 to 3.1 s for the 700,000 sysbench transactions |
 | A batch size that starts at 4 MB and grows with the backlog, to shorten the last batch | None seen: bursts of 30,000 took 949 and 1,050 ms against 894 and 859. Not kept |
 
+All changes together, alternated at load averages of 80 to 105. Three runs of the old version were lost to the harness's time limit.
+
+| | Before, tx/s | After, tx/s | Before, µs | After, µs |
+|---|---|---|---|---|
+| Uniform | 35,254; 36,449 | 75,170; 43,637; 39,540 | 101; 88 | 70; 66; 66 |
+| Pareto | 78,422; 39,926 | 127,265; 75,896; 56,927 | 48; 52 | 37; 37; 42 |
+| Freight | 13,988 | 5,384; 17,123; 14,611 | 227 | 331; 149; 167 |
+
+The leader's peak memory with sysbench rose from 1,870 to about 2,200 MB of its 4 GiB. These runs do not show whether freight reaches 30,000 tx/s on a quiet host.
+
 The tag `baseline`, with 2 MB batches in the log, did 42,900 uniform and 60,200 pareto tx/s here in one run at a load average of 73, with twice the CPU time on followers. Its lead in short pareto bursts
 is probably the serial build of one last large batch, but the host was too noisy to show that.
 
