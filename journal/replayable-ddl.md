@@ -26,6 +26,13 @@ A hundred handwritten probes found 50 more. The tail is long, so listing MySQL's
 - `CHECK (n NOT IN ('x'))` fails on MySQL only in strict mode. A test with a real replica showed error 1292 in every mode, so it is refused instead.
 - A number as an ENUM default is an index. It is, but MySQL first requires a label with that text.
 
+## Result
+
+Comparing the two servers' answers missed three causes that only a real reverse stream showed: a no-op `CREATE TRIGGER IF NOT EXISTS` logged without its
+definer, the definer `root`@`%` that the source lacks, and a named time zone on a source without time zone tables. The first two are fixed.
+In the last run, 289 files (21,986 statements, without those that name a time zone) produced 19,212 transactions. The source stopped at 7, all of them
+deliberately invalid statements, and caught up after each was skipped. The checks were written against this corpus, so other input may stop it more often.
+
 ## A fault found on the way
 
 The suite runs five databases at once. Long INSERT ... SELECT statements failed 26 times with error 1412, because any change of the catalog
