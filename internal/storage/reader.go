@@ -88,7 +88,8 @@ func (i *pebbleIterator) Next() bool {
 	case started && i.reverse:
 		return i.checkMove(i.iterator.Prev())
 	case started:
-		return i.checkMove(i.iterator.Next())
+		// A key is its own prefix. Next would step through every old version of a hot row, and this seeks past them.
+		return i.checkMove(i.iterator.NextPrefix())
 	case i.reverse:
 		return i.checkMove(i.iterator.Last())
 	default:
