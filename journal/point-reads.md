@@ -2,8 +2,8 @@
 
 ## Problem
 
-The target is MySQL's rate of sysbench point reads, about 325,000/s on 32 cores. Five nodes on one host reach a quarter
-to two fifths of it.
+The target is MySQL's rate of sysbench point reads, about 325,000/s on 32 cores. Five nodes on one host reached a quarter
+to two fifths of it. The event loop, described last, about doubled that.
 
 ## Figures
 
@@ -40,8 +40,50 @@ here. The same effect raises the CPU for a read from 40 µs to over 100 µs.
 | One channel for each waiting read | A mutex profile at 1,024 clients showed 390 s of waiting in 3 s on the lock of the one channel that a batch shared. Removing it did not raise the rate at 256 clients (119,000/s before and after). My guess that it was the only serial limit was wrong. |
 | A share of the cores for each local node | `GOMAXPROCS=12` gains 31% in `write_only` and loses 30% in `read_write`, whose leader needs the cores. Not adopted. |
 
-## Not built
+## The event loop
 
-A leader lease would remove the round, and should give the one-node rate on the leader. It returns stale rows if the
-leader's clock stops while a successor commits, as it can when a virtual machine is paused, so it cannot be the default.
-A session that accepts stale reads can set `transload_read_consistency = 'local'`.
+A read woke five threads: its connection's goroutine twice, two peers, and the receiver of the answers. `internal/eventloop`
+replaces them with a few workers that poll one epoll set between statements. A request is read and joins a batch, a probe
+leaves, and the statement runs when the batch is confirmed. No goroutine parks.
+
+Design points:
+
+- **Confirm first, then execute.** Executing in parallel with the round would save about 35 µs of 400, and needs a second
+  execution whenever a write commits in between. It was not built.
+- **A socket is in Go's poller or in ours, never both**, or each request would still wake a thread. It moves by duplicating
+  its descriptor, and moves back when an operation would block. TLS sits above that and is unaware.
+- **A statement may block.** If no worker has polled for 1 ms, they are written off and a new one starts. A score for each
+  connection keeps writers and slow readers on their goroutines.
+- **Several probes in flight.** Over a link of 4 ms, a read waited for the previous round and then its own. Now a probe
+  waits at most 200 µs for its predecessor. This was not measured on separate machines.
+
+An idle 32-core virtual machine, as above but with uniform keys. Three alternating runs of 2 to 3 s; thousands of reads a
+second, and the servers' CPU for each read. The host took CPU from the first run of the loop. Answers were not verified here.
+
+| Clients | MySQL 8.4 | Before | Event loop, first settings |
+|---|---|---|---|
+| 64 | 308, 318, 337 (72 µs) | 65, 60, 75 (213 µs) | 101, 130, 132 (115 µs) |
+| 256 | 288, 286, 313 (76 µs) | 101, 96, 115 (167 µs) | 117, 172, 177 (99 µs) |
+| 2,000 | 213, 218, 235 (83 µs) | 67, 74, 70 (223 µs) | 93, 129, 122 (130 µs) |
+
+The target is still missed. Execution takes about 35 µs here, the response's `send` about 25 µs with the wake-up of the
+client, and a round has four more sends, shared by two or three reads at 64 clients. A round takes 110 to 290 µs, because
+a probe waits for the statement that the peer's worker is executing.
+
+| Variation, one run each | 64 clients | 256 clients |
+|---|---|---|
+| All clients on the leader | 166 | 225 |
+| The same with a leader lease, which sends no probes | 250 | 219 |
+| Transparent huge pages for the heap | 130 | 148 |
+
+The lease is commit d9134d7. It gains 50% with 64 clients and nothing with 256, and it misses the target too, so from 256
+clients on the limit is the statement's cost and not its confirmation. It returns stale rows if the leader's clock stops
+while a successor commits, as it can when a virtual machine is paused, and it was removed.
+
+I expected more workers to cut the latency. They lowered the rate: a worker that is started for a short backlog costs two
+futex calls and finds cold caches. In single runs, no spinning cost 12% at 64 clients, and a probe every 40 µs instead
+of 200 µs cost 23%. On a machine with a load average near 100 none of this could be seen, since runs differed by 30%.
+
+The fault suite's clients write too often to be attached, so `TestConnectionsThatOnlyReadSeeNoStaleRow` was added. It catches
+a ticket without a confirmation and one whose timeout counts as success. It did not catch a ticket that joins a probe already
+in flight, whose window is one round; a unit test does.

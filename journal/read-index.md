@@ -12,7 +12,7 @@ Every statement on every node needs a read index. sysbench point selects over fi
 
 **Probes from the reading node** (kept). The node asks the leader and one other voter at once. Its own term is the third vote. The leader keeps no state for it. Probes and answers are written on the calling goroutine when the socket has room.
 
-**Leases.** Not built. They would remove the round trip, but a paused virtual machine can stop its clock, and a pause must never cause a wrong answer.
+**Leases.** Measured later, in point-reads.md. They would remove the round trip, but a paused virtual machine can stop its clock, and a pause must never cause a wrong answer.
 
 Quiet 32-core machine, alternated, three runs each:
 
