@@ -12,14 +12,12 @@ import (
 	"github.com/transload/transload/internal/sqlerror"
 )
 
-// parameterUse says whether the type that a placeholder had in earlier executions changes what it means.
+// parameterUse says how the type that a placeholder had in earlier executions changes what it means.
 type parameterUse uint8
 
 const (
-	// useFixed is a placeholder that is stored, cast, read as text or compared with a date, whatever its type.
-	useFixed parameterUse = iota
 	// useNumber is an operand beside a number.
-	useNumber
+	useNumber parameterUse = iota
 	// useAnyType is any other operand.
 	useAnyType
 )

@@ -11,7 +11,8 @@ type PlanFacts struct {
 	IsRead bool
 	// checkedCalls have constant arguments that MySQL evaluates before it reads a row.
 	checkedCalls []*call
-	// parameterUses maps the index of a placeholder to its use. A placeholder that is missing has useFixed.
+	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, cast, read as text or
+	// compared with a date, whose earlier types do not matter.
 	parameterUses map[int]parameterUse
 }
 

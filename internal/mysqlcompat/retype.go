@@ -272,7 +272,7 @@ func checkRecursiveValue(state *State, name string, v sqlvalue.Value, target *sq
 			_, fits = sqlvalue.RoundToInteger(state.ToDecimal(v), target.Unsigned)
 		}
 	case sqlvalue.ClassDecimal:
-		fits = v.Type.IsNumber() && sqlvalue.FitsDecimal(state.ToDecimal(v), target.GetIntegerDigits())
+		fits = v.Type.IsNumber() && state.ToDecimal(v).FitsDigits(target.GetIntegerDigits())
 	case sqlvalue.ClassDouble:
 		fits = v.Type.IsNumber()
 	}

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"vitess.io/vitess/go/mysql/decimal"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 )
 
 // A spilled value is a tag and a varint. From tagString on, the varint is the length of the bytes that follow. The files are

@@ -7,9 +7,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"vitess.io/vitess/go/mysql/decimal"
 
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/sqlerror"
 )
 

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 )
 
 // Aggregate is an aggregate function that is bound to its arguments. It is immutable.

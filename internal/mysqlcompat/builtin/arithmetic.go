@@ -4,9 +4,8 @@ import (
 	"math"
 	"math/bits"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 )
 
 var arithmeticDefinitions = map[string]definition{
@@ -81,11 +80,11 @@ const groupSize = 9
 // checkDecimal keeps what fits MySQL's nine groups of nine digits.
 func (c *Call) checkDecimal(result sqlvalue.Decimal) datum {
 	const groupCount, safeGroupCount = 9, 4
-	if result.Exponent() >= -(groupCount-safeGroupCount)*groupSize && sqlvalue.FitsDecimal(result, safeGroupCount*groupSize) {
+	if result.Exponent() >= -(groupCount-safeGroupCount)*groupSize && result.FitsDigits(safeGroupCount*groupSize) {
 		return result
 	}
 	for integerGroups := 1; integerGroups <= groupCount; integerGroups++ {
-		if sqlvalue.FitsDecimal(result, integerGroups*groupSize) {
+		if result.FitsDigits(integerGroups * groupSize) {
 			return result.Truncate(int32((groupCount - integerGroups) * groupSize))
 		}
 	}
@@ -109,7 +108,7 @@ func multiplyDecimals(c *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal {
 	countGroups := func(number sqlvalue.Decimal) (count int) {
 		count = (int(-number.Exponent()) + groupSize - 1) / groupSize
 		for integerGroups := 1; ; integerGroups++ {
-			if sqlvalue.FitsDecimal(number, integerGroups*groupSize) {
+			if number.FitsDigits(integerGroups * groupSize) {
 				return count + integerGroups
 			}
 		}

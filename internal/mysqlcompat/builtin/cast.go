@@ -103,7 +103,7 @@ func bindDecimalCast(b *binder) *Function {
 	}
 	return newCast(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
 		number := c.getDecimal(0).Round(int32(scale))
-		if sqlvalue.FitsDecimal(number, precision-scale) {
+		if number.FitsDigits(precision - scale) {
 			return number
 		}
 		c.Warn(sqlerror.OutOfRange, "Out of range value for column '%s' at row %d", c.operands, c.RowNumber)

@@ -48,6 +48,9 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if general.Type.Class() == sqlvalue.ClassDateTime && !right.IsConstant && (left.Type.ReadsDateFromInteger || right.Type.ReadsDateFromInteger) {
 		return m, sqlerror.NewUnsupported("comparing NULLIF of a string with a date that is not constant")
 	}
+	if left.Type.IsColumn && left.Type.Kind == catalog.KindTime && right.isResolvable() && right.Type.Class() == sqlvalue.ClassDateTime {
+		return m, sqlerror.NewUnsupported("comparing a TIME column with a constant date")
+	}
 	m.general.DateText = getDateTextRule(left, right)
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err

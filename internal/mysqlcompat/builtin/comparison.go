@@ -95,6 +95,10 @@ func bindBetween(b *binder) *Function {
 	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
 	for i, comparator := range comparators {
 		comparator.general.DateText = getListedDateTextRule(b.arguments[i+1])
+		if other := &b.arguments[2-i]; b.types[0].IsColumn && b.types[0].Kind == catalog.KindYear && b.arguments[i+1].IsConstant &&
+			!other.IsConstant && other.Type.Class() != sqlvalue.ClassInteger {
+			return b.refuse("BETWEEN of a YEAR, a constant and a computed value that is no integer")
+		}
 		if bound := b.arguments[i+1].Known; bound != nil && b.types[0].IsColumn && !b.arguments[2-i].IsConstant && joint.Type.Class() == sqlvalue.ClassDouble &&
 			bound.Type.Class() == sqlvalue.ClassInteger && b.ToInteger(*bound).GetMagnitude() > 1<<53 {
 			return b.refuse("BETWEEN with a floating-point bound and an integer bound above 2^53")

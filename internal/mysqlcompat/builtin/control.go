@@ -171,6 +171,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 	} else if resultType.Kind.IsString() {
 		resultType.HasMixedSources = slices.ContainsFunc(resultTypes, hasNumberOfItsOwn)
 		resultType.InvalidDateMayBeNull = true
+		resultType.IsQuietAsDouble = !slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString && !t.IsQuietAsDouble })
 	}
 	return newLazy(resultType, func(c *Call) datum {
 		for branch, index := range conditionIndexes {

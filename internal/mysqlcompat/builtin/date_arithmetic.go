@@ -7,10 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )
 

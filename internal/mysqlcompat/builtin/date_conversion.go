@@ -4,10 +4,9 @@ import (
 	"math"
 	"time"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )
@@ -158,6 +157,8 @@ func bindTimeZoneConversion(b *binder) *Function {
 		}
 		if instant, isInRange := getInstant(date.Fields, from); isInRange {
 			date.Fields = scalar.NewDateTime(instant.In(to))
+		} else if !date.HasTime && !resultType.HasMixedSources {
+			return c.Refuse("CONVERT_TZ of a date without a time that is out of its range")
 		}
 		return sqlvalue.NewDateTime(date.Fields)
 	})
@@ -199,7 +200,7 @@ const maxHourCount = 100000
 func bindMakeTime(b *binder) *Function {
 	return newOrdered(sqlvalue.NewTemporal(catalog.KindTime, b.types[2].Scale), []step{asInteger(0), asInteger(1), asIs(2)}, func(c *Call) datum {
 		hours, minutes, seconds := c.getInt(0), c.getInt(1), c.getDecimal(2)
-		if !sqlvalue.FitsDecimal(seconds, 18) {
+		if !seconds.FitsDigits(18) {
 			return c.WarnTruncated("DECIMAL", seconds.String())
 		}
 		if minutes < 0 || minutes > 59 || seconds.Sign() < 0 || seconds.Cmp(decimal.NewFromInt(60)) >= 0 {

@@ -57,6 +57,7 @@ type Function struct {
 
 	arguments  []Argument
 	isConstant bool
+	number     uint32
 	// The result is NULL, without a call of evaluate, if one of the first strictCount arguments is NULL.
 	strictCount int
 	// rejectsInvalidDates makes it an error to compare a date with a constant that is not one.
@@ -128,7 +129,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 	if err := b.Err(); err != nil {
 		return nil, err
 	}
-	function.arguments, function.constantChecks = arguments, b.constantChecks
+	function.arguments, function.constantChecks, function.number = arguments, b.constantChecks, lastFunctionNumber.Add(1)
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
 	return function, nil
@@ -275,20 +276,6 @@ type Operands interface {
 	fmt.Stringer
 }
 
-// Environment is the state of the running statement.
-type Environment struct {
-	sqlvalue.Context
-	cache map[cacheKey]any
-}
-
-type cacheKey struct {
-	function       *Function
-	index, variant int
-}
-
-// ClearCache forgets what was derived from constant arguments. Call it when parameters change.
-func (e *Environment) ClearCache() { clear(e.cache) }
-
 // Call is one evaluation of a function. It may be reused for the next one.
 type Call struct {
 	*Environment
@@ -296,12 +283,14 @@ type Call struct {
 	operands Operands
 	// values holds the arguments that were evaluated; the others have a nil Type.
 	values []value
+	// usedCount is above the index of every evaluated argument.
+	usedCount int
 }
 
 // Evaluate returns the function's result. The caller then checks environment.Err.
 func (c *Call) Evaluate(environment *Environment, function *Function, operands Operands) sqlvalue.Datum {
 	c.start(environment, function, operands)
-	defer clear(c.values)
+	defer c.finish()
 	for i := range min(function.strictCount, len(c.values)) {
 		if c.get(i).IsNull() {
 			return nil
@@ -310,10 +299,15 @@ func (c *Call) Evaluate(environment *Environment, function *Function, operands O
 	return function.evaluate(c)
 }
 
-// start prepares an evaluation, after which the caller must clear c.values.
+// start prepares an evaluation, after which the caller must call finish.
 func (c *Call) start(environment *Environment, function *Function, operands Operands) {
 	c.Environment, c.function, c.operands = environment, function, operands
 	c.values = slices.Grow(c.values[:0], len(function.arguments))[:len(function.arguments)]
+}
+
+func (c *Call) finish() {
+	clear(c.values[:c.usedCount])
+	c.usedCount = 0
 }
 
 func (c *Call) count() int { return len(c.values) }
@@ -321,6 +315,7 @@ func (c *Call) count() int { return len(c.values) }
 // get returns an argument. After an error, every argument that was not yet evaluated is NULL.
 func (c *Call) get(index int) value {
 	if c.values[index].Type == nil {
+		c.usedCount = max(c.usedCount, index+1)
 		c.values[index] = c.evaluateArgument(index)
 	}
 	return c.values[index]
@@ -375,37 +370,6 @@ func (c *Call) fitsPacket(name string, size int) bool {
 
 func (c *Call) failOutOfRange(typeName string) datum {
 	return c.Fail(1690, "%s value is out of range in '%s'", typeName, c.operands)
-}
-
-// The variants of deriveKeyed that are not the index of another argument.
-const (
-	variantOnly = -1 - iota
-	variantValue
-)
-
-// deriveOnce returns derive's result, which is kept for the statement if the argument is constant.
-func deriveOnce[T any](c *Call, index int, derive func() T) T {
-	return deriveKeyed(c, index, variantOnly, derive)
-}
-
-// deriveKeyed is deriveOnce for an argument from which several results, told apart by variant, are derived.
-func deriveKeyed[T any](c *Call, index, variant int, derive func() T) T {
-	if !c.function.arguments[index].IsConstant {
-		return derive()
-	}
-	key := cacheKey{c.function, index, variant}
-	if cached, found := c.cache[key]; found {
-		result, _ := cached.(T) // a nil interface has no type
-		return result
-	}
-	result := derive()
-	if !c.HasFailed() {
-		if c.cache == nil {
-			c.cache = map[cacheKey]any{}
-		}
-		c.cache[key] = result
-	}
-	return result
 }
 
 func markVolatile(function *Function) *Function {

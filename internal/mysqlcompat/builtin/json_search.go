@@ -80,7 +80,7 @@ func bindJSONSearch(b *binder) *Function {
 		}
 		pattern, paths := c.getLikePattern(patternIndex, escapeIndex, collation), map[*node][]byte{}
 		visitStrings(root, []byte("$"), func(text *node, path []byte) {
-			if pattern.Match(text.Bytes) && c.fitsPacket(b.name, len(path)) {
+			if pattern.match(sqlvalue.ViewString(text.Bytes)) && c.fitsPacket(b.name, len(path)) {
 				paths[text] = bytes.Clone(path)
 			}
 		})

@@ -21,14 +21,34 @@ func bindLike(b *binder) *Function {
 			return nil
 		}
 		pattern := c.getLikePattern(1, 2, collation)
-		return sqlvalue.NewBoolean(pattern.Match(sqlvalue.ViewBytes(text)))
+		return sqlvalue.NewBoolean(pattern.match(text))
 	})
 }
 
+// likePattern matches text in one collation.
+type likePattern struct {
+	general colldata.WildcardPattern
+	// ascii is a faster equivalent for ASCII text, if hasASCII is set.
+	ascii    sqlvalue.ASCIIPattern
+	hasASCII bool
+}
+
+func (p *likePattern) match(text string) bool {
+	if p.hasASCII && sqlvalue.IsASCII(text) {
+		return p.ascii.Match(text)
+	}
+	return p.general.Match(sqlvalue.ViewBytes(text))
+}
+
 // getLikePattern compiles the argument at index. The one at escapeIndex must be constant or omitted.
-func (c *Call) getLikePattern(index, escapeIndex int, collation catalog.Collation) colldata.WildcardPattern {
-	return deriveOnce(c, index, func() colldata.WildcardPattern {
-		return collation.Implementation().Wildcard([]byte(c.ToString(c.get(index), collation)), '_', '%', c.getEscape(escapeIndex, collation))
+func (c *Call) getLikePattern(index, escapeIndex int, collation catalog.Collation) *likePattern {
+	return deriveOnce(c, index, func() *likePattern {
+		text, escape := c.ToString(c.get(index), collation), c.getEscape(escapeIndex, collation)
+		pattern := &likePattern{general: collation.Implementation().Wildcard([]byte(text), '_', '%', escape)}
+		if collation == catalog.CollationDefault {
+			pattern.ascii, pattern.hasASCII = sqlvalue.CompileASCIIPattern(text, escape)
+		}
+		return pattern
 	})
 }
 

@@ -6,9 +6,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 )
 
 var mathDefinitions = map[string]definition{

@@ -122,6 +122,6 @@ func (f *Function) HasConstantChecks() bool { return len(f.constantChecks) > 0 }
 // CheckConstants evaluates the constant arguments that MySQL evaluates before it reads a row. The caller then checks environment.Err.
 func (c *Call) CheckConstants(environment *Environment, function *Function, operands Operands) {
 	c.start(environment, function, operands)
-	defer clear(c.values)
+	defer c.finish()
 	c.runSteps(function.constantChecks)
 }

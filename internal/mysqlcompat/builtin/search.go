@@ -192,8 +192,8 @@ func bindField(b *binder) *Function {
 	return newLazy(resultType, func(c *Call) datum {
 		searched := comparison.Convert(&c.Context, c.get(0))
 		for i := 1; i < c.count() && searched != nil; i++ {
-			if isText && (b.types[0].Collation == 0 || b.types[0].Coercibility == sqlvalue.CoercibilityNumeric) {
-				c.getUnconvertedText("FIELD", i, comparison.Type.Collation)
+			if isText && (b.types[0].Collation == 0 || b.types[0].Coercibility == sqlvalue.CoercibilityNumeric) && !sqlvalue.IsASCII(c.getBytes(i)) {
+				return c.Refuse("FIELD of a date or number as text and text that is not ASCII")
 			}
 			if member := comparison.Convert(&c.Context, c.get(i)); member != nil &&
 				(comparison.Compare(&c.Context, searched, member) == 0 || isInteger && c.getInteger(0).Bits == c.getInteger(i).Bits) {

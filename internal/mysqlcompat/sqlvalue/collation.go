@@ -78,6 +78,11 @@ func CompareStrings(a, b string, collation catalog.Collation) int {
 	case collation == catalog.CollationBinary:
 		return strings.Compare(a, b)
 	case !collation.PadsSpace():
+		if collation == catalog.CollationDefault {
+			if order, isDecided := compareASCII(a, b); isDecided {
+				return order
+			}
+		}
 		return collation.Implementation().Collate(ViewBytes(a), ViewBytes(b), false)
 	}
 	// Index keys implement PAD SPACE, so comparing them keeps scans and index lookups in agreement.

@@ -5,9 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )

@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -60,11 +59,6 @@ func GetLargestDecimal(precision, scale int, isNegative bool) Decimal {
 	return largest
 }
 
-// FitsDecimal reports whether number has at most digitCount digits before the point.
-func FitsDecimal(number Decimal, digitCount int) bool {
-	return number.CmpAbs(decimal.New(1, int32(digitCount))) < 0
-}
-
 // RoundToInteger rounds half away from zero, and saturates.
 func RoundToInteger(number Decimal, isUnsigned bool) (result Integer, isInRange bool) {
 	number, result.IsUnsigned = number.Round(0), isUnsigned
@@ -95,6 +89,11 @@ func (c *Context) getNumberText(v Value) string {
 		text, _ = Transcode(text, catalog.CollationDefault, v.Type.Collation)
 	}
 	return text
+}
+
+// scanFraction scans a string for a DECIMAL or floating-point number, which unlike an integer may follow a line break.
+func (c *Context) scanFraction(v Value) numberText {
+	return scanNumber(strings.TrimLeft(c.getNumberText(v), whiteSpace), false)
 }
 
 func decodeBitLiteral(text string) (number uint64) {
@@ -136,7 +135,7 @@ func (c *Context) ToDouble(v Value) float64 {
 		if v.Type.IsBitLiteral {
 			return float64(decodeBitLiteral(datum))
 		}
-		scanned := scanNumber(c.getNumberText(v), false)
+		scanned := c.scanFraction(v)
 		number, isInRange := scanned.toDouble()
 		if (!isInRange || scanned.hasTrailer) && !v.Type.IsQuietAsDouble {
 			c.WarnTruncated("DOUBLE", c.ToUTF8(v))
@@ -182,7 +181,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 		if v.Type.IsRegexpResult {
 			return decimal.NewFromInt(int64(c.parseInteger(v).Bits))
 		}
-		scanned := scanNumber(strings.TrimLeft(c.getNumberText(v), whiteSpace), false)
+		scanned := c.scanFraction(v)
 		number, isInRange := scanned.toDecimal()
 		if scanned.mantissa == "" {
 			c.Warn(sqlerror.IncorrectColumnValue, "Incorrect DECIMAL value: '0' for column '' at row -1")
@@ -228,7 +227,7 @@ func (c *Context) ToInteger(v Value) Integer {
 			datum = datum.Truncate(0)
 		}
 		result, isInRange := RoundToInteger(datum, v.Type.Unsigned)
-		if !isInRange && !v.Type.IsColumn && !v.Type.Unsigned && datum.Sign() > 0 && FitsDecimal(datum, 20) {
+		if !isInRange && !v.Type.IsColumn && !v.Type.Unsigned && datum.Sign() > 0 && datum.FitsDigits(20) {
 			c.Refuse("a computed DECIMAL of 2^63 or more as an integer")
 		} else if !isInRange {
 			c.WarnTruncated("DECIMAL", datum.String())

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"vitess.io/vitess/go/mysql/decimal"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 )
 
 // numberText is the longest prefix of a string that is a number.

@@ -164,7 +164,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	var number Decimal
 	var isInRange, isTruncated bool
 	if isText(v) {
-		scanned := scanNumber(strings.TrimLeft(s.getNumberText(v), whiteSpace), false)
+		scanned := s.scanFraction(v)
 		number, isInRange = scanned.toDecimal()
 		if scanned.mantissa == "" || s.IsStrict && (scanned.hasTrailer || !isInRange) {
 			s.warnIncorrect(sqlerror.IncorrectColumnValue, "decimal", s.ToUTF8(v))
@@ -181,7 +181,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	case t.Unsigned && number.Sign() < 0:
 		rounded = rounded.Sub(rounded)
 		s.warnOutOfRange()
-	case !isInRange || !FitsDecimal(rounded, t.Precision-t.Scale):
+	case !isInRange || !rounded.FitsDigits(t.Precision-t.Scale):
 		rounded = GetLargestDecimal(t.Precision, t.Scale, number.Sign() < 0)
 		s.warnOutOfRange()
 	case isTruncated || !rounded.Equal(number):
@@ -195,7 +195,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 func (s storer) convertFloat(v Value) (number float64) {
 	t := &s.column.Type
 	if isText(v) {
-		scanned := scanNumber(s.getNumberText(v), false)
+		scanned := s.scanFraction(v)
 		var isInRange bool
 		if number, isInRange = scanned.toDouble(); !isInRange {
 			s.warnOutOfRange()

@@ -119,6 +119,15 @@ func (s storer) truncateToUnsigned(v Value) uint64 {
 	return uint64(roundDouble(math.Trunc(s.ToDouble(v))))
 }
 
+// parseLabelNumber reads text that is no label as the index of an ENUM or the bits of a SET.
+func parseLabelNumber(text string) (uint64, error) {
+	text = strings.TrimLeft(text, " ")
+	if digits, isNegative := strings.CutPrefix(text, "-"); isNegative && strings.Trim(digits, "0") == "" {
+		text = digits
+	}
+	return strconv.ParseUint(strings.TrimPrefix(text, "+"), 10, 64)
+}
+
 func (s storer) convertEnum(v Value) uint64 {
 	labelCount := uint64(len(s.column.Type.Labels))
 	if v.Type.IsNumber() {
@@ -129,7 +138,7 @@ func (s storer) convertEnum(v Value) uint64 {
 		return 0
 	} else if text := s.getLabelText(v); s.findLabel(text) >= 0 {
 		return uint64(s.findLabel(text) + 1)
-	} else if index, err := strconv.ParseUint(strings.Trim(text, " "), 10, 64); err == nil && index <= labelCount && len(text) < 6 {
+	} else if index, err := parseLabelNumber(strings.TrimRight(text, " ")); err == nil && index <= labelCount && len(text) < 6 {
 		return index
 	}
 	s.warnDataTruncated()
@@ -156,7 +165,7 @@ func (s storer) convertSet(v Value) (members uint64) {
 			hasUnknown = true
 		}
 	}
-	if number, err := strconv.ParseUint(strings.TrimLeft(text, " "), 10, 64); members == 0 && err == nil && number <= all && len(text) < maxSetNumberLength {
+	if number, err := parseLabelNumber(text); members == 0 && err == nil && number <= all && len(text) < maxSetNumberLength {
 		return number
 	}
 	if hasUnknown {

@@ -8,9 +8,8 @@ import (
 	"time"
 	_ "time/tzdata" // Every node must convert named time zones alike, whatever its host has installed.
 
-	"vitess.io/vitess/go/mysql/decimal"
-
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 	"github.com/transload/transload/internal/sqlerror"
@@ -245,8 +244,8 @@ func (c *Context) adviseDeprecatedForm(v Value, hasDate bool) {
 	}
 }
 
-func (c *Context) refuseDateFromInteger(v Value) {
-	if text, isText := v.Datum.(string); isText && v.Type.ReadsDateFromInteger && countDigits(text) < len(text) {
+func (c *Context) refuseDateFromInteger(v Value, isTime bool) {
+	if text, isText := v.Datum.(string); isText && v.Type.ReadsDateFromInteger && (isTime || countDigits(text) < len(text)) {
 		c.Refuse("a date or time from NULLIF of a string, which MySQL reads only up to the first delimiter")
 	}
 }
@@ -254,7 +253,7 @@ func (c *Context) refuseDateFromInteger(v Value) {
 // ToDateTime converts v as the argument of a function that expects a date. Invalid input gives a
 // warning. rules add to those of sql_mode that apply to v.
 func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid bool) {
-	c.refuseDateFromInteger(v)
+	c.refuseDateFromInteger(v, false)
 	if v.Type.Class() == ClassDateTime {
 		rules.AllowInvalidDates = true
 	} else if rules.AllowInvalidDates = c.Mode.AllowInvalidDates; v.Type.Class() == ClassString {
@@ -279,7 +278,7 @@ func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid
 
 // ToTemporal converts v as the argument of a function that expects a time, but keeps a date that v has.
 func (c *Context) ToTemporal(v Value) (result Temporal, isValid bool) {
-	c.refuseDateFromInteger(v)
+	c.refuseDateFromInteger(v, true)
 	parsed := c.readTemporal(v, true, DateRules{AllowInvalidDates: true})
 	if parsed.problem != problemNone || !parsed.isValid && v.Type.Class() == ClassString && !v.IsNull() {
 		c.WarnTruncated("time", c.ToUTF8(v))

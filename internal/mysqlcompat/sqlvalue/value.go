@@ -9,8 +9,7 @@ import (
 	"time"
 	"unsafe"
 
-	"vitess.io/vitess/go/mysql/decimal"
-
+	"github.com/transload/transload/internal/mysqlcompat/sqlvalue/decimal"
 	"github.com/transload/transload/internal/rowcodec/binaryjson"
 	"github.com/transload/transload/internal/rowcodec/scalar"
 )

@@ -245,7 +245,8 @@ func (p *parser) parseNumber(n *Node) error {
 	}
 	text := p.text[start:p.offset]
 	if fractionCount == 0 && !hasExponent {
-		if number, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		// MySQL's parser takes every integer above 32 bits as unsigned.
+		if number, err := strconv.ParseInt(string(text), 10, 64); err == nil && (number <= math.MaxUint32 || p.isOutput) {
 			n.Kind, n.Bits = KindInt, uint64(number)
 			return nil
 		}
