@@ -49,3 +49,55 @@ Several differences were MySQL's own faults. `docs/compatibility.md` lists them,
 
 Where MySQL's result depends on its internal item classes, we refuse instead of imitating. That is about 1% of the
 generated statements, which mix types far more than applications do.
+
+## Lowering the rate of unused seeds
+
+Correcting single findings had not lowered the rate, so the findings were sorted into kinds, and each kind was
+enumerated or derived from MySQL's source.
+
+| Kind | Method | Result |
+|---|---|---|
+| Order of evaluation | `TestOrderOfEvaluation` pairs each failing operand of each function with each NULL one | 672 differences in 6,696 cases, then 0. Functions now declare their order (`builtin/order.go`). |
+| Constants that fail before a row is read | A plan collects them, and each execution checks them | A check at bind time would have missed the literals that the plan cache turns into parameters. |
+| Conversions of computed operands | Seeds in which every expression has depth 2 | About 6 differences in 42,000 such statements at first, and 27 in the last 5.7 million (800,000 of them ordinary) |
+| MySQL contradicts itself | The harness repeats the query row by row, or without the key lookup | Counted apart only if MySQL then gives our rows |
+
+Rejected: evaluating every skipped operand and refusing if one fails. It costs time on each NULL, runs side effects, and
+refuses the idiom `IF(condition, value, failing expression)`.
+
+Wrong guesses:
+
+- That MySQL casts a string column that is compared with a date column, so that invalid text is NULL. The source suggests
+  it, but the server does so only for `CASE`, `IF`, `MIN` and `MAX`.
+- That a time zone offset in a literal has one rule. MySQL applies it in `WHERE column = literal` and ignores it in the
+  select list, `IN` and `BETWEEN`.
+- That `IN` could always match integers by their bits, as MySQL's scan does. Scans and index lookups then disagreed.
+
+Faults that applications would have met: `<> ANY` acted as `= ANY`; `ROUND(x, -2)` in a cached write kept the scale of
+`x`; `UNIX_TIMESTAMP(DATE_FORMAT(NOW(), ...))` was an integer instead of a DECIMAL.
+
+## ALTER TABLE's conversions
+
+`ddl/convert` had parsers of its own. It now calls the assignment of `sqlvalue`. Calling it unchanged gave 178 differences
+from ALTER TABLE; the rules in `exception.go` leave 0 in 9,196 conversions, with 1,934 refused.
+
+## Speed
+
+A profile of TPC-H Q1 showed big-integer allocations and rescaling. `sqlvalue/decimal` keeps a 63-bit coefficient and falls
+back to Vitess's package. Medians of 5 alternating runs in ms, with ranges, on a heavily loaded machine; all changes were
+measured together:
+
+| Query | Main change | Before | After |
+|---|---|---|---|
+| Q1 | Decimals | 2,884 (2,225-4,282) | 1,033 (736-1,813) |
+| `LIKE '%a%b%'` | ASCII weight table | 110 (92-121) | 61 (53-83) |
+| Q6 | Decimals, cache of constants | 378 (248-421) | 316 (267-593) |
+| `IN` of 500 constants | Clearing only the evaluated arguments | 291 (232-474) | 256 (181-362) |
+| Q12 | ASCII comparison | 829 (592-1,041) | 853 (575-1,484) |
+
+Only the first two gains exceed the noise.
+
+## Result
+
+Five reserved seeds of 100,000 statements, run once: 1 difference, 3 contradictions of MySQL, 1.2% refused. Before, an
+unused seed had about 5 differences. The one difference was refused afterward, and the seeds were not run again.

@@ -160,6 +160,9 @@ type extreme struct {
 
 func (e *extreme) Add(c *sqlvalue.Context, arguments []value) {
 	candidate := arguments[0].Datum
+	if e.resultType.ZeroMayBeNull && candidate == sqlvalue.DateTime(0) {
+		c.Refuse("MIN or MAX of a zero date from FROM_DAYS")
+	}
 	if arguments[0].Type.Kind.HasLabels() {
 		candidate = c.Coerce(arguments[0], e.resultType)
 	}

@@ -89,6 +89,7 @@ func (b *binder) hasOnlyLabels() bool {
 func bindCoalesce(b *binder) *Function {
 	resultType := b.mergeTypes(b.types...).With(markQuietAsDouble)
 	resultType.HasMixedSources = resultType.HasMixedSources || resultType.Kind == catalog.KindJSON || b.hasOnlyLabels()
+	resultType.ZeroMayBeNull = slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.ZeroMayBeNull })
 	// MySQL returns an argument's text with the character set that the argument gave it.
 	resultType.MayBeBinary = resultType.Kind.IsString() && slices.ContainsFunc(b.arguments, func(a Argument) bool {
 		return a.mayGiveBinaryText() || a.Type.Kind != sqlvalue.KindNull && a.Type.IsBinaryString() != resultType.IsBinaryString()

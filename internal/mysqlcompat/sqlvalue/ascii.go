@@ -51,10 +51,10 @@ func CompileASCIIPattern(pattern string, escape rune) (compiled ASCIIPattern, is
 		return nil, false
 	}
 	for i := 0; i < len(pattern); i++ {
-		switch {
-		case pattern[i] == '%':
+		switch pattern[i] {
+		case '%':
 			compiled = append(compiled, matchesMany)
-		case pattern[i] == '_':
+		case '_':
 			compiled = append(compiled, matchesOne)
 		default:
 			if rune(pattern[i]) == escape && i+1 < len(pattern) && pattern[i] < 0x80 {
