@@ -63,6 +63,24 @@ The host took processor time from the first pair.
 | `oltp_write_only`, pareto | 4,171; 5,450; 5,604 | 5,316; 6,197; 6,275 |
 | `oltp_read_write`, pareto | 1,792; 3,253; 3,542 | 2,765; 3,476; 3,438 |
 
+`NextPrefix` alone, on a later commit with faster reads, 3 s each. The host again took processor time from the first pair.
+
+| tx/s | `Next` | `NextPrefix` |
+|---|---|---|
+| `oltp_read_write`, pareto | 1,999; 4,081; 4,246 | 2,663; 4,442; 4,641 |
+| Its CPU on the leader, µs | 6,794; 4,649; 4,576 | 4,529; 3,594; 3,528 |
+| `oltp_read_write`, uniform | 3,244; 5,748; 5,862 | 3,938; 5,630; 5,967 |
+| `oltp_write_only`, pareto | 4,747; 6,142; 6,170 | 5,155; 6,375; 5,857 |
+| `oltp_insert`, pareto | 18,786; 32,128; 32,245 | 26,908; 32,430; 31,593 |
+
+With Pareto keys both write workloads keep a p99 of about 40 ms. The likely limit is the hottest row, which is locked for
+several round trips of its client; that was not measured.
+
+One run of `oltp_write_only` with uniform keys and `--memory 1GiB` lasted 72 s, a million transactions. Each 4 s had 13,091 to
+14,602 tx/s and a p99 of 10.8 to 15.6 ms. The slowest transaction took 159 ms, and the leader's resident memory peaked at 919 MiB.
+The data was 40 MB, so that shows flushes and shallow compactions, not a deep tree. Single-row updates offered at 6,000/s on 200
+connections for 8 s, without readers, had a p99 of 2.6 ms.
+
 ## Not kept
 
 | Option | Result |
