@@ -30,6 +30,8 @@ type Aggregate struct {
 	window     *sql.WindowDefinition
 	isDistinct bool
 	descending []bool
+	// roundsArgument drops the digits that a division computes beyond its type.
+	roundsArgument bool
 	// windowNumber gives equal window functions of a statement different names, which the binder would find ambiguous.
 	windowNumber int
 
@@ -203,12 +205,13 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 		return err
 	}
 	state := GetState(ctx)
+	if b.roundsArgument {
+		b.roundArgument(state, 0)
+	}
 	var key []byte
 	if b.isDistinct {
 		for i, argument := range b.arguments {
-			if argument.Type.Kind == catalog.KindDecimal { // MySQL stores the distinct values in their type.
-				b.arguments[i].Datum = state.ToDecimal(argument).Round(int32(argument.Type.Scale))
-			}
+			b.roundArgument(state, i) // MySQL stores the distinct values in their type.
 			key = state.AppendKey(key, argument)
 		}
 		if _, isSeen := b.seenKeys[string(key)]; isSeen {
@@ -245,6 +248,12 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 		size = sized.Size() - b.memory.byteCount
 	}
 	return cmp.Or(state.Err(), b.memory.grow(ctx, size))
+}
+
+func (b *aggregateBuffer) roundArgument(state *State, index int) {
+	if argument := &b.arguments[index]; argument.Type.Kind == catalog.KindDecimal {
+		argument.Datum = state.ToDecimal(*argument).Round(int32(argument.Type.Scale))
+	}
 }
 
 func (b *aggregateBuffer) listArgumentData() sql.Row {

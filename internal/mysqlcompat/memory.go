@@ -1,11 +1,14 @@
 package mysqlcompat
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
+	"github.com/transload/transload/internal/poll"
 	"github.com/transload/transload/internal/sqlerror"
 )
 
@@ -21,6 +24,8 @@ const (
 	spillDivisor = 8
 	// minChargedValueSize is the size from which a value is charged while an expression holds it.
 	minChargedValueSize = 1 << 10
+	// A statement that waits for memory tries again after each memoryPollInterval, until memoryWaitTimeout.
+	memoryPollInterval, memoryWaitTimeout = 10 * time.Millisecond, 5 * time.Minute
 )
 
 // MemoryPool bounds the rows, values and plans that all statements of a node hold.
@@ -51,6 +56,21 @@ func (a *MemoryAccount) Reserve(byteCount int) error {
 	}
 	a.used += int64(byteCount)
 	return nil
+}
+
+// ReserveOrWait is Reserve that waits for other statements to end. It leaves a quarter of the pool to them, unless they use
+// little. An account that already holds a grant does not wait, so waiting statements never wait for each other's memory.
+func (a *MemoryAccount) ReserveOrWait(ctx context.Context, byteCount int) error {
+	deadline, limit := time.Now().Add(memoryWaitTimeout), a.Pool.Limit
+	for a.granted == 0 && a.used+int64(byteCount) <= limit && time.Now().Before(deadline) {
+		if used := a.Pool.used.Load(); (used <= limit/spillDivisor || used+int64(byteCount) <= limit-limit/4) && a.Reserve(byteCount) == nil {
+			return nil
+		}
+		if err := poll.Sleep(ctx, memoryPollInterval); err != nil {
+			return err
+		}
+	}
+	return a.Reserve(byteCount)
 }
 
 // Release returns bytes for reuse by the same statement.

@@ -199,7 +199,13 @@ func roundStoredDecimals(ctx *sql.Context, derived *plan.SubqueryAlias) (sql.Nod
 	if !slices.ContainsFunc(targets, isComputed) || strings.HasPrefix(derived.Name(), aggregatedTablePrefix) || !transform.InspectUp(ctx, derived.Child, isStored) {
 		return derived, nil
 	}
-	return derived.WithChildren(ctx, newCoercion(derived.Child, targets, false))
+	query, err := derived.Child, error(nil)
+	if strings.HasPrefix(derived.Name(), groupedTablePrefix) {
+		if query, err = roundSumsBelowWindows(ctx, query); err != nil {
+			return nil, err
+		}
+	}
+	return derived.WithChildren(ctx, newCoercion(query, targets, false))
 }
 
 // coercion converts the columns of its child. The analyzer does not know the node, so it keeps it and its column ids.
@@ -250,6 +256,10 @@ func (i *coercionIterator) Next(ctx *sql.Context) (sql.Row, error) {
 		v := NewValue(own[column], i.sources[column].Type)
 		if i.node.mayNotFit && !v.IsNull() {
 			checkRecursiveValue(state, i.sources[column].Name, v, target)
+		}
+		// MySQL shows the digits of its internal representation, unless its plan has stored the value first.
+		if number, isDecimal := v.Datum.(sqlvalue.Decimal); isDecimal && int(-number.Exponent()) > v.Type.Scale && target.Class() == sqlvalue.ClassString {
+			state.Refuse("a set operation on a string and a DECIMAL quotient or average without CAST")
 		}
 		if own[column] = state.Coerce(v, target); target.Kind == catalog.KindDecimal && !v.IsNull() {
 			own[column] = own[column].(sqlvalue.Decimal).Round(int32(target.Scale))

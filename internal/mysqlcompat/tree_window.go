@@ -42,6 +42,9 @@ func dependsOnGroup(e sqlparser.Expr) bool {
 // aggregatedTablePrefix starts the name of the derived table of a block without GROUP BY, whose rows MySQL does not store.
 const aggregatedTablePrefix = "!aggregated"
 
+// groupedTablePrefix starts the name of the derived table of a block with GROUP BY.
+const groupedTablePrefix = "!grouped"
+
 // windowSplitter moves the grouping and HAVING of a block with window functions into a derived table. The binder supports only
 // one of the two in a block, and would apply HAVING after the windows.
 type windowSplitter struct {
@@ -55,7 +58,7 @@ func (p *TreePreparer) splitWindowBlock(query *sqlparser.Select) {
 		len(query.GroupBy) == 0 && query.Having == nil && !containsExpression(IsAggregateCall, query.SelectExprs, query.OrderBy, query.Window) {
 		return
 	}
-	prefix := "!grouped"
+	prefix := groupedTablePrefix
 	if p.derivedTableCount++; len(query.GroupBy) == 0 {
 		prefix = aggregatedTablePrefix
 	}

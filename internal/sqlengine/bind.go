@@ -56,7 +56,11 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 	}
 	resolved, err := resolve.Resolve(&environment, tree)
 	if err == nil {
-		err = s.values.Memory.Reserve(resolved.CopiedNodeCount * planBytesPerCopiedNode)
+		boundTokenCount := target.query.TokenCount
+		if resolved.Insert != nil {
+			boundTokenCount -= len(resolved.Insert.Literals)
+		}
+		err = s.values.Memory.Reserve(boundTokenCount*(planBytesPerToken-treeBytesPerToken) + resolved.CopiedNodeCount*planBytesPerCopiedNode)
 	}
 	if err != nil {
 		return nil, err

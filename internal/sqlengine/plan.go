@@ -167,11 +167,21 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sql.Ty
 	return err
 }
 
-func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {
-	if err := s.values.Memory.Reserve(built.query.TokenCount * planBytesPerToken); err != nil {
-		return err
+// takeTree charges the syntax tree of query. Bulk inserts take turns instead of failing, because a restore runs many at once.
+func (s *Session) takeTree(ctx *sql.Context, query *syntax.Query) (_ sqlparser.Statement, err error) {
+	if query.IsBulkInsert {
+		err = s.values.Memory.ReserveOrWait(ctx, query.TokenCount*treeBytesPerToken)
+	} else {
+		err = s.values.Memory.Reserve(query.TokenCount * treeBytesPerToken)
 	}
-	tree, err := built.query.TakeTree()
+	if err != nil {
+		return nil, err
+	}
+	return query.TakeTree()
+}
+
+func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parameters []sql.TypedValue) error {
+	tree, err := s.takeTree(ctx, built.query)
 	if err != nil {
 		return err
 	}
@@ -244,7 +254,7 @@ func (s *Session) planRead(ctx *sql.Context, built *queryPlan, bound *boundState
 
 // describeQuery binds a query whose parameters have no values yet.
 func (s *Session) describeQuery(ctx *sql.Context, query *syntax.Query) (*resultColumns, error) {
-	tree, err := query.TakeTree()
+	tree, err := s.takeTree(ctx, query)
 	if _, isLoad := tree.(*sqlparser.Load); err != nil || isLoad {
 		return &resultColumns{}, err
 	}

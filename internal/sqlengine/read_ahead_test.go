@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/sqlengine"
 	"github.com/transload/transload/internal/sqlengine/sqlenginetest"
 	"github.com/transload/transload/internal/sqlerror"
 )
@@ -40,4 +41,16 @@ func TestLongScansAgreeWithLockingScans(t *testing.T) {
 	result, err := client.Run(t.Context(), overflowing)
 	require.True(t, sqlerror.HasNumber(err, 1690), "actual error: %v", err)
 	require.Len(t, result.Rows, 4991)
+}
+
+func TestLongScanPassesRowsThatAreTooLargeToCopy(t *testing.T) {
+	client := sqlenginetest.Start(t, func(config *sqlengine.Config) { config.MemoryLimit = 16 << 20 }).Connect(t)
+	createSequence(client)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, k INT, b LONGBLOB)")
+	client.MustExecute("INSERT INTO t SELECT a.i + 1000 * (b.i - 1), a.i, 'b' FROM n a, n b WHERE b.i <= 12")
+	for _, id := range []string{"3500", "3501", "7000", "12000"} {
+		client.MustExecute("UPDATE t SET b = REPEAT('a', 3000000) WHERE id = " + id)
+	}
+	client.RequireRows("SELECT COUNT(*), SUM(id) FROM t WHERE k <> 501", "11988,71933988")
+	client.RequireRows("SELECT id FROM t WHERE k IN (500, 1000) AND id IN (3500, 7000, 12000) OR k + 0 < 0", "3500; 7000; 12000")
 }

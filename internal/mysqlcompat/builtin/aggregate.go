@@ -251,8 +251,8 @@ func (g *concatenation) Add(c *sqlvalue.Context, arguments []value) {
 	}
 }
 
-// Size returns the memory that the text retains.
-func (g *concatenation) Size() int { return g.text.Cap() }
+// Size returns the memory of the text and of the copy that its next growth allocates.
+func (g *concatenation) Size() int { return 2 * g.text.Cap() }
 
 func (g *concatenation) GetResult(c *sqlvalue.Context) datum {
 	if g.rowCount == 0 {

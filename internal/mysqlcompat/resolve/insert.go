@@ -27,7 +27,14 @@ type Insert struct {
 	HidesGeneratedID bool
 	// Upsert is nil without ON DUPLICATE KEY UPDATE.
 	Upsert *Upsert
+	// IsLiteral is empty, or has an element for each value of a long VALUES list. The marked values bypass the binder, and
+	// Literals holds them in their order.
+	IsLiteral []bool
+	Literals  []mysqlcompat.DeferredLiteral
 }
+
+// minDeferredValueCount is the length of a VALUES list from which its plan's memory matters more than the plan's reuse.
+const minDeferredValueCount = 1024
 
 // injection is a node of the syntax tree that binds to its result.
 type injection func() sql.Expression
@@ -153,7 +160,10 @@ func (s scope) resolveValues(run *insertion, rows sqlparser.Values) sqlparser.St
 		})}
 	}))
 	width := len(run.Columns)
-	operands := make(sqlparser.ValTuple, 0, len(rows)*width)
+	var operands sqlparser.ValTuple
+	if len(rows)*width >= minDeferredValueCount {
+		run.IsLiteral, run.Literals = make([]bool, len(rows)*width), make([]mysqlcompat.DeferredLiteral, 0, len(rows)*width)
+	}
 	for rowIndex, row := range rows {
 		if len(row) != width {
 			failValueCount(rowIndex + 1)
@@ -161,6 +171,10 @@ func (s scope) resolveValues(run *insertion, rows sqlparser.Values) sqlparser.St
 		for i, value := range row {
 			if !isDefaultKeyword(value) {
 				rejectGeneratedColumn(run.stored[i])
+				if literal, isLiteral := mysqlcompat.DeferLiteral(value); isLiteral && run.IsLiteral != nil {
+					run.IsLiteral[rowIndex*width+i], run.Literals = true, append(run.Literals, literal)
+					continue
+				}
 				value = s.resolveExpression(value)
 			}
 			operands = append(operands, value)
@@ -170,12 +184,21 @@ func (s scope) resolveValues(run *insertion, rows sqlparser.Values) sqlparser.St
 	return &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: newInteger(1)}}, Where: sqlparser.NewWhere(sqlparser.WhereStr, operands)}
 }
 
-// ListRows returns the rows of VALUES in the bound source. DEFAULT is nil, and the index of a field is its position in Table.
+// ListRows returns the rows of VALUES in the bound source. DEFAULT and a deferred literal are nil, and the index of a field is its position in Table.
 func (i *Insert) ListRows(source sql.Node) [][]sql.Expression {
 	values := source.Children()[0].(*plan.Filter).Expression.(expression.Tuple)
 	for index, value := range values {
 		if _, isDefault := value.(*expression.Wrapper); isDefault {
 			values[index] = nil
+		}
+	}
+	if i.IsLiteral != nil {
+		bound := values
+		values = make(expression.Tuple, len(i.IsLiteral))
+		for index, isLiteral := range i.IsLiteral {
+			if !isLiteral {
+				values[index], bound = bound[0], bound[1:]
+			}
 		}
 	}
 	rows, width := make([][]sql.Expression, i.RowCount), len(i.Columns)

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"cmp"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,10 +40,11 @@ type batch struct {
 	values      []any
 	encodedRows []byte
 	rowEnds     []int
-	// isLast marks the end of the span, and err its cause.
-	isLast bool
-	err    error
-	ready  chan struct{}
+	// isLast marks the end of the span, and err its cause. With isBeforeLargeEntry, the span instead continues at the entry
+	// where the iterator is, which is too large to copy.
+	isLast, isBeforeLargeEntry bool
+	err                        error
+	ready                      chan struct{}
 }
 
 func (b *batch) getEntry(index int) (key, value []byte) {
@@ -121,7 +124,7 @@ func (r *readAhead) runWorker(worker *mysqlcompat.Worker, reader *rowReader) {
 		case <-r.stopped:
 			return
 		case b := <-r.free:
-			if !r.fill(b, worker.State()) {
+			if !r.fill(b) {
 				return
 			}
 			b.evaluate(worker, reader, rows)
@@ -131,32 +134,38 @@ func (r *readAhead) runWorker(worker *mysqlcompat.Worker, reader *rowReader) {
 }
 
 // fill reports false if an earlier batch was the last.
-func (r *readAhead) fill(b *batch, state *mysqlcompat.State) bool {
+func (r *readAhead) fill(b *batch) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isExhausted {
 		return false
 	}
-	if b.data, b.ends = b.data[:0], b.ends[:0]; cap(b.data) > batchMemory {
-		b.data = nil
-	}
-	for !b.isLast && len(b.ends) < r.entryCount && len(b.data) < batchSize {
-		if !r.iterator.Next() {
-			b.isLast, b.err = true, r.iterator.Err()
-			break
-		}
-		key, value := r.iterator.Key(), r.iterator.Value()
-		if b.err = r.iterator.Err(); b.err == nil && len(value) > batchSize {
-			b.err = state.Memory.Check(cap(r.free) * len(value))
-		}
-		if b.isLast = b.err != nil; !b.isLast {
-			b.data = append(append(b.data, key...), value...)
-			b.ends = append(b.ends, [2]int{len(b.data) - len(value), len(b.data)})
-		}
-	}
+	b.copyEntries(r.iterator, r.entryCount)
 	r.isExhausted = b.isLast
 	r.filled <- b
 	return true
+}
+
+func (b *batch) copyEntries(iterator storage.Iterator, maxCount int) {
+	// A panic fails only the statement, as it does in a sequential scan.
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			b.isLast, b.err = true, fmt.Errorf("panic while reading index entries: %v", recovered)
+		}
+	}()
+	for b.data, b.ends = b.data[:0], b.ends[:0]; len(b.ends) < maxCount && len(b.data) < batchSize; {
+		if !iterator.Next() {
+			b.isLast, b.err = true, iterator.Err()
+			return
+		}
+		key, value := iterator.Key(), iterator.Value()
+		if b.err = iterator.Err(); b.err != nil || len(value) > batchSize {
+			b.isLast, b.isBeforeLargeEntry = true, b.err == nil
+			return
+		}
+		b.data = append(append(b.data, key...), value...)
+		b.ends = append(b.ends, [2]int{len(b.data) - len(value), len(b.data)})
+	}
 }
 
 func (b *batch) evaluate(worker *mysqlcompat.Worker, reader *rowReader, rows storage.Reader) {
@@ -181,7 +190,7 @@ func (b *batch) evaluate(worker *mysqlcompat.Worker, reader *rowReader, rows sto
 	}
 }
 
-// readAheadNext returns no row at the end of the span.
+// readAheadNext returns no row once it has ended the read-ahead.
 func (s *scanIterator) readAheadNext(ctx *sql.Context) (sql.Row, error) {
 	for r := s.readAhead; ; {
 		switch b := r.current; {
@@ -194,8 +203,16 @@ func (s *scanIterator) readAheadNext(ctx *sql.Context) (sql.Row, error) {
 			if _, isMatch, err := s.readEntry(ctx, r.rows, key, value); isMatch || err != nil {
 				return s.returnRow(nil), err
 			}
+		case b != nil && b.isBeforeLargeEntry:
+			_, isMatch, err := s.readEntry(ctx, r.rows, r.iterator.Key(), r.iterator.Value())
+			s.readAhead, s.spanCost = nil, 0
+			if err = cmp.Or(err, r.stop(s.values)); !isMatch || err != nil {
+				return nil, err
+			}
+			return s.returnRow(nil), nil
 		case b != nil && b.isLast:
-			return nil, b.err
+			s.spans = s.spans[1:]
+			return nil, cmp.Or(b.err, s.closeCursor(s.state))
 		default:
 			if err := ctx.Err(); err != nil {
 				return nil, err

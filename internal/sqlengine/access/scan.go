@@ -127,12 +127,8 @@ func (s *State) getReadOptions(table *mysqlcompat.TableOptions) txn.ReadOptions 
 func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 	for {
 		if s.readAhead != nil {
-			row, err := s.readAheadNext(ctx)
-			if row != nil || err != nil {
+			if row, err := s.readAheadNext(ctx); row != nil || err != nil {
 				return row, err
-			}
-			if s.spans, err = s.spans[1:], s.closeCursor(s.state); err != nil {
-				return nil, err
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -147,12 +143,12 @@ func (s *scanIterator) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil {
 			return nil, err
 		}
+		if _, isRepeated := s.returnedKeys[string(primaryKey)]; isRepeated {
+			continue
+		}
 		isMatch, err := s.match(ctx, encoded)
 		if err != nil {
 			return nil, err
-		}
-		if _, isRepeated := s.returnedKeys[string(primaryKey)]; isRepeated {
-			continue
 		}
 		if isMatch {
 			if err := s.recordMatch(primaryKey); err != nil {

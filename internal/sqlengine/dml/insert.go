@@ -218,9 +218,12 @@ func (r *insertion) updateDuplicate(ctx *sql.Context, primaryKey []byte, existin
 	return err
 }
 
-// valuesSource is a VALUES list. A nil expression is DEFAULT.
+// valuesSource is a VALUES list. A nil expression is DEFAULT or a deferred literal.
 type valuesSource struct {
 	tuples [][]sql.Expression
+	// isLiteral and literals are those of resolve.Insert.
+	isLiteral []bool
+	literals  []mysqlcompat.DeferredLiteral
 	// outer is the row on which the expressions are evaluated.
 	outer sql.Row
 	// computed holds the expressions of all tuples in turn if one of them reads a column, and is nil otherwise.
@@ -232,14 +235,20 @@ type valuesSource struct {
 func (s *valuesSource) GetRowCount() int { return len(s.tuples) }
 
 func (s *valuesSource) VisitRows(ctx *sql.Context, _ sql.NodeExecBuilder, visit func(row []Input) error) (err error) {
-	inputs := make([]Input, len(s.tuples[0]))
+	inputs, literals := make([]Input, len(s.tuples[0])), s.literals
 	for tupleIndex, tuple := range s.tuples {
 		for i, e := range tuple {
-			if inputs[i] = (Input{}); e == nil {
+			index := tupleIndex*len(tuple) + i
+			switch inputs[i] = (Input{}); {
+			case s.isLiteral != nil && s.isLiteral[index]:
+				if e, err = literals[0].Bind(ctx); err != nil {
+					return err
+				}
+				literals = literals[1:]
+			case e == nil:
 				continue
-			}
-			if s.computed != nil {
-				inputs[i].computed = s.computed[tupleIndex*len(tuple)+i]
+			case s.computed != nil:
+				inputs[i].computed = s.computed[index]
 				continue
 			}
 			if inputs[i].Value, err = e.Eval(ctx, s.outer); err != nil {

@@ -30,7 +30,7 @@ func (p *Planner) PlanInsert(ctx *sql.Context, resolved *resolve.Insert, source,
 }
 
 func (p *Planner) planValues(ctx *sql.Context, resolved *resolve.Insert, tuples [][]sql.Expression) (_ Source, err error) {
-	source := &valuesSource{tuples: tuples}
+	source := &valuesSource{tuples: tuples, isLiteral: resolved.IsLiteral, literals: resolved.Literals}
 	for i, tuple := range tuples {
 		if containsSubquery(ctx, tuple) {
 			if resolved.ReadsColumns {

@@ -31,6 +31,9 @@ var (
 	namedLockFunctions = []string{"get_lock", "release_lock", "release_all_locks", "is_used_lock", "is_free_lock"}
 )
 
+// minBulkTokenCount is the length from which the tree of an INSERT takes about a megabyte.
+const minBulkTokenCount = 10_000
+
 // Query is a statement, or a single expression in the form SELECT expression, that go-mysql-server plans.
 type Query struct {
 	command
@@ -41,6 +44,9 @@ type Query struct {
 	FirstParameter, ParameterCount int
 	// TokenCount omits commas and parentheses. The sizes of the tree and the plan are proportional to it.
 	TokenCount int
+	// IsBulkInsert is true for a long INSERT or REPLACE that is a whole statement. Its tree is built only by TakeTree, when
+	// there is memory for it, so the parser's errors also come from there.
+	IsBulkInsert bool
 	// Into lists the targets of SELECT ... INTO. DiscardsRows is set for DO.
 	Into         []Variable
 	DiscardsRows bool
@@ -83,6 +89,7 @@ func ParseQuery(text string, mode Mode) (*Query, error) {
 // parseQuery translates the clauses that go-mysql-server's parser lacks, and checks the result with it.
 func (c *cursor) parseQuery() *Query {
 	query := &Query{Mode: c.mode, FirstParameter: c.parameterCount}
+	isWholeInsert := c.reserveTokens != nil && c.Previous.Text == "" && c.IsAt("insert", "replace")
 	if !sqllexer.HasVersionComment(c.text) {
 		c.translateQuery(query)
 	} else if plain := newCursor(c.skipUntil(), c.mode); c.Err() == nil {
@@ -93,6 +100,7 @@ func (c *cursor) parseQuery() *Query {
 	if c.Err() != nil {
 		return nil
 	}
+	query.IsBulkInsert = isWholeInsert && query.TokenCount >= minBulkTokenCount
 	c.checkQuery(query)
 	return query
 }
@@ -210,6 +218,10 @@ func (c *cursor) checkQuery(query *Query) {
 		return
 	}
 	err := checkNesting(query.Text, Mode{Mode: sqllexer.Mode{ANSIQuotes: query.Mode.ANSIQuotes}})
+	if err == nil && query.IsBulkInsert {
+		query.Writes = true
+		return
+	}
 	if err == nil && c.reserveTokens != nil {
 		err = c.reserveTokens(query.TokenCount)
 	}
