@@ -34,6 +34,8 @@ type Epoch struct {
 	// wakeProposer has capacity 1.
 	wakeProposer chan struct{}
 
+	// lastCommitted is written before the ticket's waiters are told of its commit.
+	lastCommitted atomic.Pointer[Ticket]
 	// state and overlay are written under mutex.
 	state   atomic.Pointer[statemachine.State]
 	overlay atomic.Pointer[overlay]
@@ -79,6 +81,9 @@ func (e *Epoch) Machine() *statemachine.Machine { return e.pipeline.machine }
 // State returns the pending state: the applied state after every submitted transaction. It may
 // never commit, and its AppliedIndex is that of the start of the epoch.
 func (e *Epoch) State() *statemachine.State { return e.state.Load() }
+
+// LastCommitted returns a Ticket, or nil, whose Wait returns once Machine has every transaction that was reported as committed.
+func (e *Epoch) LastCommitted() *Ticket { return e.lastCommitted.Load() }
 
 // Commit is Submit followed by Ticket.Wait.
 func (e *Epoch) Commit(ctx context.Context, t *command.Transaction) error {

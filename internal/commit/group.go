@@ -41,7 +41,7 @@ func (e *Epoch) run(ctx context.Context) (decided bool) {
 	}()
 	go func() {
 		defer close(groups)
-		reportCommits(ctx, proposed, groups)
+		e.reportCommits(ctx, proposed, groups)
 	}()
 	decided = true
 	rejectedCount := e.pipeline.machine.RejectedCount()
@@ -65,10 +65,11 @@ func (e *Epoch) run(ctx context.Context) (decided bool) {
 }
 
 // reportCommits tells the tickets of each group of its commit, and passes the group on.
-func reportCommits(ctx context.Context, proposed <-chan group, output chan<- group) {
+func (e *Epoch) reportCommits(ctx context.Context, proposed <-chan group, output chan<- group) {
 	for group := range proposed {
 		// Files can take longer to apply than the next read of their client would wait.
 		if group.proposal != nil && len(group.tickets[0].files) == 0 && group.proposal.WaitForCommit(ctx) {
+			e.lastCommitted.Store(group.tickets[len(group.tickets)-1])
 			for _, ticket := range group.tickets {
 				ticket.markCommitted()
 			}

@@ -199,7 +199,7 @@ func TestTrialOnTheCommittedRowDefersTheWait(t *testing.T) {
 			return second.Update(ctx, f.table, f.getKey(10), changed.encode()) == nil
 		}
 		require.True(t, increment())
-		second.TryCommittedVersion(func() bool {
+		second.TryCommittedVersion(ctx, func() bool {
 			_, err := second.Scan(ctx, f.table, f.table.Primary, forUpdate)
 			require.Error(t, err)
 			return increment()
@@ -233,4 +233,32 @@ func TestCommitWaitsForItsApplyOnlyIfTheSessionReadsLocally(t *testing.T) {
 	f.Log.SetPaused(false)
 	require.NoError(t, <-secondResult)
 	require.Equal(t, []row{{10, 101, 1}, {20, 201, 2}}, f.begin(txn.Options{LocalReads: true}).mustScan(byID, 0, 99, txn.ScanOptions{}))
+}
+
+func TestTrialSeesAcknowledgedCommitsThatAreNotApplied(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	acknowledged, pending, reader := f.begin(repeatableRead), f.begin(repeatableRead), f.begin(repeatableRead)
+	require.NoError(t, acknowledged.add(10, 5))
+	f.Log.SetPaused(true)
+	result := startCommit(acknowledged)
+	f.waitForProposals(1)
+	f.Log.CommitPending()
+	require.NoError(t, <-result)
+	require.NoError(t, pending.add(10, 5))
+	result = startCommit(pending)
+	f.waitForProposals(2)
+
+	require.NoError(t, reader.runStatement(func(ctx context.Context) error {
+		_, err := reader.Get(ctx, f.table, f.getKey(10), forWrite)
+		require.NoError(t, errors.Join(err, reader.Delete(ctx, f.table, f.getKey(10))))
+		time.AfterFunc(50*time.Millisecond, func() { f.Log.SetPaused(false) })
+		reader.TryCommittedVersion(ctx, func() bool {
+			encoded, err := reader.Get(ctx, f.table, f.getKey(10), forWrite)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, f.decodeRow(encoded).value, 105)
+			return true
+		})
+		return nil
+	}))
+	require.NoError(t, <-result)
 }

@@ -119,7 +119,9 @@ func (t *Transaction) openScope() (err error) {
 			return err
 		}
 	}
-	t.statement.hasCurrentRead = true
+	if !t.statement.hasCurrentRead {
+		t.statement.hasCurrentRead, t.statement.lastCommitted = true, t.scope.table.epoch.LastCommitted()
+	}
 	return nil
 }
 

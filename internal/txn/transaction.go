@@ -89,6 +89,8 @@ type statementState struct {
 	// leadership was confirmed during the statement.
 	hasCurrentRead, isConfirmed bool
 	hasPassedGlobalLock         bool
+	// lastCommitted covers the commits that were acknowledged before the statement began. They may not be applied yet.
+	lastCommitted *commit.Ticket
 	// firstReadKey is the key of the first current read, and hasOtherRead is true after any other.
 	firstReadKey []byte
 	hasOtherRead bool

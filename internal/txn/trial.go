@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/transload/transload/internal/catalog"
@@ -26,11 +27,14 @@ type trialRow struct{ key, row []byte }
 // repeat is called. It executes the statement again, and reports whether the client's answer is the
 // same. During the call Get returns the row's committed version, its Update or Delete changes
 // nothing, and every other operation fails.
-func (t *Transaction) TryCommittedVersion(repeat func() bool) {
+func (t *Transaction) TryCommittedVersion(ctx context.Context, repeat func() bool) {
 	statement := &t.statement
 	memory, isInMemory := t.changes.store.(*memoryChanges)
 	if t.err != nil || t.options.Autocommit || t.dependency.IsCommitted() || statement.hasOtherRead || t.Mark() != (Mark{statement.start.count + 1, statement.start.temporaryCount}) ||
 		!isInMemory || !bytes.Equal(statement.firstReadKey, memory.log[statement.start.count].Key) {
+		return
+	}
+	if statement.lastCommitted.Wait(ctx) != nil {
 		return
 	}
 	view := t.manager.pipeline.Machine().View()

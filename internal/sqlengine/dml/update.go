@@ -78,7 +78,7 @@ func (c *rowChange) IgnoresErrors() bool { return c.ignoresErrors }
 func (c *rowChange) Execute(ctx *sql.Context, writer *Writer) (Outcome, error) {
 	outcome, err := c.changeRows(ctx, writer)
 	if err == nil && c.pureTarget != nil && len(writer.Catalog.Triggers(c.pureTarget)) == 0 && ctx.WarningCount() == 0 {
-		writer.Transaction.TryCommittedVersion(func() bool {
+		writer.Transaction.TryCommittedVersion(ctx, func() bool {
 			defer writer.Host.ClearWarnings()
 			repeated, err := c.changeRows(ctx, writer)
 			return err == nil && repeated == outcome && ctx.WarningCount() == 0
