@@ -255,7 +255,7 @@ func (s *Session) executePrepare(ctx *sql.Context, f *frame, command *syntax.Pre
 		})
 	}
 	if err == nil {
-		s.prepared[command.Name] = statement.NewHandle()
+		s.prepared[command.Name] = s.NewHandle(statement)
 	}
 	return err
 }
@@ -282,7 +282,7 @@ func (s *Session) executePrepared(ctx *sql.Context, f *frame, command *syntax.Ex
 		}
 		inner.parameters = append(inner.parameters, value)
 	}
-	return s.executeCommand(ctx, &inner, statement.command)
+	return s.executeStatement(ctx, &inner, statement)
 }
 
 func (s *Session) executeDeallocate(command *syntax.Deallocate) error {

@@ -33,11 +33,11 @@ type exportedState struct {
 	Variables     map[string]*string
 	UserVariables map[string]exportedValue `json:",omitempty"`
 	Prepared      map[string][]byte        `json:",omitempty"`
-	// PreparedModes holds the sql_mode at the time of each PREPARE.
-	PreparedModes map[string]string `json:",omitempty"`
-	Diagnostics   diagnostics
-	Next          characteristics
-	Roles         *[]accounts.Name `json:",omitempty"`
+	// PreparedModes holds the sql_mode at the time of each PREPARE, and PreparedDatabases the default database.
+	PreparedModes, PreparedDatabases map[string]string `json:",omitempty"`
+	Diagnostics                      diagnostics
+	Next                             characteristics
+	Roles                            *[]accounts.Name `json:",omitempty"`
 }
 
 type exportedValue struct {
@@ -77,7 +77,8 @@ func (s *Session) ExportState() ([]byte, error) {
 	ctx := s.NewContext(context.Background())
 	state := exportedState{
 		Version: sessionStateVersion, Database: s.database, Diagnostics: s.diagnostics, Next: s.next, Roles: s.roles,
-		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{}, PreparedModes: map[string]string{},
+		Variables: map[string]*string{}, UserVariables: map[string]exportedValue{}, Prepared: map[string][]byte{},
+		PreparedModes: map[string]string{}, PreparedDatabases: map[string]string{},
 	}
 	for name, value := range s.variables {
 		if state.Variables[name] = nil; value != nil {
@@ -93,6 +94,7 @@ func (s *Session) ExportState() ([]byte, error) {
 	}
 	for name, statement := range s.prepared {
 		state.Prepared[name], state.PreparedModes[name] = []byte(statement.Text), statement.sqlMode
+		state.PreparedDatabases[name] = statement.database
 	}
 	return json.Marshal(state)
 }
@@ -130,8 +132,10 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 			if s.prepared[name], _, err = s.parseInMode(string(text), sqlMode, syntax.ParseMode(sqlMode)); err != nil {
 				return err
 			}
-			s.prepared[name] = s.prepared[name].NewHandle()
+			s.prepared[name] = s.NewHandle(s.prepared[name])
 		}
+		database, isExported := state.PreparedDatabases[name]
+		s.prepared[name].database = choose(isExported, database, state.Database)
 	}
 	if state.Roles != nil && (s.roles == nil || !slices.Equal(*s.roles, *state.Roles)) {
 		s.SetRoles(*state.Roles)

@@ -39,13 +39,8 @@ type Statement struct {
 	sqlMode string
 	// history is nil unless the statement comes from NewHandle.
 	history *mysqlcompat.ParameterHistory
-}
-
-// NewHandle returns the statement for one PREPARE. Handles share their plans, but not the types of earlier parameters.
-func (s *Statement) NewHandle() *Statement {
-	handle := *s
-	handle.history = &mysqlcompat.ParameterHistory{}
-	return &handle
+	// database is the default database at the time of NewHandle.
+	database string
 }
 
 // Parse parses the first statement of text and returns the remaining text, which is empty after the last statement.
@@ -165,7 +160,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 				return err
 			}
 		}
-		result, err = s.executeCommand(sqlContext, &top, statement.command)
+		result, err = s.executeStatement(sqlContext, &top, statement)
 		return err
 	})
 	if err != nil {

@@ -101,8 +101,16 @@ func (f *forwardedSession) serveRequest() error {
 	return f.link.sendMessage(reply.append(f.link.beginMessage(messageResponse)))
 }
 
-func (f *forwardedSession) execute(received *request) (sqlengine.Result, error) {
+func (f *forwardedSession) parseRequest(received *request) (statement, error) {
+	if received.preparation != nil {
+		defer f.session.engine.EnterPreparation(*received.preparation)()
+	}
 	parsed, _, err := f.session.parse(received.text, received.isPrepared)
+	return parsed, err
+}
+
+func (f *forwardedSession) execute(received *request) (sqlengine.Result, error) {
+	parsed, err := f.parseRequest(received)
 	if err != nil {
 		return sqlengine.Result{}, err
 	}

@@ -37,25 +37,34 @@ type request struct {
 	counters   sqlengine.Counters
 	// state is the session's exported state, or empty if the leader has it already.
 	state []byte
+	// preparation is nil unless the settings that a prepared statement keeps differ from the session's.
+	preparation *sqlengine.Preparation
 }
 
 func (r *request) append(buffer []byte) []byte {
-	buffer = mysqlwire.AppendString(mysqlwire.AppendString(appendFlags(buffer, r.isPrepared), r.text), r.state)
+	buffer = mysqlwire.AppendString(mysqlwire.AppendString(appendFlags(buffer, r.isPrepared, r.preparation != nil), r.text), r.state)
 	buffer = mysqlwire.AppendLength(appendCounters(buffer, r.counters), uint64(len(r.parameters)))
 	for _, value := range r.parameters {
 		buffer = mysqlwire.AppendString(mysqlwire.AppendLength(buffer, uint64(value.Type())), value.Raw())
+	}
+	if r.preparation != nil {
+		buffer = mysqlwire.AppendString(mysqlwire.AppendString(buffer, r.preparation.SQLMode), r.preparation.Database)
 	}
 	return buffer
 }
 
 func decodeRequest(body []byte) (r request, err error) {
 	decoder := mysqlwire.NewDecoder(body)
-	readFlags(&decoder, &r.isPrepared)
+	var hasPreparation bool
+	readFlags(&decoder, &r.isPrepared, &hasPreparation)
 	r.text, r.state = string(decoder.ReadString()), decoder.ReadString()
 	r.counters = readCounters(&decoder)
 	r.parameters = make([]sqltypes.Value, min(decoder.ReadLength(), uint64(len(body))))
 	for index := range r.parameters {
 		r.parameters[index] = sqltypes.MakeTrusted(querypb.Type(decoder.ReadLength()), decoder.ReadString())
+	}
+	if hasPreparation {
+		r.preparation = &sqlengine.Preparation{SQLMode: string(decoder.ReadString()), Database: string(decoder.ReadString())}
 	}
 	return r, decoder.Err()
 }

@@ -88,6 +88,9 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 	sent := request{text: parsed.text, isPrepared: parsed.isPrepared, counters: engine.Counters()}
 	if parsed.isPrepared {
 		sent.parameters = parsed.parameters
+		if parsed.preparation != engine.GetPreparation() {
+			sent.preparation = &parsed.preparation
+		}
 	}
 	if !remote.hasState || remote.stateVersion != engine.StateVersion() {
 		if sent.state, err = engine.ExportState(); err != nil {

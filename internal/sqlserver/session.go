@@ -23,6 +23,8 @@ type statement struct {
 	keyword    sqllexer.Token
 	isPrepared bool
 	parameters []sqltypes.Value
+	// preparation holds the session's settings at the time when text was parsed.
+	preparation sqlengine.Preparation
 
 	engine  *sqlengine.Statement
 	account *accounts.Statement
@@ -99,7 +101,7 @@ func (s *session) getAccountSession() accounts.Session {
 func (s *session) parse(text string, isPrepared bool) (parsed statement, remainder string, err error) {
 	defer s.recoverPanic(&err)
 	cursor := sqllexer.NewCursor(text, s.plans.GetMode())
-	parsed = statement{keyword: cursor.Token, isPrepared: isPrepared}
+	parsed = statement{keyword: cursor.Token, isPrepared: isPrepared, preparation: s.engine.GetPreparation()}
 	if !plancache.IsCacheable(parsed.keyword) {
 		if parsed.account, remainder, err = accounts.Parse(s.getAccountSession(), text); parsed.account == nil && err == nil {
 			parsed.local, remainder, err = s.parseLocalStatement(cursor)
@@ -115,7 +117,7 @@ func (s *session) parse(text string, isPrepared bool) (parsed statement, remaind
 		}
 	case isPrepared:
 		if parsed.engine, err = s.plans.Prepare(text); err == nil {
-			parsed.engine = parsed.engine.NewHandle()
+			parsed.engine = s.engine.NewHandle(parsed.engine)
 		}
 	default:
 		parsed.engine, parsed.parameters, remainder, err = s.plans.Parse(text)

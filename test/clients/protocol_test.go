@@ -29,7 +29,7 @@ var protocolTests = []clientTest{
 	{"multi_statements", testMultiStatements}, {"large_packets", testLargePackets}, {"load_data", testLoadData},
 	{"named_locks", testNamedLocks}, {"reset", testResetConnection}, {"kill", testKill}, {"charsets", testCharacterSets},
 	{"cached_plans", testCachedPlans}, {"privileges", testPrivileges}, {"passwords", testPasswords}, {"roles", testRoles},
-	{"definers", testDefiners}, {"write_privileges", testWritePrivileges},
+	{"prepared_settings", testPreparedSettings}, {"definers", testDefiners}, {"write_privileges", testWritePrivileges},
 }
 
 func runOnLeaderAndFollower(t *testing.T, tests []clientTest) {
@@ -45,6 +45,24 @@ func runTests(t *testing.T, name string, endpoint sqlclient.Endpoint, tests []cl
 }
 
 func TestProtocol(t *testing.T) { runOnLeaderAndFollower(t, protocolTests) }
+
+// testPreparedSettings checks that a prepared statement keeps its default database and the sql_mode of its syntax.
+func testPreparedSettings(t *testing.T, endpoint sqlclient.Endpoint) {
+	const definition = "CREATE TABLE t (v VARCHAR(20))"
+	first := createDatabase(t, endpoint, definition)
+	c, second := connect(t, endpoint, first), first+"_2"
+	c.execute("CREATE DATABASE "+second, "CREATE TABLE "+second+".t LIKE t")
+	c.execute("SET sql_mode = 'PIPES_AS_CONCAT'", `PREPARE textual FROM "INSERT INTO t VALUES ('text' || '1')"`)
+	prepared, err := c.PrepareContext(t.Context(), "INSERT INTO t VALUES ('binary' || ?)")
+	require.NoError(t, err)
+	defer prepared.Close()
+	c.execute("SET sql_mode = ''", "USE "+second, "EXECUTE textual")
+	_, err = prepared.ExecContext(t.Context(), "2")
+	require.NoError(t, err)
+	c.execute("INSERT INTO t VALUES ('0' || '3')")
+	c.requireRows("binary2;text1", "SELECT v FROM "+first+".t ORDER BY v")
+	c.requireRows("1", "SELECT v FROM t")
+}
 
 func testValues(t *testing.T, endpoint sqlclient.Endpoint) {
 	c := connect(t, endpoint, createDatabase(t, endpoint, `CREATE TABLE t (id INT PRIMARY KEY, a TINYINT, b BIGINT UNSIGNED, c DECIMAL(10,3),

@@ -181,6 +181,8 @@ func bindCoordinate(b *binder) *Function {
 		coordinate := g.Points[0][0]
 		if name == "st_latitude" || name == "st_x" && isGeographic || name == "st_y" && !isGeographic {
 			coordinate = g.Points[0][1]
+		} else if isGeographic && coordinate == 0 {
+			coordinate = 0 // MySQL adds the prime meridian to a longitude, which turns -0 into 0.
 		}
 		if isGeographic {
 			coordinate = float64(coordinate*radiansPerDegree) / radiansPerDegree

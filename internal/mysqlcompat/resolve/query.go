@@ -132,7 +132,9 @@ func (s *scope) dropWildcards(nodes sqlparser.SelectExprs) {
 }
 
 func (s scope) resolveCondition(condition *sqlparser.Where, position clause) {
-	if s.clause = position; condition != nil {
+	if s.clause = position; condition != nil && position == clauseWhere {
+		condition.Expr = s.resolveConjuncts(condition.Expr, false)
+	} else if condition != nil {
 		condition.Expr = s.resolveExpression(condition.Expr)
 	}
 }
@@ -167,6 +169,7 @@ func (s scope) resolveSetOperation(operation *sqlparser.SetOp, use queryUse) []C
 	}
 	for i := range columns {
 		columns[i].Table, columns[i].merge, columns[i].IsNullSupplied = "", notMerged, columns[i].IsNullSupplied || others[i].IsNullSupplied
+		columns[i].showsNotNullDate = columns[i].showsNotNullDate && others[i].showsNotNullDate
 	}
 	s.resolveResultOrder(operation.OrderBy, columns)
 	s.resolveLimit(operation.Limit)

@@ -76,6 +76,8 @@ type Column struct {
 	// hasOwnName is true if Name is an alias or the name of a column, and false if it is the text of an expression.
 	hasOwnName bool
 	merge      mergeKind
+	// showsNotNullDate is true if the column shows a NOT NULL column of type DATE or DATETIME, and cannot be NULL.
+	showsNotNullDate bool
 }
 
 // Statement is a statement whose names are resolved.

@@ -66,6 +66,8 @@ type column struct {
 	// build, if not nil, returns the expression that takes the place of a reference to the column.
 	build          func() sqlparser.Expr
 	isNullSupplied bool
+	// showsNotNullDate is the result of isNotNullDate for a column of a derived table.
+	showsNotNullDate bool
 	// isCommon is true if USING names the column, so that * shows it even if it is invisible.
 	isCommon bool
 	merge    mergeKind

@@ -170,7 +170,8 @@ func (s *scope) newDerivedTable(node *sqlparser.AliasedTableExpr, name string, c
 	}
 	derived := s.newTable(&node.As, name)
 	for _, shown := range columns {
-		derived.addColumn(column{name: shown.Name, internalName: shown.internalName, isNullSupplied: shown.IsNullSupplied, merge: shown.merge})
+		derived.addColumn(column{name: shown.Name, internalName: shown.internalName, isNullSupplied: shown.IsNullSupplied, merge: shown.merge,
+			showsNotNullDate: shown.showsNotNullDate})
 	}
 	s.countColumns(len(columns))
 	return derived

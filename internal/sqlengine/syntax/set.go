@@ -87,9 +87,10 @@ func (c *cursor) parseAssignment(scope Scope) Assignment {
 	first := c.Token
 	text := c.skipUntil(",")
 	if first == c.Previous && (first.Kind == sqllexer.Word || first.Kind == sqllexer.QuotedIdentifier) {
-		// A reserved word, such as ON, is not an expression.
+		// A reserved word, such as ON, is not an expression, and neither is an empty identifier.
 		attempt := *c
-		if assignment.Word = first.Unquote(c.mode.Mode); first.Is("default") || attempt.parseExpressionText(text) == nil {
+		if assignment.Word = first.Unquote(c.mode.Mode); first.Is("default") || assignment.Word == "" && assignment.Scope != ScopeUser ||
+			attempt.parseExpressionText(text) == nil {
 			return assignment
 		}
 	}
