@@ -84,6 +84,19 @@ I expected more workers to cut the latency. They lowered the rate: a worker that
 futex calls and finds cold caches. In single runs, no spinning cost 12% at 64 clients, and a probe every 40 µs instead
 of 200 µs cost 23%. On a machine with a load average near 100 none of this could be seen, since runs differed by 30%.
 
+| Backlog for each worker that starts another; spinning | 64 clients | 256 clients |
+|---|---|---|
+| 2; two workers for 100 µs (the first settings) | 137, 140, 143 | 150, 157, 176 |
+| 4; three for 300 µs | 144, 145, 155 | 172, 168, 190 |
+| 8; three for 300 µs | 121, 125, 134 | 168, 179, 200 |
+| 8; two for 100 µs | 112, 122, 128 | 140, 185, 191 |
+| 16; three for 300 µs | 72, 78, 80 | 152, 167, 165 |
+| 1; three for 300 µs, and at most four workers | 160, 173, 155 | 202, 197, 189 |
+
+A backlog of 4 was adopted, with the shorter spin, which costs little and takes less CPU from writes. The limit of four workers is
+best only because five nodes share the host, and would throttle a node that has its own. The effect on `read_write`, whose probes
+now pass through the loop, is not known: the host took most of the CPU during those runs.
+
 The fault suite's clients write too often to be attached, so `TestConnectionsThatOnlyReadSeeNoStaleRow` was added. It catches
 a ticket without a confirmation and one whose timeout counts as success. It did not catch a ticket that joins a probe already
 in flight, whose window is one round; a unit test does.

@@ -16,8 +16,9 @@ const (
 	spinDuration = 100 * time.Microsecond
 	// maxSpinningCount bounds the workers that poll without work.
 	maxSpinningCount = 2
-	// tasksPerWorker is the backlog for each worker from which another one starts, and up to which flush is called.
-	tasksPerWorker = 2
+	// Another worker starts from activationBacklog queued tasks for each worker, and flush is called up to flushBacklog.
+	activationBacklog = 4
+	flushBacklog      = 2
 	// stallTimeout is how long all workers may be inside tasks before another one takes over.
 	stallTimeout = time.Millisecond
 	// monitorIdleCount is the number of stallTimeouts without an active worker after which the monitor ends.
@@ -119,7 +120,7 @@ func (l *Loop) takeTask() (task func()) {
 	}
 	task, l.tasks[0], l.tasks = l.tasks[0], nil, l.tasks[1:]
 	activeCount := l.activeCount.Load()
-	if l.queuedCount.Add(-1) >= tasksPerWorker*activeCount && activeCount < l.maxActiveCount && l.spinningCount.Load() == 0 {
+	if l.queuedCount.Add(-1) >= activationBacklog*activeCount && activeCount < l.maxActiveCount && l.spinningCount.Load() == 0 {
 		l.activateWorker()
 	}
 	return task

@@ -40,7 +40,7 @@ func (l *Loop) addActiveWorker() (generation uint64) {
 func (w *worker) run() {
 	for l := w.loop; ; {
 		hasWork := w.dispatchEvents()
-		if l.queuedCount.Load() <= tasksPerWorker*l.activeCount.Load() {
+		if l.queuedCount.Load() <= flushBacklog*l.activeCount.Load() {
 			l.flush()
 		}
 		if hasWork || l.queuedCount.Load() > 0 {

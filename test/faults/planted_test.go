@@ -89,7 +89,7 @@ func TestPlantedResumeFromReadPosition(t *testing.T) {
 		mutation{"internal/migration/follow/follower.go", "source.OpenBinlogStream(streamContext, f.options.Source, position)",
 			"source.OpenBinlogStream(streamContext, f.options.Source, position.Union(loadReadPosition()))"},
 		mutation{"internal/migration/follow/resolver.go", "if failpoint.Enabled {", "if saveReadPosition(transaction.GTID); failpoint.Enabled {"},
-		mutation{"internal/migration/follow/filter.go", "catalog\"\n)\n", `catalog"
+		mutation{"internal/migration/follow/filter.go", "ddl\"\n)\n", `ddl"
 			"os"
 			"github.com/transload/transload/internal/gtid"
 			)
