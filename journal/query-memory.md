@@ -36,6 +36,18 @@ Live heap for each token other than commas and parentheses, measured with a coll
 
 So parsing charges 100 bytes and planning 400. Counting all tokens instead overcharged the `INSERT` 2.3 times.
 
+## Extended inserts
+
+At 400 bytes for each token, one 16 MB `INSERT` of short values needs about the whole default pool of 1 GiB, and a parallel restore of 1 MB
+statements exhausts it too. Two changes:
+
+- From 1,024 values on, plain literals bypass the binder and are bound when their row is inserted. They cost only their tree.
+- From 10,000 tokens on, the tree is built at execution, which waits for memory. Waiting in the parser would have been simpler, but it has no
+  context for `KILL`, and its charge ends before planning, so waiting statements would hold trees that nothing counts.
+
+With the default 4 GiB, 32 sessions that each inserted 1 MB at once all succeeded, with a peak of 1.9 GiB of resident memory, and so did 8
+with 16 MB (278,000 rows of 7 values), with 3.8 GiB. The text of a waiting statement is still not charged.
+
 ## Spilling
 
 `storage.Sorter` already merges compressed, checksummed runs, so all spilling is a sort by key and arrival number.
@@ -50,7 +62,7 @@ An operator spills at an eighth of the pool. Waiting until the pool is empty wou
 On a node with `--memory 256MiB`, on a shared machine: sorting 3 million rows took 6.6 s, 2 million groups 4.8 s, `DISTINCT` of 2 million
 rows 6.6 s. Of 30 statements that each exceed the budget in another way, one reached 266 MiB of resident memory (`GROUP_CONCAT`, whose text
 doubles) and the others at most 222 MiB, as did 60 sessions that ran three of them at once. A node killed during a sort had removed its
-22 MB of runs when it served again.
+22 MB of runs when it served again. `GROUP_CONCAT` now charges twice its buffer; five attempts with 30 MB to 1 GB were refused at a peak of 223 MiB.
 
 ## Not covered
 

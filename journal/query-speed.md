@@ -67,11 +67,30 @@ row that warns or fails is left to the statement, so diagnostics are those of a 
 The last two only pay for the copy, so such scans stay sequential. The gain is latency, bought with processors: the workers of all scans
 are limited to half of them. I did not measure its effect on the throughput of a saturated node.
 
+## Data beyond the block cache
+
+With 20 million rows and `--memory 1GiB`, `oltp_read_write` was only as fast as Group Replication. I profiled one node with 4 million rows
+(825 MB), `--memory 256MiB`, uniform keys and 16 clients, with the files in the page cache.
+
+Wrong guess: block misses. Reading and decompressing blocks took 13% of the CPU time of `oltp_read_only` and 7% of `oltp_read_write`.
+In the latter, marking took 29% and write barriers 7%. The live heap was 130 MB and the collector's goal 140 MB, because the runtime's
+own memory and the long-lived objects came out of the half that storage left. Storage now gets half of the heap limit less 64 MiB.
+Alternating runs of 5 s, at a load average of 60:
+
+| Storage share | tx/s | CPU ms for each | Collections |
+|---|---|---|---|
+| 94 MiB | 462, 533, 648 | 8.4, 9.6, 10.1 | 95, 114, 147 |
+| 62 MiB (kept) | 764, 852, 845 | 5.9, 7.6, 7.8 | 51, 60, 61 |
+
+At 1 GiB the share falls by only 7%, so this does not explain that benchmark, which I did not reproduce. The smaller memtables' cost in a
+long run of writes was not measured.
+
 ## Remaining gaps
 
 | Statement | Multiple | Cause |
 |---|---|---|
-| TPC-H Q1 | 3.3 to 5.6 | `DECIMAL` arithmetic on big integers, in the one goroutine that aggregates |
 | TPC-H Q9, Q5 | 2.4 to 4.2 | A `LIKE` that keeps 1.5% is guessed at 10%, so the largest table is scanned. Sampling rows would correct that. |
 | TPC-H Q22 | 3.6 | Not found; its profile is flat. |
-| `UPDATE` of 100,000 rows, `DELETE` of 40,000 | 2.3 to 2.8 | Spread over locks, the write set and the apply |
+| `UPDATE` of 100,000 rows, `DELETE` of 40,000 | 2.3 to 2.8 | Spread over locks, the write set and the apply. A later `UPDATE` of 100,000 rows took 1.3 to 1.9; a tenth of it reads each locked row again. |
+
+TPC-H Q1 took 3.3 to 5.6 while `DECIMAL` used big integers. Since small decimals need no allocation, it takes 0.9 to 1.2 on 240,000 rows.

@@ -251,7 +251,11 @@ func (b *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) (err error) {
 }
 
 func (b *aggregateBuffer) roundArgument(state *State, index int) {
-	if argument := &b.arguments[index]; argument.Type.Kind == catalog.KindDecimal {
+	argument := &b.arguments[index]
+	if number, isDecimal := argument.Datum.(sqlvalue.Decimal); isDecimal && int(-number.Exponent()) == argument.Type.Scale {
+		return
+	}
+	if argument.Type.Kind == catalog.KindDecimal {
 		argument.Datum = state.ToDecimal(*argument).Round(int32(argument.Type.Scale))
 	}
 }

@@ -199,8 +199,9 @@ func roundStoredDecimals(ctx *sql.Context, derived *plan.SubqueryAlias) (sql.Nod
 	if !slices.ContainsFunc(targets, isComputed) || strings.HasPrefix(derived.Name(), aggregatedTablePrefix) || !transform.InspectUp(ctx, derived.Child, isStored) {
 		return derived, nil
 	}
-	query, err := derived.Child, error(nil)
+	query := derived.Child
 	if strings.HasPrefix(derived.Name(), groupedTablePrefix) {
+		var err error
 		if query, err = roundSumsBelowWindows(ctx, query); err != nil {
 			return nil, err
 		}

@@ -5,6 +5,9 @@ import "runtime/debug"
 const (
 	// executableMemory covers the resident pages of the program's file, about 45 MiB, which Go's limit does not count.
 	executableMemory = 64 << 20
+	// fixedHeapMemory covers the runtime's own structures and the objects that live as long as the process. Without this deduction,
+	// a small budget leaves so little room for garbage that collections run continuously; see journal/query-speed.md.
+	fixedHeapMemory = 64 << 20
 	// The block cache and the memtables are on the Go heap, so collections need not start before its limit nears.
 	garbageCollectionPercent = 400
 )
@@ -18,7 +21,7 @@ type memoryShares struct {
 func divideMemory(budget int64) memoryShares {
 	// The heap passes its limit briefly while a collection runs.
 	runtime := budget - executableMemory - budget/64
-	return memoryShares{runtime: runtime, storage: runtime / 2, logCache: runtime / 32, statements: budget / 4, uncommittedChanges: budget / 16}
+	return memoryShares{runtime: runtime, storage: (runtime - fixedHeapMemory) / 2, logCache: runtime / 32, statements: budget / 4, uncommittedChanges: budget / 16}
 }
 
 func (s memoryShares) limitRuntime() {
