@@ -90,7 +90,7 @@ long run of writes was not measured.
 | Statement | Multiple | Cause |
 |---|---|---|
 | TPC-H Q9, Q5 | 2.4 to 4.2 | A `LIKE` that keeps 1.5% is guessed at 10%, so the largest table is scanned. Sampling rows would correct that. |
-| TPC-H Q22 | 3.6 | Not found; its profile is flat. |
+| TPC-H Q22 | 2.1 to 3.6 | The comparison with an uncorrelated subquery stays above the anti join, which then also looks up the rows that it would reject. |
 | `UPDATE` of 100,000 rows, `DELETE` of 40,000 | 2.3 to 2.8 | Spread over locks, the write set and the apply. A later `UPDATE` of 100,000 rows took 1.3 to 1.9; a tenth of it reads each locked row again. |
 
 TPC-H Q1 took 3.3 to 5.6 while `DECIMAL` used big integers. Since small decimals need no allocation, it takes 0.9 to 1.2 on 240,000 rows.

@@ -31,4 +31,4 @@ An indexed key that MySQL still groups in a temporary table, as in some joins, a
 1,006 random statements on 9,000 rows agreed with MySQL on a copy without indexes: descending and unique indexes, NULLs, two collations,
 `OR`, `LIMIT`, and reads after the transaction's own updates and deletes. 105 plans had a skip scan, 374 a sample and 124 a reverse scan.
 A first run differed because the MySQL server had another default collation. The tests of long scans, spilling and concurrent
-inserts passed under the race detector. `KILL` of a parallel scan and concurrent locking reads were only read, not run.
+inserts passed under the race detector. `KILL QUERY` ended one long filtered scan at once. Concurrent locking reads were only read, not run.
