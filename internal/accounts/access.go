@@ -176,6 +176,24 @@ func (a *Access) CanSeeTable(database, table string) bool {
 	return a.getAnyColumnPrivileges(database, table)&tablePrivileges != 0
 }
 
+// CheckShowTable requires some privilege on the whole table (error 1142), as SHOW CREATE TABLE does.
+func (a *Access) CheckShowTable(database, table string) error {
+	if a.getObjectPrivileges(Object{Level: TableLevel, Database: database, Name: table})&tablePrivileges == 0 {
+		return sqlerror.New(1142, "SHOW command denied to user %s for table '%s'", a.name, table)
+	}
+	return nil
+}
+
+// GetColumnPrivileges returns those of SELECT, INSERT, UPDATE and REFERENCES that hold for the column.
+func (a *Access) GetColumnPrivileges(database, table, column string) Privilege {
+	return a.getObjectPrivileges(Object{Level: ColumnLevel, Database: database, Name: table, Column: strings.ToLower(column)}) & columnPrivileges
+}
+
+// HasRoutinePrivilege reports whether the account may execute or alter the routine, or create routines in its database.
+func (a *Access) HasRoutinePrivilege(level Level, database, routine string) bool {
+	return a.getObjectPrivileges(Object{Level: level, Database: database, Name: strings.ToLower(routine)})&(Execute|AlterRoutine|CreateRoutine) != 0
+}
+
 // CheckTable requires all of required on the whole table or view (error 1142).
 func (a *Access) CheckTable(required Privilege, database, table string) error {
 	return a.newTableError(required&^a.getObjectPrivileges(Object{Level: TableLevel, Database: database, Name: table}), table)
@@ -191,8 +209,7 @@ func (a *Access) CheckColumns(required Privilege, database, table string, column
 		return err
 	}
 	for _, column := range columns {
-		object := Object{Level: ColumnLevel, Database: database, Name: table, Column: strings.ToLower(column)}
-		if required&^a.getObjectPrivileges(object) != 0 {
+		if required&^a.GetColumnPrivileges(database, table, column) != 0 {
 			return sqlerror.New(1143, "%s command denied to user %s for column '%s' in table '%s'", required, a.name, column, table)
 		}
 	}

@@ -56,9 +56,26 @@ func (s *Session) checkTableAccess(required accounts.Privilege, databaseName, ta
 	return s.checkAccess(func(access *accounts.Access) error { return access.CheckTable(required, databaseName, table) })
 }
 
-// switchToDefiner makes the definer of a stored program the current account.
+func getDefiner(object *catalog.Object) accounts.Name {
+	return accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}
+}
+
+// runInViews calls body as the innermost definer among views, or else as the current account.
+func (s *Session) runInViews(views []*catalog.Object, body func() error) error {
+	defer func(account accounts.Name) { s.account = account }(s.account)
+	for _, view := range views {
+		if !view.SecurityInvoker {
+			if err := s.switchToDefiner(view); err != nil {
+				return err
+			}
+		}
+	}
+	return body()
+}
+
+// switchToDefiner makes the definer of a view or stored program the current account.
 func (s *Session) switchToDefiner(object *catalog.Object) error {
-	s.account = accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}
+	s.account = getDefiner(object)
 	return s.checkAccess(func(*accounts.Access) (err error) {
 		s.account, err = s.privileges.set.ResolveDefiner(s.account)
 		return err

@@ -65,7 +65,7 @@ func (s *Session) bindQuery(ctx *sql.Context, program *invocation, target *query
 	if err != nil {
 		return nil, err
 	}
-	s.binding.references = resolved.References
+	s.binding.references, s.binding.callSites = resolved.References, resolved.CallSites
 	bindings := make(map[string]sql.Expression, len(parameterTypes))
 	for i, t := range parameterTypes {
 		name := mysqlcompat.GetParameterName(i)

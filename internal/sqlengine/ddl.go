@@ -171,6 +171,10 @@ func (s *Session) planQuery(ctx *sql.Context, text string, isView bool) (columns
 // validateViews binds each new view with the privileges of the session.
 func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error {
 	for _, view := range change.PutObjects {
+		// ALTER VIEW without DEFINER keeps the earlier one.
+		if err := s.checkAccess(func(access *accounts.Access) error { return checkDefiner(access, getDefiner(view)) }); err != nil {
+			return err
+		}
 		s.temporaryTableUsed = ""
 		columns, err := s.planQuery(ctx, view.Body, true)
 		if err != nil {

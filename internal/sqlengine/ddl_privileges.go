@@ -8,8 +8,8 @@ import (
 
 // checkDDLPrivileges requires the privileges that MySQL requires for a schema change.
 func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
-	if statement.HasDefiner && access.Name() != (accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}) {
-		if err := access.CheckGlobal(accounts.Super, "SET_ANY_DEFINER", "SET_USER_ID"); err != nil {
+	if statement.HasDefiner {
+		if err := checkDefiner(access, accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}); err != nil {
 			return err
 		}
 	}
@@ -19,18 +19,26 @@ func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) 
 		}
 	}
 	for _, reference := range statement.References {
-		var err error
+		required := accounts.References
 		switch {
 		case statement.Object == catalog.ObjectTrigger:
-			err = access.CheckTable(accounts.Trigger, reference.Database, reference.Name)
-		case access.CheckTable(accounts.Select, reference.Database, reference.Name) != nil:
-			err = access.CheckTable(accounts.References, reference.Database, reference.Name)
+			required = accounts.Trigger
+		case statement.IsLike:
+			required = accounts.Select
 		}
-		if err != nil {
+		if err := access.CheckTable(required, reference.Database, reference.Name); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkDefiner requires the privilege to write a definition that runs as definer.
+func checkDefiner(access *accounts.Access, definer accounts.Name) error {
+	if access.Name() == definer {
+		return nil
+	}
+	return access.CheckGlobal(accounts.Super, "SET_ANY_DEFINER", "SET_USER_ID")
 }
 
 // checkDDLTarget checks one object. isSecond marks the new name of a rename.

@@ -69,7 +69,7 @@ func newFunctions() map[string]sql.Function {
 				})
 		}
 	}
-	text := mysqlcompat.WrapType(mysqlcompat.GetTextType(catalog.CollationUTF8MB3General, sqlvalue.CoercibilitySystem))
+	text := getSystemTextType()
 	define("current_role", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
 		access, err := s.getAccess()
 		return cmp.Or(access, accounts.NewUnrestrictedAccess()).FormatRoles(), err
@@ -91,9 +91,7 @@ func newFunctions() map[string]sql.Function {
 	})
 	functions["last_insert_id"] = mysqlcompat.NewFunction("last_insert_id", 0, 1, types.Uint64, accessLastInsertID)
 	define("version", 0, 0, text, func(*sql.Context, *Session, []string) (any, error) { return ServerVersion, nil })
-	define("current_user", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
-		return s.account.User + "@" + s.account.Host, nil
-	})
+	functions["current_user"] = newCurrentUser(nil)
 	define("user session_user system_user", 0, 0, text, func(_ *sql.Context, s *Session, _ []string) (any, error) {
 		return s.options.Client.User + "@" + s.options.Client.Address, nil
 	})
@@ -111,6 +109,22 @@ func newFunctions() map[string]sql.Function {
 	})
 	define("wait_for_executed_gtid_set", 1, 2, types.Int64, waitForGTIDSet)
 	return functions
+}
+
+func getSystemTextType() sql.Type {
+	return mysqlcompat.WrapType(mysqlcompat.GetTextType(catalog.CollationUTF8MB3General, sqlvalue.CoercibilitySystem))
+}
+
+// newCurrentUser returns CURRENT_USER for a call in the definition of the last of views.
+func newCurrentUser(views []*catalog.Object) sql.Function {
+	return mysqlcompat.NewFunction("current_user", 0, 0, getSystemTextType(), func(ctx *sql.Context, _ []any, _ []sql.Type) (name any, err error) {
+		s := getSession(ctx)
+		err = s.runInViews(views, func() error {
+			name = s.account.User + "@" + s.account.Host
+			return nil
+		})
+		return name, err
+	})
 }
 
 // accessLastInsertID first sets the id if it has an argument.

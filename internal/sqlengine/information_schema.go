@@ -168,7 +168,7 @@ func listRoutines(describe func(*listing, *program) error) func(*sql.Context, *S
 			return nil, err
 		}
 		for _, object := range l.schema.AllObjects() {
-			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || l.access != nil && !l.access.CanSeeDatabase(object.Database) {
+			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || l.access != nil && !canSeeRoutine(l.access, object) {
 				continue
 			}
 			// A routine whose body cannot run here is still listed, so that a dump includes it.
@@ -202,14 +202,18 @@ func formatSecurity(object *catalog.Object) string {
 // canReadDefinition reports whether the account may see the text of a view, trigger or routine.
 func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 	switch {
-	case access == nil || access.Name() == accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}:
+	case access == nil || access.Name() == getDefiner(object):
 		return true
 	case object.Kind == catalog.ObjectView:
-		return access.CheckTable(accounts.ShowView, object.Database, object.Name) == nil
+		return access.CheckTable(accounts.ShowView|accounts.Select, object.Database, object.Name) == nil
 	case object.Kind == catalog.ObjectTrigger:
 		return access.CheckTable(accounts.Trigger, object.Database, object.Table) == nil
 	}
 	return access.HasGlobal(accounts.Select, "SHOW_ROUTINE")
+}
+
+func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
+	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(getRoutineLevel(routine.Kind), routine.Database, routine.Name)
 }
 
 func describeView(l *listing, view *catalog.Object) {

@@ -172,11 +172,17 @@ func formatColumnKey(table *catalog.Table, position int) (key string) {
 
 func describeColumns(l *listing, table *catalog.Table) {
 	for i := range table.Columns {
-		column := &table.Columns[i]
+		column, granted := &table.Columns[i], "select,insert,update,references"
+		if l.access != nil && !table.IsTemporary() {
+			granted = strings.ToLower(strings.Join(l.access.GetColumnPrivileges(table.Database, table.Name, column.Name).Names(), ","))
+		}
+		if granted == "" {
+			continue
+		}
 		l.add(slices.Concat(
 			[]any{"def", table.Database, table.Name, column.Name, i + 1, l.formatDefault(column), choose(column.Nullable, "YES", "NO")},
 			describeType(&column.Type),
-			[]any{formatColumnKey(table, i), formatExtra(column), "select,insert,update,references", column.Comment,
+			[]any{formatColumnKey(table, i), formatExtra(column), granted, column.Comment,
 				escapeExpression(cmp.Or(column.Generated, &catalog.Generated{}).Expression), formatSRID(column)})...)
 	}
 }

@@ -47,7 +47,7 @@ func (s *Session) planLoad(ctx *sql.Context, built *queryPlan, tree *sqlparser.L
 	if err != nil {
 		return err
 	}
-	table := s.statement.catalog.Table(names[0].Database, names[0].Name)
+	table := s.findTable(s.statement.catalog, names[0])
 	if table == nil || tree.Partition != nil {
 		return sqlerror.NewUnsupported("LOAD DATA into a view or partition")
 	}

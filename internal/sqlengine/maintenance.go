@@ -60,7 +60,7 @@ func (s *Session) checkTable(ctx *sql.Context, name syntax.Name) (fault string, 
 		if err != nil {
 			return err
 		}
-		table := cmp.Or(s.findTemporaryTable(name.Database, name.Name), schema.Table(name.Database, name.Name))
+		table := s.findTable(schema, name)
 		if table == nil {
 			_, err := s.planQuery(ctx, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name), true)
 			return err

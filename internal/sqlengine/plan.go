@@ -29,6 +29,7 @@ type binding struct {
 	table *catalog.Table
 	// references lists the tables and views of the statement that is being bound.
 	references []*resolve.Reference
+	callSites  []resolve.CallSite
 }
 
 // planKey holds everything other than parameter types that a plan depends on.
@@ -60,8 +61,9 @@ type queryPlan struct {
 	targets []*catalog.Table
 	root    sql.Node
 	columns resultColumns
-	// trees is what EXPLAIN shows.
-	trees []sql.Node
+	// trees is what EXPLAIN shows, unless hidesTrees.
+	trees      []sql.Node
+	hidesTrees bool
 }
 
 // planCache holds the plans of the queries of one statement or stored program.
@@ -200,9 +202,10 @@ func (s *Session) buildPlan(ctx *sql.Context, f *frame, built *queryPlan, parame
 	if built.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err != nil {
 		return err
 	}
-	if err := s.checkQueryPrivileges(bound.Statement, built.key.access); err != nil {
+	if err := s.checkQueryPrivileges(bound.Statement); err != nil {
 		return err
 	}
+	built.hidesTrees = !canExplain(built.key.access, bound.Statement)
 	// The access planner reads the parameters to estimate ranges.
 	if err := s.setParameters(f, built, parameters); err != nil {
 		return err
@@ -262,9 +265,7 @@ func (s *Session) describeQuery(ctx *sql.Context, query *syntax.Query) (*resultC
 	s.binding = binding{}
 	bound, err := s.bindQuery(ctx, nil, described, tree)
 	if err == nil {
-		if described.key, err = s.getPlanKey(ctx, s.binding.usesCatalog); err == nil {
-			err = s.checkQueryPrivileges(bound.Statement, described.key.access)
-		}
+		err = s.checkQueryPrivileges(bound.Statement)
 	}
 	if err != nil || query.Writes || query.Into != nil || query.DiscardsRows {
 		return &resultColumns{}, err

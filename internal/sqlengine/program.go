@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/commit"
 	"github.com/transload/transload/internal/mysqlcompat"
+	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
@@ -18,6 +19,8 @@ import (
 
 // maxProgramDepth bounds stored programs that call or fire one another.
 const maxProgramDepth = 64
+
+const routineAccessDenied = 1370
 
 // program is a parsed trigger, procedure or function, with the plans of its statements.
 type program struct {
@@ -220,8 +223,15 @@ func (s *Session) fireTrigger(ctx *sql.Context, trigger *catalog.Object, table *
 }
 
 // bindStoredFunction returns the expression that calls a stored function.
-func (s *Session) bindStoredFunction(ctx *sql.Context, name syntax.Name, arguments []sql.Expression) (sql.Expression, error) {
-	p, err := s.findRoutine(ctx, catalog.ObjectFunction, name, len(arguments))
+func (s *Session) bindStoredFunction(ctx *sql.Context, site resolve.CallSite, name string, arguments []sql.Expression) (sql.Expression, error) {
+	var p *program
+	err := s.runInViews(site.EnclosingViews, func() (err error) {
+		p, err = s.findRoutine(ctx, catalog.ObjectFunction, syntax.Name{Database: site.Database, Name: name}, len(arguments))
+		if sqlerror.HasNumber(err, routineAccessDenied) {
+			return hideViewError(err, site.EnclosingViews)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -239,7 +249,7 @@ func (s *Session) bindStoredFunction(ctx *sql.Context, name syntax.Name, argumen
 			return nil, err
 		}
 		call.result = result
-		if err := s.runProgram(ctx, call, nil); err != nil {
+		if err := s.runInViews(site.EnclosingViews, func() error { return s.runProgram(ctx, call, nil) }); err != nil {
 			return nil, err
 		}
 		value, err := result.read(ctx)

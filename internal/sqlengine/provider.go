@@ -32,8 +32,8 @@ func (p provider) HasDatabase(ctx *sql.Context, name string) bool {
 func (provider) AllDatabases(*sql.Context) []sql.Database { return nil }
 
 // Function implements sql.FunctionProvider. As in MySQL, a built-in function hides a stored one unless the name is qualified.
-func (p provider) Function(ctx *sql.Context, databaseName, name string) (sql.Function, bool) {
-	if databaseName == "" {
+func (p provider) Function(ctx *sql.Context, qualifier, name string) (sql.Function, bool) {
+	if qualifier == "" {
 		if function, ok := p.engine.functions[name]; ok {
 			return function, true
 		}
@@ -44,7 +44,15 @@ func (p provider) Function(ctx *sql.Context, databaseName, name string) (sql.Fun
 		}
 	}
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-		return getSession(ctx).bindStoredFunction(ctx, syntax.Name{Database: databaseName, Name: name}, arguments)
+		session := getSession(ctx)
+		site, err := resolve.FindCallSite(session.binding.callSites, qualifier)
+		switch {
+		case err != nil:
+			return nil, err
+		case site.IsBuiltIn:
+			return newCurrentUser(site.EnclosingViews).NewInstance(ctx, arguments)
+		}
+		return session.bindStoredFunction(ctx, site, name, arguments)
 	}}, true
 }
 

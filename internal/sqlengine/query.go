@@ -212,6 +212,9 @@ func (s *Session) executeExplain(ctx *sql.Context, f *frame, query *syntax.Query
 		if err != nil {
 			return err
 		}
+		if planned.hidesTrees {
+			return sqlerror.New(1345, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
+		}
 		for _, tree := range planned.trees {
 			text.WriteString(sql.Describe(ctx, tree, sql.DescribeOptions{}))
 		}

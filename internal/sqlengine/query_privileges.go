@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/accounts"
@@ -29,41 +30,36 @@ func (s *Session) checkTableVisibility(databaseName, name string) error {
 	})
 }
 
-// checkQueryPrivileges checks the references of statement against the accounts of its plan key.
-func (s *Session) checkQueryPrivileges(statement *resolve.Statement, invoker *accounts.Access) error {
-	if invoker == nil {
-		return nil
-	}
+// checkQueryPrivileges must follow getPlanKey, so that a plan's key is never newer than the accounts that were checked.
+func (s *Session) checkQueryPrivileges(statement *resolve.Statement) error {
 	for _, reference := range statement.References {
 		if !requiresPrivileges(reference.Database) || reference.Options.IsTemporary {
 			continue
 		}
-		access, err := getEffectiveAccess(s.privileges.set, invoker, reference.EnclosingViews)
-		if err != nil {
-			return err
-		}
-		if err := checkReference(access, statement, reference); err != nil {
-			if len(reference.EnclosingViews) > 0 {
-				return resolve.NewInvalidViewError(reference.EnclosingViews[0])
-			}
+		if err := s.runInViews(reference.EnclosingViews, func() error {
+			return s.checkAccess(func(access *accounts.Access) error {
+				return hideViewError(checkReference(access, statement, reference), reference.EnclosingViews)
+			})
+		}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// getEffectiveAccess returns the privileges of the innermost definer among views, or else those of the invoker.
-func getEffectiveAccess(set *accounts.Set, access *accounts.Access, views []*catalog.Object) (*accounts.Access, error) {
-	for _, view := range views {
-		if !view.SecurityInvoker {
-			definer, err := set.ResolveDefiner(accounts.Name{User: view.DefinerUser, Host: view.DefinerHost})
-			if err != nil {
-				return nil, err
-			}
-			access = set.GetAccess(definer)
-		}
+// hideViewError replaces an error that names an object in the definition of one of views.
+func hideViewError(err error, views []*catalog.Object) error {
+	if err != nil && len(views) > 0 {
+		return resolve.NewInvalidViewError(views[0])
 	}
-	return access, nil
+	return err
+}
+
+// canExplain reports whether access may see the definition of each view of statement, which its plan shows.
+func canExplain(access *accounts.Access, statement *resolve.Statement) bool {
+	return !slices.ContainsFunc(statement.References, func(reference *resolve.Reference) bool {
+		return reference.View != nil && !canReadDefinition(access, reference.View)
+	})
 }
 
 func checkReference(access *accounts.Access, statement *resolve.Statement, reference *resolve.Reference) error {
@@ -79,7 +75,9 @@ func checkReference(access *accounts.Access, statement *resolve.Statement, refer
 	if options.IsTarget && !options.IsUpdated || reference.IsDestination && statement.Insert.Replaces {
 		deleteError = access.CheckTable(accounts.Delete, reference.Database, reference.Name)
 	}
-	if reference.IsDestination {
+	if reference.IsDestination && len(reference.Inserted) == 0 {
+		insertError = access.CheckTable(accounts.Insert, reference.Database, reference.Name)
+	} else if reference.IsDestination {
 		insertError = checkColumns(accounts.Insert, reference.Inserted)
 	}
 	if len(reference.Updated) > 0 {

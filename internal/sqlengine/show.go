@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -185,9 +184,14 @@ func (s *Session) describeDefinition(ctx *sql.Context, show *syntax.ShowCreate) 
 	if err != nil {
 		return "", nil, err
 	}
-	if table := cmp.Or(s.findTemporaryTable(name.Database, name.Name), l.schema.Table(name.Database, name.Name)); table != nil {
+	if table := s.findTable(l.schema, name); table != nil {
 		if kind == catalog.ObjectView {
 			return "", nil, sqlerror.New(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
+		}
+		if l.access != nil && !table.IsTemporary() {
+			if err := l.access.CheckShowTable(name.Database, name.Name); err != nil {
+				return "", nil, err
+			}
 		}
 		next, err := s.getNextAutoIncrement(table)
 		return "Table,Create Table", sql.Row{table.Name, s.adaptDefinition(ddl.FormatCreateTableIn(table, next, s.values.TimeZone))}, err

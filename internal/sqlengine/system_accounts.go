@@ -18,14 +18,15 @@ const accountColumns = "Host,User=," + privilegeColumns + `,ssl_type,ssl_cipher,
 	max_user_connections#,plugin,authentication_string=,password_expired,password_last_changed@,password_lifetime#,account_locked,Create_role_priv,
 	Drop_role_priv,Password_reuse_history#,Password_reuse_time#,Password_require_current,User_attributes`
 
-// listAccounts describes each account that the session may see: its own, or all with SELECT on mysql.user.
-func listAccounts(describe func(*listing, *accounts.Account)) func(*sql.Context, *Session) ([]sql.Row, error) {
+// listAccounts describes all accounts if isChecked, which says that reading the table requires a privilege, or if the session has
+// SELECT on mysql.user. Otherwise it describes the session's own account.
+func listAccounts(isChecked bool, describe func(*listing, *accounts.Account)) func(*sql.Context, *Session) ([]sql.Row, error) {
 	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
 		l, err := s.newListing(ctx)
 		if err != nil || l.access == nil {
 			return nil, err
 		}
-		seesAll := l.access.CheckTable(accounts.Select, "mysql", "user") == nil
+		seesAll := isChecked || l.access.CheckTable(accounts.Select, "mysql", "user") == nil
 		for _, account := range s.privileges.set.List() {
 			if seesAll || account.Name == l.access.Name() {
 				describe(l, account)
@@ -52,7 +53,7 @@ func describeAccount(l *listing, account *accounts.Account) {
 
 // listPrivileges returns the rows of USER_PRIVILEGES, or of its counterpart for another level.
 func listPrivileges(level accounts.Level) func(*sql.Context, *Session) ([]sql.Row, error) {
-	return listAccounts(func(l *listing, account *accounts.Account) {
+	return listAccounts(false, func(l *listing, account *accounts.Account) {
 		firstRow := len(l.rows)
 		for _, grant := range account.Grants {
 			if grant.Level != level {

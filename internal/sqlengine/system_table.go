@@ -31,7 +31,7 @@ func init() {
 	systemTables[sql.InformationSchemaDatabaseName] = newInformationSchema()
 	systemTables["performance_schema"] = newPerformanceSchema()
 	systemTables["mysql"] = map[string]systemTableDefinition{
-		"user":           {accountColumns, listAccounts(describeAccount)},
+		"user":           {accountColumns, listAccounts(true, describeAccount)},
 		"time_zone_name": {"Name,Time_zone_id#", func(*sql.Context, *Session) ([]sql.Row, error) { return []sql.Row{{"UTC", 1}}, nil }},
 	}
 }

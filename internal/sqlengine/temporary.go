@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/sqlengine/dml"
+	"github.com/transload/transload/internal/sqlengine/syntax"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/txn"
 )
@@ -30,6 +31,11 @@ func (s *Session) findTemporaryTable(databaseName, name string) *catalog.Table {
 		return temporary.Table(databaseName, name)
 	}
 	return nil
+}
+
+// findTable returns the temporary table of that name, or else the table of schema, or nil.
+func (s *Session) findTable(schema *catalog.Catalog, name syntax.Name) *catalog.Table {
+	return cmp.Or(s.findTemporaryTable(name.Database, name.Name), schema.Table(name.Database, name.Name))
 }
 
 // resolveTemporaryTable is findTemporaryTable for a name in a query, outside any view.

@@ -30,6 +30,7 @@ var protocolTests = []clientTest{
 	{"named_locks", testNamedLocks}, {"reset", testResetConnection}, {"kill", testKill}, {"charsets", testCharacterSets},
 	{"cached_plans", testCachedPlans}, {"privileges", testPrivileges}, {"passwords", testPasswords}, {"roles", testRoles},
 	{"prepared_settings", testPreparedSettings}, {"definers", testDefiners}, {"write_privileges", testWritePrivileges},
+	{"view_accounts", testViewAccounts}, {"temporary_load", testLoadIntoTemporaryTable}, {"definition_privileges", testDefinitionPrivileges},
 }
 
 func runOnLeaderAndFollower(t *testing.T, tests []clientTest) {

@@ -122,6 +122,9 @@ func (s *scope) resolveCall(call *sqlparser.FuncExpr) {
 			fail(sqlerror.ParseError, "You have an error in your SQL syntax near '*' in the arguments of %s", name)
 		}
 	}
+	if !call.Qualifier.IsEmpty() {
+		s.setCallSite(call, CallSite{Database: call.Qualifier.String()})
+	}
 	switch {
 	case call.Over != nil:
 		s.resolveWindowCall(call)
@@ -131,8 +134,10 @@ func (s *scope) resolveCall(call *sqlparser.FuncExpr) {
 		return
 	case !call.Qualifier.IsEmpty() || !strings.HasPrefix(name, "!") && !s.IsBuiltInFunction(name):
 		if s.volatileCallCount++; call.Qualifier.IsEmpty() && len(s.views) > 0 {
-			call.Qualifier = sqlparser.NewTableIdent(s.database)
+			s.setCallSite(call, CallSite{Database: s.database})
 		}
+	case name == "current_user" && len(s.views) > 0:
+		s.setCallSite(call, CallSite{IsBuiltIn: true})
 	case name == syntax.AssignmentMarker:
 		s.assignmentCount++
 		s.volatileCallCount++

@@ -4,6 +4,7 @@
 //   - Every table has a name that is unique in the statement, also when letter case is ignored.
 //   - Views and common table expressions are derived tables. Only a recursive one keeps a WITH clause.
 //   - There is no wildcard, USING, NATURAL or column position, and every column has its table as a qualifier.
+//   - The qualifier of a function is the index of its CallSite.
 //   - A name without a qualifier is a user or system variable, or the unique alias of a select item in HAVING or ORDER BY.
 package resolve
 
@@ -86,6 +87,7 @@ type Statement struct {
 	Tree       sqlparser.Statement
 	Columns    []Column
 	References []*Reference
+	CallSites  []CallSite
 	// Insert is nil for other statements.
 	Insert *Insert
 	// CheckOption is nil unless the statement writes through a view with that clause.
@@ -100,6 +102,7 @@ type Statement struct {
 type resolver struct {
 	*Environment
 	references []*Reference
+	callSites  []CallSite
 	// tableNames holds the lowercase internal name of each table so far.
 	tableNames                              map[string]bool
 	nameCount, columnCount, copiedNodeCount int
@@ -171,7 +174,7 @@ func Resolve(environment *Environment, tree sqlparser.Statement) (*Statement, er
 		}
 	})
 	statement.References, statement.CopiedNodeCount, statement.TargetError = r.references, r.copiedNodeCount, r.targetError
-	statement.CheckOption = r.checkOption
+	statement.CheckOption, statement.CallSites = r.checkOption, r.callSites
 	return statement, err
 }
 
