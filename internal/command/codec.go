@@ -23,6 +23,9 @@ const FormatVersion = 1
 // ingest those files refuses the entry.
 const RowFilesFormatVersion = 2
 
+// NewestFormatVersion is the highest version that a Decoder accepts.
+const NewestFormatVersion = RowFilesFormatVersion
+
 // ErrMalformed means that encoded data is truncated or has an unknown version.
 var ErrMalformed = errors.New("malformed log entry")
 

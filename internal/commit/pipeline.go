@@ -57,6 +57,7 @@ type baseLog interface {
 	ReadIndex(ctx context.Context) error
 	ConfirmCaughtUp(ctx context.Context) error
 	ClusterID() string
+	SupportsEntryFormat(version byte) bool
 	NewFilePath() string
 	ReplicateFile(ctx context.Context, term uint64, path string) (command.FileReference, error)
 	DiscardFile(file command.FileReference)

@@ -167,10 +167,10 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
 				return r.ctx.Err()
 			}
 		case incoming.signal.kind == frameReport:
-			r.node.reports.record(from, decodeReport(incoming.signal))
+			r.node.reports.record(from, incoming.signal.report)
 		case incoming.signal.kind == frameStepDown:
 			_ = r.runInLoop(r.ctx, func() { // The next read fails if the replica has ended.
-				if incoming.signal.values[0] == r.status.GetTerm() {
+				if incoming.signal.term == r.status.GetTerm() {
 					r.handleLeaderLoss(from)
 				}
 			})

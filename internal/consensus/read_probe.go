@@ -11,9 +11,6 @@ import (
 // began: no later leader can have committed anything before then. The node that
 // serves the read collects this evidence itself, in one round trip, from the
 // leader and from as many other voters as a quorum needs. No clock is involved.
-//
-//	probe   batch id, term
-//	answer  batch id, term, and from the leader: commit index, configuration version
 
 // readState is the part of Raft's state that reads depend on. The Raft loop
 // publishes it before any message or entry that reflects it leaves the loop.
@@ -89,7 +86,7 @@ func (c *readCoordinator) sendProbe() {
 			}
 		}
 	}
-	c.effects.probe, c.effects.recipients = signal{frameReadProbe, [5]uint64{c.lastID, state.term}}, recipients
+	c.effects.probe, c.effects.recipients = signal{kind: frameReadProbe, batchID: c.lastID, term: state.term}, recipients
 	if state.hasCommittedInTerm {
 		collected.leaderAnswerID, collected.leaderCommitIndex = c.lastID, state.commitIndex
 		c.confirmBatches()
@@ -106,20 +103,19 @@ func (c *readCoordinator) buildAnswer(probe signal) (answer signal, isInTerm boo
 	c.mutex.Lock()
 	state := c.state
 	c.mutex.Unlock()
-	id, term := probe.values[0], probe.values[1]
-	answer = signal{frameReadAnswer, [5]uint64{id, term}}
+	answer = signal{kind: frameReadAnswer, batchID: probe.batchID, term: probe.term}
 	if state.hasCommittedInTerm {
-		answer.values[2], answer.values[3] = state.commitIndex, state.configuration.Version
+		answer.commitIndex, answer.configurationVersion = state.commitIndex, state.configuration.Version
 	}
-	return answer, state.id != 0 && term == state.term
+	return answer, state.id != 0 && probe.term == state.term
 }
 
 func (c *readCoordinator) recordAnswer(from uint64, answer signal) {
-	id, term, commitIndex, version := answer.values[0], answer.values[1], answer.values[2], answer.values[3]
+	id, version := answer.batchID, answer.configurationVersion
 	c.mutex.Lock()
 	defer c.unlock()
 	collected := &c.evidence
-	if c.state.id == 0 || term != c.state.term || id > c.lastID {
+	if c.state.id == 0 || answer.term != c.state.term || id > c.lastID {
 		return
 	}
 	if previousID := collected.answeredIDs[from]; id > previousID {
@@ -130,7 +126,7 @@ func (c *readCoordinator) recordAnswer(from uint64, answer signal) {
 	}
 	// A quorum of another configuration than the leader's would prove nothing.
 	if version != 0 && version == c.state.configuration.Version && id > collected.leaderAnswerID {
-		collected.leaderAnswerID, collected.leaderCommitIndex = id, commitIndex
+		collected.leaderAnswerID, collected.leaderCommitIndex = id, answer.commitIndex
 	}
 	c.confirmBatches()
 }

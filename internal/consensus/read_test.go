@@ -30,13 +30,17 @@ func newReadHarness(state readState) *readHarness {
 	return harness
 }
 
-func (h *readHarness) takeLastSignal(t *testing.T, to uint64, expected frameKind) [5]uint64 {
+func (h *readHarness) takeLastSignal(t *testing.T, to uint64, expected frameKind) signal {
 	t.Helper()
 	require.NotEmpty(t, h.sent[to])
 	last := h.sent[to][len(h.sent[to])-1]
 	require.Equal(t, expected, last.kind)
 	delete(h.sent, to)
-	return last.values
+	return last
+}
+
+func newFollowerAnswer(probe signal) signal {
+	return signal{kind: frameReadAnswer, batchID: probe.batchID, term: probe.term}
 }
 
 func isReadDone(batch *readBatch) bool { return batch.waiters.Load() == finishedMarker }
@@ -47,19 +51,19 @@ func TestDelayedAnswersDoNotConfirmALaterRead(t *testing.T) {
 	firstProbe := leader.takeLastSignal(t, 2, frameReadProbe)
 	second, _ := leader.joinBatch()
 	for _, from := range []uint64{2, 2, 6} {
-		leader.recordAnswer(from, signal{frameReadAnswer, firstProbe})
+		leader.recordAnswer(from, newFollowerAnswer(firstProbe))
 	}
 	require.False(t, isReadDone(first), "a repeated answer and a learner's answer make no quorum")
-	leader.recordAnswer(3, signal{frameReadAnswer, firstProbe})
+	leader.recordAnswer(3, newFollowerAnswer(firstProbe))
 	require.True(t, isReadDone(first))
 
 	for _, from := range []uint64{4, 5} {
-		leader.recordAnswer(from, signal{frameReadAnswer, firstProbe})
+		leader.recordAnswer(from, newFollowerAnswer(firstProbe))
 	}
 	require.False(t, isReadDone(second))
 	secondProbe := leader.takeLastSignal(t, 2, frameReadProbe)
 	for _, from := range []uint64{2, 3} {
-		leader.recordAnswer(from, signal{frameReadAnswer, secondProbe})
+		leader.recordAnswer(from, newFollowerAnswer(secondProbe))
 	}
 	require.True(t, isReadDone(second))
 }
@@ -84,9 +88,11 @@ func TestFollowerNeedsTheLeaderAndAQuorumInItsTermAndConfiguration(t *testing.T)
 	} {
 		follower := newReadHarness(readState{id: test.id, leaderID: 1, term: 7, commitIndex: 20})
 		batch, _ := follower.joinBatch()
-		id := follower.takeLastSignal(t, 1, frameReadProbe)[0]
+		id := follower.takeLastSignal(t, 1, frameReadProbe).batchID
 		for _, given := range test.answers {
-			follower.recordAnswer(given.from, signal{frameReadAnswer, [5]uint64{id + given.idOffset, given.term, given.commitIndex, given.version}})
+			follower.recordAnswer(given.from, signal{
+				kind: frameReadAnswer, batchID: id + given.idOffset, term: given.term, commitIndex: given.commitIndex, configurationVersion: given.version,
+			})
 		}
 		require.Equal(t, test.expected, isReadDone(batch), name)
 	}
@@ -94,7 +100,7 @@ func TestFollowerNeedsTheLeaderAndAQuorumInItsTermAndConfiguration(t *testing.T)
 
 func TestProbeOfAnotherTermGetsNoAnswer(t *testing.T) {
 	follower := newReadHarness(readState{id: 2, leaderID: 3, term: 8})
-	follower.answerProbe(1, signal{frameReadProbe, [5]uint64{1, 7}})
+	follower.answerProbe(1, signal{kind: frameReadProbe, batchID: 1, term: 7})
 	require.Empty(t, follower.sent)
 }
 
@@ -103,11 +109,11 @@ func TestNewLeaderGivesNoReadIndexBeforeCommittingInItsTerm(t *testing.T) {
 	batch, _ := leader.joinBatch()
 	probe := leader.takeLastSignal(t, 2, frameReadProbe)
 	for _, from := range []uint64{2, 3, 4, 5} {
-		leader.recordAnswer(from, signal{frameReadAnswer, probe})
+		leader.recordAnswer(from, newFollowerAnswer(probe))
 	}
 	require.False(t, isReadDone(batch))
-	leader.answerProbe(2, signal{frameReadProbe, [5]uint64{99, 7}})
-	require.Equal(t, [5]uint64{99, 7}, leader.takeLastSignal(t, 2, frameReadAnswer))
+	leader.answerProbe(2, signal{kind: frameReadProbe, batchID: 99, term: 7})
+	require.Equal(t, signal{kind: frameReadAnswer, batchID: 99, term: 7}, leader.takeLastSignal(t, 2, frameReadAnswer))
 }
 
 func TestReadWaitsUntilTheBacklogIsApplied(t *testing.T) {

@@ -20,9 +20,9 @@ func TestTicketNeedsAnswersToALaterProbe(t *testing.T) {
 		t.Skip("this system has no event loop")
 	}
 	defer leader.loop.Release()
-	answerProbe := func(probe [5]uint64) {
+	answerProbe := func(probe signal) {
 		for _, from := range []uint64{2, 3} {
-			leader.recordAnswer(from, signal{frameReadAnswer, probe})
+			leader.recordAnswer(from, newFollowerAnswer(probe))
 		}
 	}
 	_, _ = leader.joinBatch()
@@ -88,7 +88,7 @@ func TestProbesReturnToTheFastestVotersWhileSeveralAreInFlight(t *testing.T) {
 	sendProbe()
 	require.Len(t, leader.sent, 4)
 	for _, from := range []uint64{5, 3, 2} {
-		leader.recordAnswer(from, signal{frameReadAnswer, first})
+		leader.recordAnswer(from, newFollowerAnswer(first))
 	}
 	sendProbe()
 	require.ElementsMatch(t, []uint64{3, 5}, slices.Collect(maps.Keys(leader.sent)))

@@ -1,13 +1,14 @@
 package consensus
 
 import (
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/transload/transload/internal/command"
 )
 
 // report is what each running member tells every other one at each heartbeat.
-// Reports steer retention, flow control and the choice of peers, never safety.
+// Reports steer retention, flow control, the entry format and the choice of peers, never safety.
 type report struct {
 	role                    Role
 	lastIndex, appliedIndex uint64
@@ -15,30 +16,13 @@ type report struct {
 	// until it has replayed the log that follows.
 	isPinning   bool
 	pinnedIndex uint64
-	receiveTime time.Time
-}
-
-var reportedRoles = []Role{RoleFollower, RoleLeader, RoleCandidate, RoleLearner}
-
-func (r report) encode() signal {
-	var isPinning uint64
-	if r.isPinning {
-		isPinning = 1
-	}
-	role := uint64(max(0, slices.Index(reportedRoles, r.role)))
-	return signal{frameReport, [...]uint64{role, r.lastIndex, r.appliedIndex, isPinning, r.pinnedIndex}}
-}
-
-func decodeReport(received signal) report {
-	values := received.values
-	return report{
-		role: reportedRoles[values[0]%uint64(len(reportedRoles))], lastIndex: values[1], appliedIndex: values[2],
-		isPinning: values[3] != 0, pinnedIndex: values[4], receiveTime: time.Now(),
-	}
+	// entryFormatVersion is the newest format of an entry that the member can apply.
+	entryFormatVersion uint64
+	receiveTime        time.Time
 }
 
 func (n *Node) buildReport() report {
-	built := report{role: n.views.load().role, appliedIndex: n.appliedIndex.Load(), isPinning: n.isCatchingUp.Load()}
+	built := report{role: n.views.load().role, appliedIndex: n.appliedIndex.Load(), isPinning: n.isCatchingUp.Load(), entryFormatVersion: command.NewestFormatVersion}
 	built.lastIndex, _ = n.log.LastEntry()
 	built.pinnedIndex = max(built.appliedIndex, n.snapshotReceiver.Progress().Index)
 	if running := n.replica.Load(); running != nil {
@@ -59,6 +43,7 @@ func (t *reportTable) record(id uint64, received report) {
 	if t.reports == nil {
 		t.reports = map[uint64]report{}
 	}
+	received.receiveTime = time.Now()
 	t.reports[id] = received
 }
 
@@ -75,6 +60,19 @@ func (n *Node) loadReport(id uint64) (last report, reachable bool) {
 	defer n.reports.mutex.Unlock()
 	last = n.reports.reports[id]
 	return last, time.Since(last.receiveTime) < 2*n.config.ElectionTimeout
+}
+
+// SupportsEntryFormat is false while a member's last report is from a release that cannot apply entries of version.
+// A member that has never reported to this process does not count: it stops at such an entry until it is upgraded.
+func (n *Node) SupportsEntryFormat(version byte) bool {
+	n.reports.mutex.Lock()
+	defer n.reports.mutex.Unlock()
+	for _, last := range n.reports.reports {
+		if last.entryFormatVersion < uint64(version) {
+			return false
+		}
+	}
+	return true
 }
 
 // reachablePeer is another member with a recent report.

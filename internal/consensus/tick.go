@@ -72,7 +72,7 @@ func (r *replica) handleTick() {
 		r.tickFollower()
 	}
 	if r.tickCount%heartbeatTickCount == 1 {
-		r.broadcastSignal(r.node.buildReport().encode())
+		r.broadcastSignal(signal{kind: frameReport, report: r.node.buildReport()})
 	}
 }
 

@@ -30,13 +30,6 @@ const (
 	frameStepDown
 )
 
-// signal is a message of this package's own protocols. The meaning of its
-// values depends on its kind.
-type signal struct {
-	kind   frameKind
-	values [5]uint64
-}
-
 // frame is a Raft message, or else a signal.
 type frame struct {
 	message *raftpb.Message
@@ -47,17 +40,13 @@ func encodeFrame(buffer []byte, outgoing frame) []byte {
 	if outgoing.message != nil {
 		return encodeMessage(buffer, outgoing.message, outgoing.message.Entries)
 	}
-	return transport.AppendVarints(append(buffer, byte(outgoing.signal.kind)), outgoing.signal.values[:]...)
+	return encodeSignal(buffer, outgoing.signal)
 }
 
 // encodeMessage encodes message with entries in place of its own.
 func encodeMessage(buffer []byte, message *raftpb.Message, entries []*raftpb.Entry) []byte {
-	var reject uint64
-	if message.GetReject() {
-		reject = 1
-	}
 	buffer = transport.AppendVarints(append(buffer, byte(frameRaftMessage)), uint64(message.GetType()), message.GetTerm(), message.GetLogTerm(),
-		message.GetIndex(), message.GetCommit(), reject, message.GetRejectHint(), uint64(len(message.Context)))
+		message.GetIndex(), message.GetCommit(), encodeFlag(message.GetReject()), message.GetRejectHint(), uint64(len(message.Context)))
 	buffer = append(buffer, message.Context...)
 	for _, entry := range entries {
 		buffer = transport.AppendVarints(buffer, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
@@ -73,10 +62,7 @@ func decodeFrame(encoded []byte, from, to uint64) (frame, error) {
 	}
 	decoder := transport.Decoder{Remaining: encoded[1:]}
 	if kind := frameKind(encoded[0]); kind != frameRaftMessage {
-		decoded := signal{kind: kind}
-		for index := range decoded.values {
-			decoded.values[index] = decoder.ReadVarint()
-		}
+		decoded := decodeSignal(kind, &decoder)
 		return frame{signal: decoded}, decoder.Err
 	}
 

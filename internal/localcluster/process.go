@@ -31,7 +31,8 @@ type Launcher struct {
 type Process struct {
 	sqlclient.Endpoint
 	DataDirectory string
-	// Arguments and Environment take effect at the next Start.
+	// Executable, Arguments and Environment take effect at the next Start.
+	Executable  string
 	Arguments   []string
 	Environment []string
 
@@ -46,6 +47,7 @@ func (l Launcher) newProcess(command, dataDirectory, address string, arguments .
 	return &Process{
 		Endpoint:      sqlclient.Endpoint{Address: address, User: "root", Password: l.Password},
 		DataDirectory: dataDirectory,
+		Executable:    l.Executable,
 		Arguments:     append([]string{command, "--data-dir", dataDirectory, "--listen", address}, arguments...),
 		launcher:      l,
 	}
@@ -83,7 +85,7 @@ func (p *Process) Start(ctx context.Context) error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(p.launcher.Executable, p.Arguments...)
+	command := exec.Command(p.Executable, p.Arguments...)
 	command.Args = append(command.Args, "--pid-file", p.getPIDPath())
 	command.Env = append(append(os.Environ(), secret.PasswordVariable+"="+p.launcher.Password), p.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile

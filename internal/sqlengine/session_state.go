@@ -127,7 +127,10 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 	previous := s.prepared
 	s.prepared = make(map[string]*Statement, len(state.Prepared))
 	for name, text := range state.Prepared {
-		sqlMode := state.PreparedModes[name]
+		sqlMode, hasMode := state.PreparedModes[name]
+		if !hasMode { // The sender runs a release without PreparedModes.
+			sqlMode = s.settings.sqlMode
+		}
 		if s.prepared[name] = previous[name]; previous[name] == nil || previous[name].Text != string(text) || previous[name].sqlMode != sqlMode {
 			if s.prepared[name], _, err = s.parseInMode(string(text), sqlMode, syntax.ParseMode(sqlMode)); err != nil {
 				return err

@@ -20,6 +20,8 @@ type Log struct {
 	fileDirectory string
 	fileCount     atomic.Int64
 	worker        sync.WaitGroup
+	// HasOldMember limits SupportsEntryFormat to command.FormatVersion.
+	HasOldMember atomic.Bool
 
 	// applyMutex is held while entries are applied. It is locked before mutex.
 	applyMutex sync.Mutex
@@ -230,6 +232,11 @@ func (l *Log) ReadIndex(context.Context) error {
 
 // ConfirmCaughtUp implements commit.Log.
 func (l *Log) ConfirmCaughtUp(context.Context) error { return nil }
+
+// SupportsEntryFormat implements commit.Log.
+func (l *Log) SupportsEntryFormat(version byte) bool {
+	return version == command.FormatVersion || !l.HasOldMember.Load()
+}
 
 // ClusterID implements commit.Log.
 func (l *Log) ClusterID() string { return l.fileDirectory }

@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/consensus/transport"
+)
+
+// signal is a message of this package's own protocols. After its kind it has five varints, unused ones being zero, and
+// then those that later releases added. A decoder ignores the ones that it does not know.
+//
+//	report     role, last index, applied index, is pinning, pinned index; entry format version
+//	probe      batch id, term
+//	answer     batch id, term, and from the leader: commit index, configuration version
+//	step down  term
+type signal struct {
+	kind                                             frameKind
+	batchID, term, commitIndex, configurationVersion uint64
+	report                                           report
+}
+
+var reportedRoles = []Role{RoleFollower, RoleLeader, RoleCandidate, RoleLearner}
+
+func encodeSignal(buffer []byte, s signal) []byte {
+	buffer = append(buffer, byte(s.kind))
+	switch r := s.report; s.kind {
+	case frameReport:
+		role := uint64(max(0, slices.Index(reportedRoles, r.role)))
+		return transport.AppendVarints(buffer, role, r.lastIndex, r.appliedIndex, encodeFlag(r.isPinning), r.pinnedIndex, r.entryFormatVersion)
+	case frameStepDown:
+		return transport.AppendVarints(buffer, s.term, 0, 0, 0, 0)
+	default:
+		return transport.AppendVarints(buffer, s.batchID, s.term, s.commitIndex, s.configurationVersion, 0)
+	}
+}
+
+func decodeSignal(kind frameKind, decoder *transport.Decoder) signal {
+	s := signal{kind: kind}
+	switch kind {
+	case frameReport:
+		s.report = report{
+			role: reportedRoles[decoder.ReadVarint()%uint64(len(reportedRoles))], lastIndex: decoder.ReadVarint(), appliedIndex: decoder.ReadVarint(),
+			isPinning: decoder.ReadVarint() != 0, pinnedIndex: decoder.ReadVarint(), entryFormatVersion: command.FormatVersion,
+		}
+		if len(decoder.Remaining) > 0 {
+			s.report.entryFormatVersion = decoder.ReadVarint()
+		}
+	case frameStepDown:
+		s.term = decoder.ReadVarint()
+	case frameReadProbe, frameReadAnswer:
+		s.batchID, s.term, s.commitIndex, s.configurationVersion = decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
+	}
+	return s
+}
+
+func encodeFlag(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}

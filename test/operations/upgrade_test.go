@@ -1,0 +1,93 @@
+package operations
+
+import (
+	"database/sql"
+	"flag"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/localcluster"
+	"github.com/transload/transload/internal/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+var previousBinaryPath = flag.String("previous-binary", "", "absolute path of the previous release's transload binary")
+
+// TestRollingUpgrade replaces the nodes one at a time under traffic. After each one, both releases lead in turn.
+func TestRollingUpgrade(t *testing.T) {
+	if *previousBinaryPath == "" {
+		t.Skip("-previous-binary is not set")
+	}
+	cluster := clustertest.New(t, 5)
+	for _, node := range cluster.Nodes {
+		node.Executable = *previousBinaryPath
+	}
+	cluster.StartNodes()
+	clustertest.Execute(t, clustertest.Connect(t, cluster.Leader().Endpoint, ""),
+		"CREATE DATABASE upgrade", "CREATE TABLE upgrade.counter (id INT PRIMARY KEY, value INT, code CHAR(2))", "INSERT INTO upgrade.counter VALUES (1, 0, '')")
+	var endpoints []sqlclient.Endpoint
+	for _, node := range cluster.Nodes {
+		endpoints = append(endpoints, node.Endpoint)
+	}
+	traffic := startTraffic(t, endpoints...)
+
+	for index, node := range cluster.Nodes {
+		ctx := clustertest.NewContext(t)
+		require.NoError(t, node.Signal(syscall.SIGTERM))
+		require.NoError(t, node.WaitUntilStopped(ctx))
+		if index%2 == 1 { // The upgrade includes a reboot.
+			node.Arguments = append(node.Arguments, "--witness-dir", t.TempDir())
+		}
+		node.Executable = clustertest.GetBinaryPath(t)
+		clustertest.Restart(t, node)
+		for _, leader := range []*localcluster.Process{node, cluster.Nodes[len(cluster.Nodes)-1]} {
+			clustertest.WaitUntil(t, func() error {
+				_, err := cluster.TryCLI("member", "transfer-leader", leader.Address)
+				return err
+			})
+			traffic.waitForProgress()
+			checkSessions(t, endpoints)
+			if leader == node && index == 0 {
+				commitLargeTransaction(t, leader.Endpoint)
+			}
+		}
+	}
+	commitLargeTransaction(t, cluster.Leader().Endpoint)
+	traffic.stopAndCheck(endpoints...)
+	cluster.RunCLI("member", "check")
+}
+
+// commitLargeTransaction exceeds the size from which a node with 1 GiB of memory prefers entry format 2.
+func commitLargeTransaction(t *testing.T, endpoint sqlclient.Endpoint) {
+	clustertest.Execute(t, clustertest.Connect(t, endpoint, "upgrade"), "CREATE TABLE IF NOT EXISTS blobs (content LONGBLOB)",
+		"INSERT INTO blobs VALUES (REPEAT('a', 7000000)), (REPEAT('b', 7000000)), (REPEAT('c', 7000000))")
+}
+
+// checkSessions writes through each node with session state, and reads the result on the next one.
+func checkSessions(t *testing.T, endpoints []sqlclient.Endpoint) {
+	ctx := clustertest.NewContext(t)
+	var sessions []*sql.Conn
+	for _, endpoint := range endpoints {
+		session, err := clustertest.Connect(t, endpoint, "upgrade").Conn(ctx)
+		require.NoError(t, err)
+		defer session.Close()
+		sessions = append(sessions, session)
+	}
+	for index, session := range sessions {
+		clustertest.Execute(t, session, "SET sql_mode = 'PIPES_AS_CONCAT,STRICT_ALL_TABLES', @code = 11", "PREPARE set_code FROM 'UPDATE counter SET code = ? || 1'")
+		for range 2 { // The second execution uses the state that the leader returned.
+			_, err := session.ExecContext(ctx, "EXECUTE set_code USING @code")
+			require.EqualValues(t, 1406, sqlclient.GetErrorNumber(err), "node %d: %v", index, err)
+		}
+		for value := range 12 {
+			_, err := session.ExecContext(ctx, fmt.Sprint("UPDATE counter SET value = ", value))
+			require.NoError(t, err)
+			actual, err := sqlclient.QueryColumn(ctx, sessions[(index+1)%len(sessions)], "SELECT value FROM counter WHERE id = 1")
+			require.NoError(t, err)
+			require.Equal(t, []string{fmt.Sprint(value)}, actual)
+		}
+	}
+}
