@@ -5,9 +5,11 @@ package formats
 import (
 	"encoding/json"
 	"flag"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,7 +38,8 @@ var dataQueries = []string{
 	"SHOW GRANTS FOR reader",
 }
 
-var allQueries = append([]string{"SELECT @@gtid_executed, @@gtid_purged, @@server_uuid"}, dataQueries...)
+// allQueries are those of a new fixture. Each fixture keeps its own with their answers.
+var allQueries = append([]string{"SELECT @@gtid_executed, @@gtid_purged, @@server_uuid", "SELECT * FROM shop.archive"}, dataQueries...)
 
 func TestStoredDataOpens(t *testing.T) {
 	if *fixtureName != "" {
@@ -66,7 +69,7 @@ func checkFixture(t *testing.T, path string) {
 		clustertest.Restart(t, server)
 	}
 	replaceData(func() error { return os.Rename(filepath.Join(directory, "data"), server.DataDirectory) })
-	require.Equal(t, expected, computeAnswers(t, server, allQueries))
+	require.Equal(t, expected, computeAnswers(t, server, slices.Collect(maps.Keys(expected))))
 	require.Contains(t, clustertest.RunCLI(t, "migrate", "status", "--cluster", server.Address), "completed")
 	clustertest.Execute(t, clustertest.Connect(t, server.Endpoint, "shop"), "INSERT INTO items (name) VALUES ('new')", "DELETE FROM notes WHERE line = 'twice'")
 
@@ -80,7 +83,7 @@ func checkFixture(t *testing.T, path string) {
 // writeFixture stores a node that has taken over from a source and then crashed with rows only in its log.
 func writeFixture(t *testing.T, path string) {
 	require.NoFileExists(t, path)
-	source, server, directory := clustertest.StartUpstream(t), clustertest.StartUpstream(t, retentionFlag), t.TempDir()
+	source, server, directory := clustertest.StartUpstream(t), clustertest.StartUpstream(t, retentionFlag, "--memory=256MiB"), t.TempDir()
 	clustertest.Execute(t, clustertest.Connect(t, source.Endpoint, ""),
 		"CREATE DATABASE shop",
 		`CREATE TABLE shop.items (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20), code CHAR(3) CHARACTER SET latin1,
@@ -98,13 +101,24 @@ func writeFixture(t *testing.T, path string) {
 	pool := clustertest.Connect(t, server.Endpoint, "shop")
 	clustertest.Execute(t, pool, "ALTER TABLE items ADD COLUMN stock INT NOT NULL DEFAULT 3", "INSERT INTO items (name, price) VALUES ('bolt', 0.1)")
 	clustertest.RunCLI(t, "backup", "--cluster", server.Address, "--output", filepath.Join(directory, "backup"))
-	// The backup has flushed everything. These writes cancel out, so its answers stay valid.
+	// Applying a file flushes the state, so the fixture gets a copy from before the remaining entries.
+	require.NoError(t, server.Kill(t.Context()))
+	stateDirectory, flushedDirectory := filepath.Join(server.DataDirectory, "state"), filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.CopyFS(flushedDirectory, os.DirFS(stateDirectory)))
+	clustertest.Restart(t, server)
+	pool = clustertest.Connect(t, server.Endpoint, "shop")
+	// The insert exceeds 1/64 of the memory, so its entry has row files.
+	clustertest.Execute(t, pool, "CREATE TABLE archive (id INT PRIMARY KEY, content LONGBLOB)",
+		"INSERT INTO archive VALUES (1, REPEAT('a', 2200000)), (2, REPEAT('b', 2200000))")
+	// These writes cancel out, so the answers of the backup stay valid.
 	clustertest.Execute(t, pool, "INSERT INTO notes VALUES ('logged')", "DELETE FROM notes WHERE line = 'logged'")
 
 	answers, err := json.Marshal(computeAnswers(t, server, allQueries))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, answersName), answers, 0o600))
 	require.NoError(t, server.Kill(t.Context()))
+	require.NoError(t, os.RemoveAll(stateDirectory))
+	require.NoError(t, os.Rename(flushedDirectory, stateDirectory))
 	require.NoError(t, os.Rename(server.DataDirectory, filepath.Join(directory, "data")))
 	runTar(t, "-czf", path, "-C", directory, ".")
 }
