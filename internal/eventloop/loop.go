@@ -19,18 +19,20 @@ const (
 	// Another worker starts from activationBacklog queued tasks for each worker, and flush is called up to flushBacklog.
 	activationBacklog = 4
 	flushBacklog      = 2
-	// stallTimeout is how long all workers may be inside tasks before another one takes over.
-	stallTimeout = time.Millisecond
+	// defaultStallTimeout is how long all workers may be inside tasks before another one takes over.
+	defaultStallTimeout = time.Millisecond
 	// monitorIdleCount is the number of stallTimeouts without an active worker after which the monitor ends.
 	monitorIdleCount = 100
 )
 
-// Loop is a pool of workers. A task should be short; one that blocks delays the others by about stallTimeout.
+// Loop is a pool of workers. A task should be short; one that blocks without ReplaceWorkers delays the others by
+// about stallTimeout.
 type Loop struct {
 	events *eventSet
 	// sockets maps a descriptor to its attached *Socket.
-	sockets sync.Map
-	flush   func()
+	sockets      sync.Map
+	flush        func()
+	stallTimeout time.Duration
 	// maxActiveCount leaves processors to the other goroutines.
 	maxActiveCount int32
 	// wake passes the current generation to an idle worker. It is closed with the loop.
@@ -44,7 +46,7 @@ type Loop struct {
 	mutex       sync.Mutex
 	tasks       []func()
 	queuedCount atomic.Int32
-	// activeCount counts the workers of generation that are not parked. A new generation writes off those that stalled.
+	// activeCount counts the workers of generation that are not parked. Workers of earlier generations are not counted.
 	activeCount atomic.Int32
 	generation  atomic.Uint64
 	idleCount   int
@@ -55,7 +57,9 @@ type Loop struct {
 
 // New returns a loop with one reference, or nil if the system lacks epoll or the process has one processor.
 // A worker calls flush whenever few tasks are queued, so that handlers can collect output until then.
-func New(flush func()) (*Loop, error) {
+func New(flush func()) (*Loop, error) { return newLoop(flush, defaultStallTimeout) }
+
+func newLoop(flush func(), stallTimeout time.Duration) (*Loop, error) {
 	processorCount := runtime.GOMAXPROCS(0)
 	if processorCount == 1 {
 		return nil, nil
@@ -64,7 +68,10 @@ func New(flush func()) (*Loop, error) {
 	if events == nil {
 		return nil, err
 	}
-	l := &Loop{events: events, flush: flush, maxActiveCount: int32(processorCount * 3 / 4), wake: make(chan uint64, processorCount), referenceCount: 1}
+	l := &Loop{
+		events: events, flush: flush, stallTimeout: stallTimeout,
+		maxActiveCount: int32(processorCount * 3 / 4), wake: make(chan uint64, processorCount), referenceCount: 1,
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activateWorker()
@@ -106,6 +113,13 @@ func (l *Loop) Submit(tasks ...func()) {
 	if l.queuedCount.Store(int32(len(l.tasks))); l.activeCount.Load() == 0 {
 		l.activateWorker()
 	}
+}
+
+// ReplaceWorkers is called by a task that is about to block, so that the other tasks and sockets need not wait for it.
+func (l *Loop) ReplaceWorkers() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startGeneration()
 }
 
 // takeTask returns nil if no task is queued.

@@ -26,6 +26,13 @@ func (l *Loop) activateWorker() {
 	l.wake <- generation
 }
 
+// startGeneration replaces the active workers, each of which parks after its current task. It requires l.mutex.
+func (l *Loop) startGeneration() {
+	l.generation.Add(1)
+	l.activeCount.Store(0)
+	l.activateWorker()
+}
+
 // addActiveWorker requires l.mutex.
 func (l *Loop) addActiveWorker() (generation uint64) {
 	l.activeCount.Add(1)
@@ -128,13 +135,11 @@ func (w *worker) park() (isNeeded bool) {
 // monitorWorkers starts a new generation when no worker has polled for stallTimeout.
 func (l *Loop) monitorWorkers() {
 	for idleCount := 0; ; idleCount++ {
-		time.Sleep(stallTimeout)
+		time.Sleep(l.stallTimeout)
 		l.mutex.Lock()
 		if l.activeCount.Load() > 0 {
 			if idleCount = 0; !l.hasPolled.Swap(false) {
-				l.generation.Add(1)
-				l.activeCount.Store(0)
-				l.activateWorker()
+				l.startGeneration()
 			}
 		}
 		isDone := idleCount == monitorIdleCount || l.referenceCount == 0

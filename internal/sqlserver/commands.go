@@ -116,6 +116,8 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	isRead := c.isAutocommitRead(parsed)
 	if isRead {
 		c.ticket.Enable()
+	} else {
+		c.releaseWorker(parsed)
 	}
 	result, forwarded, err := c.route(ctx, parsed)
 	c.ticket.Discard()

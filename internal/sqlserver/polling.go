@@ -31,6 +31,8 @@ type polling struct {
 	score int
 	// readDuration is that of the current command's autocommit read, or zero.
 	readDuration time.Duration
+	// holdsWorker is true while a command runs on an active worker of the loop.
+	holdsWorker bool
 	// resumed returns the connection to its goroutine, and says whether it stays open.
 	resumed chan bool
 	// serveReadTask is serveRead, bound once.
@@ -129,11 +131,25 @@ func (c *connection) serveRead() {
 	switch {
 	case !c.ticket.IsDone():
 		c.resumed <- true // There the wait shows in the process list, and KILL or a timeout can end it.
-	case !c.serveCommand():
+	case !c.serveCommandOnLoop():
 		c.resumed <- false
 	case !c.updateScore(true):
 		c.resumed <- true
 	default:
 		c.receiveCommand()
+	}
+}
+
+func (c *connection) serveCommandOnLoop() bool {
+	c.holdsWorker = true
+	defer func() { c.holdsWorker = false }()
+	return c.serveCommand()
+}
+
+// releaseWorker precedes a statement that looksLikeRead mistook, and that can wait for a lock or for another node.
+func (c *connection) releaseWorker(parsed *statement) {
+	if c.holdsWorker && (c.session.needsLeader(parsed) || c.remote != nil && c.remote.isPinned) {
+		c.holdsWorker = false
+		c.server.loop.ReplaceWorkers()
 	}
 }
