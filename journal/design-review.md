@@ -54,8 +54,8 @@ not have. `upstream` now takes that flag and `--witness-dir`, and the tests and 
 |---|---|
 | `ddl/convert` and `sqlvalue` both convert values for a column | The largest overlap, about 700 lines. `ALTER TABLE` refuses what it is not sure of, while `INSERT` warns, and `ddl` is below `mysqlcompat`. A merge changes behavior and needs both differential suites. |
 | Four byte decoders: `command`, `transport`, `binlog`, `mysqlwire` | They share a bounds check of six lines, and differ in errors and integer formats; `binlog` rejects prefixes that the client protocol allows. Two are on the apply path. |
-| Three backoff loops in `migration` | Each has its own rule for resetting the delay. |
-| `sqlclient.QuoteIdentifier` | The checkers that use it should not depend on the server's packages. |
+| Three backoff loops in `migration` | Each has its own rule for resetting the delay. Merged later: [review-migration.md](review-migration.md). |
+| `sqlclient.QuoteIdentifier` | The checkers that use it should not depend on the server's packages. Removed later. |
 | Most MySQL error numbers are literals beside their messages | The message identifies each. Those that several packages use have names in `sqlerror`. |
 | `consensus.signal` carries five positional integers | Named fields would be clearer, but it is the wire form on the read path. |
 | `max` and `maximum` both occur as prefixes | A rename would touch 200 lines and clarify nothing. |

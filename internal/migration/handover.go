@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/command"
@@ -34,7 +33,7 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 	taken := &handover{}
 	if len(databases) > 0 {
 		rows, err := conn.Query(ctx, "SELECT table_schema, table_name, auto_increment FROM information_schema.tables "+
-			"WHERE table_schema IN ("+formatStringList(databases)+")")
+			"WHERE table_schema IN ("+source.FormatStringList(databases)+")")
 		if err != nil {
 			return nil, err
 		}
@@ -50,14 +49,6 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 		}
 	}
 	return taken, load.AddAccountsAndSettings(ctx, conn, t.machine.State(), &taken.accountsAndSettings)
-}
-
-func formatStringList(values []string) string {
-	literals := make([]string, len(values))
-	for i, value := range values {
-		literals[i] = catalog.QuoteString(value)
-	}
-	return strings.Join(literals, ", ")
 }
 
 // addToTransaction needs the catalog at the source's final GTID set.

@@ -121,7 +121,7 @@ func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, 
 	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
 		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
 		"AND t.THREAD_ID NOT IN (SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'COMMIT')",
-		locksOfThreads, formatStringList(databases), waiterID)
+		locksOfThreads, source.FormatStringList(databases), waiterID)
 	if waiterID != 0 {
 		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND t.PROCESSLIST_ID = %d)", locksOfThreads, waiterID)
 	}

@@ -78,7 +78,8 @@ func (k *task) getRetryError() string {
 // retry repeats run while shouldRetry accepts its error. When ctx ends, the result also has the last such error.
 func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.Context) error) error {
 	var previous error
-	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
+	backoff := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}
+	for {
 		err := run(ctx)
 		if err != nil && ctx.Err() != nil {
 			return errors.Join(err, previous)
@@ -86,7 +87,7 @@ func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.C
 		if err == nil || !shouldRetry(err) {
 			return err
 		}
-		if previous = err; poll.Sleep(ctx, delay) != nil {
+		if previous = err; backoff.Wait(ctx) != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
 	}

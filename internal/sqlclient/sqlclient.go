@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -56,9 +55,4 @@ func GetErrorNumber(err error) uint16 {
 func IsDialError(err error) bool {
 	networkError, ok := errors.AsType[*net.OpError](err)
 	return ok && networkError.Op == "dial"
-}
-
-// QuoteIdentifier returns name as a SQL identifier.
-func QuoteIdentifier(name string) string {
-	return "`" + strings.ReplaceAll(name, "`", "``") + "`"
 }

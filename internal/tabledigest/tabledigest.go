@@ -5,10 +5,10 @@ import (
 	"context"
 	"database/sql"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlclient"
 )
 
@@ -20,9 +20,8 @@ type Digest struct {
 
 // ComputeDatabase returns the digest of every base table in database, by table name.
 func ComputeDatabase(ctx context.Context, queryer sqlclient.Queryer, database string) (map[string]Digest, error) {
-	quotedDatabase := sqlclient.QuoteIdentifier(database)
 	digests := map[string]Digest{}
-	err := sqlclient.VisitRows(ctx, queryer, "SHOW FULL TABLES FROM "+quotedDatabase, func(values []sql.RawBytes) error {
+	err := sqlclient.VisitRows(ctx, queryer, "SHOW FULL TABLES FROM "+catalog.QuoteIdentifier(database), func(values []sql.RawBytes) error {
 		if string(values[1]) == "BASE TABLE" {
 			digests[string(values[0])] = Digest{}
 		}
@@ -32,7 +31,7 @@ func ComputeDatabase(ctx context.Context, queryer sqlclient.Queryer, database st
 		return nil, err
 	}
 	for table := range digests {
-		query := fmt.Sprintf("SELECT * FROM %s.%s", quotedDatabase, sqlclient.QuoteIdentifier(table))
+		query := "SELECT * FROM " + catalog.QuoteQualifiedName(database, table)
 		if digests[table], err = ComputeQuery(ctx, queryer, query); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
@@ -46,7 +47,7 @@ func createDatabase(t *testing.T, endpoint sqlclient.Endpoint, statements ...str
 	t.Helper()
 	name := strings.ToLower(strings.NewReplacer("/", "_", "-", "_").Replace(t.Name()))
 	name = name[max(0, len(name)-50):]
-	connect(t, endpoint, "").execute("CREATE DATABASE " + sqlclient.QuoteIdentifier(name))
+	connect(t, endpoint, "").execute("CREATE DATABASE " + catalog.QuoteIdentifier(name))
 	connect(t, endpoint, name).execute(statements...)
 	return name
 }

@@ -3,6 +3,8 @@
 package load_test
 
 import (
+	"sync"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/accounts"
@@ -11,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/rowcodec"
 	"github.com/transload/transload/internal/sqlengine"
 )
@@ -173,4 +176,14 @@ func testPreflightNamesEachProblem(f *fixture) {
 	} {
 		require.Regexp(f.t, pattern, text)
 	}
+}
+
+func testVerifyNamesColumnsThatOnlyTheSourceHas(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, `Größe` INT INVISIBLE, KEY ((id + 1)))", "INSERT INTO t VALUES (1)", "CREATE TABLE later LIKE t")
+	f.load(load.Options{})
+	f.execute("SET sql_log_bin = 0", "ALTER TABLE t ADD unlogged INT DEFAULT 7", "SET sql_log_bin = 1")
+	report, err := f.tryVerify(verify.Options{}, sync.OnceFunc(func() { f.execute("ALTER TABLE later ADD logged INT") }))
+	require.NoError(f.t, err)
+	require.Equal(f.t, []string{"COLUMN `" + f.database + "`.`t`.`unlogged` is missing in the cluster"}, report.ListDifferences())
+	require.False(f.t, report.IsEqual)
 }

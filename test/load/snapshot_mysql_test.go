@@ -266,3 +266,39 @@ func testSnapshotsWithoutLockMatchTheirSet(f *fixture) {
 		f.requireRowsMatchSet(f.openSnapshot(4), base)
 	}
 }
+
+// LOCK TABLES does not stop commits to a table that was created after its list was made.
+func testTableLocksMustCoverEveryTable(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY)", "CREATE USER locker IDENTIFIED BY 'password'",
+		"GRANT SELECT, LOCK TABLES, REPLICATION SLAVE, PROCESS ON *.* TO locker")
+	f.config.User, f.config.Password = "locker", "password"
+	// The first session delays the lock. The second owns a GTID, so that no position is found without a lock.
+	open, err := f.pool.BeginTx(f.ctx, nil)
+	require.NoError(f.t, err)
+	_, err = open.Exec("INSERT INTO t VALUES (1)")
+	require.NoError(f.t, err)
+	owner, err := f.pool.Conn(f.ctx)
+	require.NoError(f.t, err)
+	defer owner.Close()
+	_, err = owner.ExecContext(f.ctx, "SET gtid_next = '11111111-1111-1111-1111-111111111111:1'")
+	require.NoError(f.t, err)
+
+	result := make(chan error, 1)
+	go func() {
+		snapshot, err := source.OpenSnapshot(f.ctx, f.config, source.SnapshotOptions{ConnectionCount: 1, Databases: []string{f.database}})
+		if err == nil {
+			snapshot.Close()
+		}
+		result <- err
+	}()
+	f.waitForStatement("LOCK TABLES%")
+	f.execute("CREATE TABLE unlocked (id INT PRIMARY KEY)")
+	require.NoError(f.t, open.Rollback())
+	openError := <-result
+	for _, statement := range []string{"ROLLBACK", "SET gtid_next = AUTOMATIC"} {
+		_, err = owner.ExecContext(f.ctx, statement)
+		require.NoError(f.t, err)
+	}
+	require.ErrorContains(f.t, openError, "`unlocked`")
+	require.True(f.t, source.IsTransient(openError))
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/failpoint"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/localcluster"
@@ -216,7 +217,7 @@ func dumpDatabase(t *testing.T, pool *sql.DB) []string {
 	columns := map[string][]string{}
 	require.NoError(t, sqlclient.VisitRows(ctx, session, "SELECT c.TABLE_NAME, c.COLUMN_NAME, c.DATA_TYPE FROM information_schema.COLUMNS c "+
 		"WHERE c.TABLE_SCHEMA = '"+database+"' ORDER BY c.TABLE_NAME, c.ORDINAL_POSITION", func(values []sql.RawBytes) error {
-		expression := sqlclient.QuoteIdentifier(string(values[1]))
+		expression := catalog.QuoteIdentifier(string(values[1]))
 		if string(values[2]) == "float" {
 			expression += " + 0e0" // FLOAT prints only six digits.
 		}
@@ -225,7 +226,7 @@ func dumpDatabase(t *testing.T, pool *sql.DB) []string {
 	}))
 	var lines []string
 	for table, expressions := range columns {
-		query := fmt.Sprintf("SELECT %s FROM %s", strings.Join(expressions, ", "), sqlclient.QuoteIdentifier(table))
+		query := fmt.Sprintf("SELECT %s FROM %s", strings.Join(expressions, ", "), catalog.QuoteIdentifier(table))
 		lines = append(lines, query)
 		require.NoError(t, sqlclient.VisitRows(ctx, session, query, func(values []sql.RawBytes) error {
 			line := table

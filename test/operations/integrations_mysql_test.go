@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ports"
-	"github.com/transload/transload/internal/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/workload"
 )
@@ -71,7 +71,7 @@ func TestStatusPageRendersNamesAsText(t *testing.T) {
 	require.NoError(t, dataset.Populate(t.Context(), upstream.Endpoint, nil))
 	const tableName = `<img src=x onerror="document.title=1">`
 	clustertest.Execute(t, clustertest.Connect(t, upstream.Endpoint, workload.Database),
-		"CREATE TABLE "+sqlclient.QuoteIdentifier(tableName)+" (id INT PRIMARY KEY)")
+		"CREATE TABLE "+catalog.QuoteIdentifier(tableName)+" (id INT PRIMARY KEY)")
 	cluster.RunCLI("migrate", "start", "--source", upstream.FormatURL(), "--max-rate", "100kB")
 	clustertest.WaitUntil(t, func() error {
 		if load := cluster.Status().Migration.Load; load == nil || len(load.Tables) < 6 {

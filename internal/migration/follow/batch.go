@@ -23,16 +23,6 @@ const (
 	maxRetainedBatchCount = 14
 )
 
-// getTargetBatchSize keeps the pipeline within the half of the budget that storage leaves.
-func (o *Options) getTargetBatchSize() int {
-	// The pipeline holds the read-ahead, and about four copies of each batch that is open or in flight.
-	const readAheadSize, batchCopyCount = 96 << 20, 4 * (maxInFlightBatchCount + 1)
-	return int(min(max((o.MemoryBudget/2-readAheadSize)/batchCopyCount, minBatchSize), maxBatchSize))
-}
-
-// getDigestCount gives knownRows 1/128 of the budget.
-func (o *Options) getDigestCount() int64 { return min(max(o.MemoryBudget/128/8, 1<<10), 1<<24) }
-
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
 type batch struct {
 	sequence         uint64
@@ -79,12 +69,21 @@ func (r *resolver) newCommand(committed *batch) *command.Transaction {
 	return transaction
 }
 
+// isPipelineFull also counts bytes, because one transaction can take a batch far beyond its target size.
+func (r *resolver) isPipelineFull() bool {
+	size := 0
+	for _, submitted := range r.inFlight {
+		size += submitted.size
+	}
+	return len(r.inFlight) == maxInFlightBatchCount || size >= maxInFlightBatchCount*r.options.getTargetBatchSize()
+}
+
 func (r *resolver) submitOpenBatch(ctx context.Context) error {
 	open := r.pending.open
 	if open.transactionCount == 0 {
 		return nil
 	}
-	if len(r.inFlight) == maxInFlightBatchCount {
+	for r.isPipelineFull() {
 		if err := r.retireOldestBatch(); err != nil {
 			return err
 		}

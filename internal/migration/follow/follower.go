@@ -78,7 +78,7 @@ func New(epoch *commit.Epoch, options Options) *Follower {
 // It reconnects after other failures.
 func (f *Follower) Run(ctx context.Context) error {
 	defer close(f.stopped)
-	delay, refusalCount := minimumRetryDelay, 0
+	backoff, refusalCount := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}, 0
 	for {
 		committedCount := f.options.Progress.transactionCount.Load()
 		err := f.runConnection(ctx)
@@ -86,7 +86,8 @@ func (f *Follower) Run(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 		if f.options.Progress.transactionCount.Load() != committedCount {
-			delay, refusalCount = minimumRetryDelay, 0
+			backoff.Reset()
+			refusalCount = 0
 		}
 		if isRefusal(err) {
 			refusalCount++
@@ -94,12 +95,11 @@ func (f *Follower) Run(ctx context.Context) error {
 		if !IsTransient(err) && (!isRefusal(err) || refusalCount > maximumRefusalCount) {
 			return err
 		}
-		f.options.Logger.Warn("stream interrupted; reconnecting", "error", err, "delay", delay)
+		f.options.Logger.Warn("stream interrupted; reconnecting", "error", err, "delay", backoff.Delay())
 		f.options.Progress.setRetryError(err)
-		if err := poll.Sleep(ctx, delay); err != nil {
+		if err := backoff.Wait(ctx); err != nil {
 			return err
 		}
-		delay = min(2*delay, maximumRetryDelay)
 	}
 }
 

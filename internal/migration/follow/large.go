@@ -72,7 +72,7 @@ func (r *resolver) startLargeTransaction(ctx context.Context, statement *binlog.
 		}
 		r.rows.catalog = created
 	}
-	rows, err := openSpilledRows(r.epoch.NewFilePath())
+	rows, err := openSpilledRows(r.epoch.NewFilePath(), r.options.getSpillMemoryBudget())
 	if err != nil {
 		return err
 	}

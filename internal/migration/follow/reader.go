@@ -14,9 +14,8 @@ import (
 const (
 	// maxGroupSize bounds a group when a compressed stream expands to much more than one socket read.
 	maxGroupSize = 256 << 10
-	// Read-ahead is bounded by both of these.
+	// Read-ahead is bounded by this and by Options.getMaxQueuedSize.
 	maxQueuedGroupCount = 32
-	maxQueuedSize       = 4 * source.StreamPartSize
 )
 
 // freshness tells a decoder what its prefetched rows can be trusted for. The resolver advances each
@@ -47,7 +46,7 @@ type groupReader struct {
 func startGroupReader(ctx context.Context, stream *source.BinlogStream, follower *Follower, freshness *freshness) *groupReader {
 	reader := &groupReader{
 		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, freshness: freshness,
-		queuedSize: semaphore.NewWeighted(maxQueuedSize),
+		queuedSize: semaphore.NewWeighted(follower.options.getMaxQueuedSize()),
 	}
 	stream.BeforeSocketRead = func() { reader.dispatchGroup(ctx) }
 	reader.goroutines.Go(func() {
@@ -89,7 +88,7 @@ func (r *groupReader) readStream(ctx context.Context, stream *source.BinlogStrea
 func (r *groupReader) dispatchGroup(ctx context.Context) {
 	dispatched := r.current
 	r.current = nil
-	if dispatched == nil || r.queuedSize.Acquire(ctx, dispatched.getWeight()) != nil {
+	if dispatched == nil || r.queuedSize.Acquire(ctx, r.getWeight(dispatched)) != nil {
 		return
 	}
 	dispatched.generation = r.freshness.generation.Load()
@@ -109,8 +108,12 @@ func (r *groupReader) dispatchGroup(ctx context.Context) {
 	}
 }
 
+func (r *groupReader) getWeight(queued *group) int64 {
+	return min(int64(queued.size), r.options.getMaxQueuedSize())
+}
+
 // release returns the read-ahead that a resolved group used.
-func (r *groupReader) release(resolved *group) { r.queuedSize.Release(resolved.getWeight()) }
+func (r *groupReader) release(resolved *group) { r.queuedSize.Release(r.getWeight(resolved)) }
 
 // wait returns when every goroutine has ended. The stream's context must have ended.
 func (r *groupReader) wait() { r.goroutines.Wait() }
@@ -124,5 +127,3 @@ type group struct {
 	generation      *knownRows
 	appliedSequence uint64
 }
-
-func (g *group) getWeight() int64 { return min(int64(g.size), maxQueuedSize) }

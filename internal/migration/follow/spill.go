@@ -7,8 +7,6 @@ import (
 	"github.com/transload/transload/internal/storage"
 )
 
-const spillMemoryBudget = 128 << 20
-
 // spilledRows is the writeSet of a large transaction: a temporary database with its rows and index
 // entries. An empty value is a delete, because no row or index entry has one.
 type spilledRows struct {
@@ -16,8 +14,8 @@ type spilledRows struct {
 	indexes commit.RowResolver
 }
 
-func openSpilledRows(directory string) (*spilledRows, error) {
-	db, err := storage.OpenScratch(directory, spillMemoryBudget)
+func openSpilledRows(directory string, memoryBudget int64) (*spilledRows, error) {
+	db, err := storage.OpenScratch(directory, memoryBudget)
 	return &spilledRows{db: db}, err
 }
 

@@ -69,6 +69,15 @@ func planJobs(state *statemachine.State) ([]*scan.Job, error) {
 	return jobs, nil
 }
 
+func listTargetTables(jobs []*scan.Job) (tables []*catalog.Table) {
+	for _, job := range jobs {
+		for _, target := range job.Targets {
+			tables = append(tables, target.Table)
+		}
+	}
+	return tables
+}
+
 // appendCascadeAncestors appends the tables whose changes can cascade to table, unless they are listed.
 func appendCascadeAncestors(ancestors []*catalog.Table, schema *catalog.Catalog, table *catalog.Table) []*catalog.Table {
 	for _, foreignKey := range table.ForeignKeys {

@@ -89,7 +89,8 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 		epoch: epoch, options: options, redefinedObjects: map[ddl.Name]bool{},
 		stalls: stallDetector{timeout: cmp.Or(options.StallTimeout, defaultStallTimeout), tables: map[string]tableRestarts{}},
 	}
-	for delay := minimumRetryDelay; ; {
+	backoff := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}
+	for {
 		// Transactions of a failed round or of an earlier call may still be in flight.
 		if err := epoch.Barrier(ctx); err != nil {
 			return err
@@ -110,15 +111,14 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 			return err
 		}
 		if err == nil || hasProgressed || time.Since(startTime) > maximumRetryDelay {
-			delay = minimumRetryDelay
+			backoff.Reset()
 		}
 		if err != nil {
-			options.Logger.Warn("load interrupted; it continues with a new snapshot", "error", err, "delay", delay)
+			options.Logger.Warn("load interrupted; it continues with a new snapshot", "error", err, "delay", backoff.Delay())
 			options.ReportRetry(err)
-			if err := poll.Sleep(ctx, delay); err != nil {
+			if err := backoff.Wait(ctx); err != nil {
 				return err
 			}
-			delay = min(2*delay, maximumRetryDelay)
 		}
 	}
 }
@@ -171,6 +171,9 @@ func (l *loader) runRound(ctx context.Context) error {
 
 	jobs, err := planJobs(l.epoch.State())
 	if err != nil {
+		return err
+	}
+	if err := snapshot.RefuseUnversionedTables(ctx, listTargetTables(jobs)); err != nil {
 		return err
 	}
 	scanOptions := scan.Options{

@@ -55,7 +55,7 @@ func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause
 	case string(catalog.ObjectTrigger):
 		effect = "writes that fire it"
 	}
-	c.addWarning(kind+" "+catalog.QuoteIdentifier(database)+"."+catalog.QuoteIdentifier(name),
+	c.addWarning(kind+" "+catalog.QuoteQualifiedName(database, name),
 		"it is copied, but the cluster refuses "+effect+": "+cause.Error(), "change or drop it on the source before the cutover")
 }
 

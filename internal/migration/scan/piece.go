@@ -27,6 +27,8 @@ type Piece struct {
 	conn     *sharedConn
 	limiter  *rate.Limiter
 	rowLimit int
+	// estimatedRowBytes is the mean size of the table's rows, as far as it is known.
+	estimatedRowBytes float64
 
 	// remainder is the part of the original Range that was not read.
 	remainder           *Range

@@ -2,9 +2,6 @@ package scan
 
 import (
 	"context"
-	"math"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -29,19 +26,6 @@ const (
 	// maximumPieceShift limits the effect of Options.StalledRunCount to a 256th.
 	maximumPieceShift = 8
 )
-
-// GetDefaultConnectionCount returns the number of connections that read the source in parallel.
-// A connection is idle while its chunk replicates, so there are more of them than busy cores.
-func GetDefaultConnectionCount() int {
-	const bytesPerConnection = 16 << 20
-	return min(max(2*runtime.GOMAXPROCS(0), 4), 16, CountAffordableBuffers(bytesPerConnection))
-}
-
-// CountAffordableBuffers returns how many buffers of bufferBytes fit a quarter of the process's
-// memory limit, and at least one.
-func CountAffordableBuffers(bufferBytes int64) int {
-	return int(max(1, min(debug.SetMemoryLimit(-1)/4/bufferBytes, math.MaxInt32)))
-}
 
 // Target is the part of one table that is to be read.
 type Target struct {
@@ -86,6 +70,7 @@ type Options struct {
 type scheduler struct {
 	options     Options
 	workerCount int
+	memory      rowMemory
 	// stopContext ends when no more pieces are to start, except those of started atomic jobs.
 	stopContext context.Context
 	stop        context.CancelFunc
@@ -107,7 +92,7 @@ type scheduler struct {
 func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Options, process func(context.Context, *Piece) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &scheduler{options: options, workerCount: max(options.WorkerCount, len(snapshot.Connections)), jobs: slices.Clone(jobs)}
-	s.changed = sync.NewCond(&s.mutex)
+	s.memory, s.changed = newRowMemory(getMemoryBudget()), sync.NewCond(&s.mutex)
 	s.stopContext, s.stop = context.WithCancel(ctx)
 	defer s.stop()
 	if options.MaximumAge > 0 {
@@ -163,7 +148,7 @@ func (s *scheduler) runWorker(ctx context.Context, conn *sharedConn, process fun
 		piece.snapshot, piece.conn = conn.snapshot, conn
 		err := s.splitPiece(ctx, target, piece, idleCount)
 		if err == nil {
-			err = process(ctx, piece)
+			err = s.memory.use(ctx, piece.estimatedRowBytes, func() error { return process(ctx, piece) })
 		}
 		if err != nil {
 			s.abandonJob(job)
@@ -205,6 +190,7 @@ func (s *scheduler) takePiece() (*Job, *Target, *Piece, int) {
 		}
 		if chosen != nil {
 			piece := &Piece{Table: chosen.Table, Range: chosen.Ranges[0], limiter: s.options.Limiter, rowLimit: s.chooseRowLimit(chosen)}
+			piece.estimatedRowBytes = chosen.estimateRowBytes()
 			idleCount := s.workerCount - s.activeCount - availableCount
 			chosen.Ranges = chosen.Ranges[1:]
 			chosenJob.isStarted = true
@@ -230,14 +216,18 @@ func (j *Job) isDone() bool {
 	return j.activeCount == 0 && !slices.ContainsFunc(j.Targets, func(target *Target) bool { return len(target.Ranges) > 0 })
 }
 
-func (s *scheduler) chooseRowLimit(target *Target) int {
-	rowBytes := target.RowBytes
-	if rowBytes == 0 {
-		rowBytes = defaultRowBytes
-		if target.EstimatedRows > 0 && target.EstimatedBytes > 0 {
-			rowBytes = float64(target.EstimatedBytes) / float64(target.EstimatedRows)
-		}
+func (t *Target) estimateRowBytes() float64 {
+	switch {
+	case t.RowBytes > 0:
+		return t.RowBytes
+	case t.EstimatedRows > 0 && t.EstimatedBytes > 0:
+		return float64(t.EstimatedBytes) / float64(t.EstimatedRows)
+	default:
+		return defaultRowBytes
 	}
+}
+
+func (s *scheduler) chooseRowLimit(target *Target) int {
 	duration := maximumPieceDuration
 	if s.options.MaximumAge > 0 {
 		duration = min(duration, s.options.MaximumAge/2)
@@ -246,7 +236,7 @@ func (s *scheduler) chooseRowLimit(target *Target) int {
 	if s.options.Limiter != nil {
 		pieceBytes = min(pieceBytes, float64(s.options.Limiter.Limit())/float64(s.workerCount)*duration.Seconds()/2)
 	}
-	rowLimit := min(pieceBytes/rowBytes, maximumPieceKeys/float64(1+len(target.Table.Indexes)))
+	rowLimit := min(pieceBytes/target.estimateRowBytes(), maximumPieceKeys/float64(1+len(target.Table.Indexes)))
 	if target.rowsPerSecond > 0 {
 		rowLimit = min(rowLimit, target.rowsPerSecond*duration.Seconds())
 	}

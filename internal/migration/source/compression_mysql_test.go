@@ -3,12 +3,17 @@
 package source
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
+	"net"
 	"testing"
 	"time"
 
+	"github.com/go-mysql-org/go-mysql/mysql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/binlog"
@@ -85,4 +90,41 @@ func TestCompression(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, rate)
 	require.Less(t, rate, streamCompressionThreshold)
+}
+
+// A proxy that speaks the protocol shows the server's variables, and has capabilities of its own.
+func TestCompressionNeedsTheCapabilityOfTheHandshake(t *testing.T) {
+	config, err := ParseURL(mysqltest.Start(t).FormatURL())
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	server, err := net.Dial("tcp", config.Address)
+	require.NoError(t, err)
+	defer server.Close()
+	// relay clears the flag in the first packet. findFlags returns the index of the last byte of its capabilities.
+	relay := func(output, input net.Conn, findFlags func(packet []byte) int) {
+		defer output.Close()
+		packet := make([]byte, 4096)
+		if size, err := input.Read(packet); err == nil {
+			packet[findFlags(packet)] &^= byte(mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM >> 24)
+			_, _ = io.Copy(output, io.MultiReader(bytes.NewReader(packet[:size]), input))
+		}
+	}
+	go func() {
+		if client, err := listener.Accept(); err == nil {
+			go relay(server, client, func([]byte) int { return 7 })
+			relay(client, server, func(greeting []byte) int { return 5 + bytes.IndexByte(greeting[5:], 0) + 20 })
+		}
+	}()
+
+	config.Address = listener.Addr().String()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	conn, err := connect(ctx, config, true)
+	require.NoError(t, err)
+	defer conn.Close()
+	row, err := conn.QueryRow(ctx, "SHOW SESSION STATUS LIKE 'Compression'", 2)
+	require.NoError(t, err)
+	require.Equal(t, "OFF", row[1])
 }

@@ -67,8 +67,10 @@ func dial(ctx context.Context, config Config, isCompressed bool) (*client.Conn, 
 	if err != nil {
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}
-	if isCompressed {
-		conn.Compression, conn.Conn.Conn = mysql.MYSQL_COMPRESS_NONE, newCompressedSocket(conn.Conn.Conn)
+	// The library would compress even if the peer, such as a proxy, has not offered the capability.
+	conn.Compression = mysql.MYSQL_COMPRESS_NONE
+	if strings.Contains(conn.CapabilityString(), mysql.CapNames[mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM]) {
+		conn.Conn.Conn = newCompressedSocket(conn.Conn.Conn)
 	}
 	return conn, nil
 }
@@ -167,6 +169,8 @@ func (c *Conn) QueryRow(ctx context.Context, query string, minimumColumnCount in
 func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][]byte) error) error {
 	stop := context.AfterFunc(ctx, c.Close)
 	defer stop()
+	// An idle connection must not keep the memory of its largest row.
+	defer func() { c.largePacket, c.cells = nil, nil }()
 	var visitError error
 	err := c.streamRows(query, func(cells [][]byte) error {
 		visitError = visit(cells)

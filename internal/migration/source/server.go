@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -61,6 +62,15 @@ func (c *Conn) ReadRetention(ctx context.Context) (time.Duration, error) {
 		return 0, fmt.Errorf("binlog_expire_logs_seconds of the source: %w", err)
 	}
 	return time.Duration(seconds) * time.Second, nil
+}
+
+// FormatStringList returns values as the operands of IN.
+func FormatStringList(values []string) string {
+	literals := make([]string, len(values))
+	for i, value := range values {
+		literals[i] = catalog.QuoteString(value)
+	}
+	return strings.Join(literals, ", ")
 }
 
 // ListDatabases returns the user databases that the account sees. If selected is not empty it

@@ -58,7 +58,7 @@ func (s *Snapshot) open(ctx context.Context, config Config, options SnapshotOpti
 		return err
 	}
 	defer locker.Close()
-	if err := (snapshotStarter{s, options, locker}).start(ctx); err != nil {
+	if err := (snapshotStarter{s, config, options, locker}).start(ctx); err != nil {
 		return err
 	}
 	if err := s.runOnEach(func(i int) error { return s.Connections[i].Execute(ctx, "SAVEPOINT snapshot") }); err != nil {

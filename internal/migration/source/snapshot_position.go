@@ -31,6 +31,7 @@ var ErrNoPosition = fmt.Errorf("the source granted no read lock and never paused
 // snapshotStarter starts the transactions of a Snapshot and sets its GTIDSet.
 type snapshotStarter struct {
 	*Snapshot
+	config  Config
 	options SnapshotOptions
 	// locker is a session of its own, and the caller releases its lock by closing it.
 	locker *Conn
@@ -50,18 +51,44 @@ func (s snapshotStarter) start(ctx context.Context) error {
 	if !IsAccessDenied(flushError) {
 		return flushError
 	}
-	// Managed services withhold the global lock. Read locks on the tables give the same barrier, because a
-	// commit elsewhere changes no row that the snapshot is read for. Their request lets writers pass.
-	statement, err := formatLockTables(ctx, s.locker, s.options.Databases)
-	if err == nil {
-		err = s.startWithLock(ctx, statement)
-	}
-	if errors.Is(err, ErrNoPosition) {
+	// Managed services withhold the global lock.
+	if err := s.startWithTableLocks(ctx); errors.Is(err, ErrNoPosition) {
 		return fmt.Errorf("%w; grant RELOAD to the source account, or load a dump", err)
+	} else if errors.Is(err, ErrRetry) {
+		return err
 	} else if err != nil {
 		return errors.Join(err, flushError)
 	}
 	return nil
+}
+
+// startWithTableLocks has the same barrier as the global lock if it locks every selected table, because a
+// commit elsewhere changes no row that the snapshot is read for. Its request lets writers pass.
+func (s snapshotStarter) startWithTableLocks(ctx context.Context) error {
+	lockedNames, err := listTableNames(ctx, s.locker, s.options.Databases)
+	if err != nil {
+		return err
+	}
+	statement := "DO 0"
+	if len(lockedNames) > 0 {
+		statement = "LOCK TABLES " + strings.Join(lockedNames, " READ, ") + " READ"
+	}
+	if err := s.startWithLock(ctx, statement); err != nil {
+		return err
+	}
+	// The locker may be closed by now.
+	conn, err := Connect(ctx, s.config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	names, err := listTableNames(ctx, conn, s.options.Databases)
+	for _, name := range names {
+		if _, isLocked := slices.BinarySearch(lockedNames, name); !isLocked {
+			return fmt.Errorf("table %s was created while the others were being locked: %w", name, ErrDefinitionChanged)
+		}
+	}
+	return err
 }
 
 // startWithLock makes many short tries first, because lock_wait_timeout cannot be below one second.
@@ -89,15 +116,19 @@ func (s snapshotStarter) startWithLock(ctx context.Context, statement string) er
 // tryLock returns ErrNoPosition if it has withdrawn the request after timeout.
 func (s snapshotStarter) tryLock(ctx context.Context, statement string, timeout time.Duration) error {
 	const pollInterval = 2 * time.Millisecond
-	observer, lockResult := s.Connections[0], make(chan error, 1)
-	go func() { lockResult <- s.locker.Execute(ctx, statement) }()
+	observer, lockEnded := s.Connections[0], make(chan struct{})
+	var lockError error
+	go func() {
+		defer close(lockEnded)
+		lockError = s.locker.Execute(ctx, statement)
+	}()
 	for deadline := time.Now().Add(timeout); ; {
 		select {
-		case err := <-lockResult:
-			if number := GetErrorNumber(err); number == sqlerror.QueryInterrupted || number == sqlerror.LockWaitTimeout {
+		case <-lockEnded:
+			if number := GetErrorNumber(lockError); number == sqlerror.QueryInterrupted || number == sqlerror.LockWaitTimeout {
 				return ErrNoPosition
-			} else if err != nil {
-				return err
+			} else if lockError != nil {
+				return lockError
 			}
 			return s.startUnderLock(ctx)
 		case <-time.After(pollInterval):
@@ -109,7 +140,7 @@ func (s snapshotStarter) tryLock(ctx context.Context, statement string, timeout 
 			// A closed socket would not end the wait at once.
 			_ = observer.Execute(ctx, fmt.Sprintf("KILL %d", s.locker.ConnectionID()))
 			s.locker.Close()
-			<-lockResult //nolint:errcheck // The request is no longer needed.
+			<-lockEnded
 			return err
 		}
 	}
@@ -196,25 +227,21 @@ func refuseLongStatements(ctx context.Context, locker *Conn) error {
 	return err
 }
 
-func formatLockTables(ctx context.Context, locker *Conn, selected []string) (string, error) {
-	databases, err := locker.ListDatabases(ctx, selected)
+// listTableNames returns the sorted, qualified names of the base tables.
+func listTableNames(ctx context.Context, conn *Conn, selected []string) ([]string, error) {
+	databases, err := conn.ListDatabases(ctx, selected)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	tables, err := locker.ListTables(ctx, databases)
-	if err != nil {
-		return "", err
-	}
+	tables, err := conn.ListTables(ctx, databases)
 	var names []string
 	for _, table := range tables {
 		if !table.IsView {
 			names = append(names, table.QualifiedName())
 		}
 	}
-	if len(names) == 0 {
-		return "DO 0", nil
-	}
-	return "LOCK TABLES " + strings.Join(names, " READ, ") + " READ", nil
+	slices.Sort(names)
+	return names, err
 }
 
 func (s snapshotStarter) refusePreparedXA(ctx context.Context, conn *Conn) error {

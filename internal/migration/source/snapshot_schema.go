@@ -3,9 +3,12 @@ package source
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/ddl"
 )
 
@@ -45,6 +48,56 @@ func (s *Snapshot) ReadSchema(ctx context.Context, selected []string, frequently
 				slices.ContainsFunc(batch, func(definition *Definition) bool { return history.redefinedObjects[definition.getName()] })
 		})
 	})
+}
+
+// ListColumns returns the column names of the tables and views in databases, except those that DDL has changed since the snapshot.
+func (s *Snapshot) ListColumns(ctx context.Context, databases []string) (map[ddl.Name][]string, error) {
+	rows, err := s.queryDictionary(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS", databases)
+	if err != nil {
+		return nil, err
+	}
+	columns := map[ddl.Name][]string{}
+	for _, row := range rows {
+		name := ddl.Name{Database: row[0], Name: row[1]}
+		columns[name] = append(columns[name], row[2])
+	}
+	return columns, s.confirmDictionaryRead(ctx, nil, func(history *ddlHistory) bool {
+		maps.DeleteFunc(columns, func(name ddl.Name, _ []string) bool { return history.redefinedObjects[name] })
+		return false
+	})
+}
+
+// RefuseUnversionedTables returns an error if one of tables has an engine that shows a snapshot its latest rows.
+// It asks the source, because the binlog omits an engine that comes from default_storage_engine. A later
+// change of the engine invalidates the reads of its table.
+func (s *Snapshot) RefuseUnversionedTables(ctx context.Context, tables []*catalog.Table) error {
+	if s.Connections[0].IsTransload() {
+		return nil
+	}
+	isRead, databases := map[ddl.Name]bool{}, map[string]bool{}
+	for _, table := range tables {
+		isRead[ddl.Name{Database: table.Database, Name: table.Name}], databases[table.Database] = true, true
+	}
+	rows, err := s.queryDictionary(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME, ENGINE FROM information_schema.TABLES", slices.Sorted(maps.Keys(databases)))
+	for _, row := range rows {
+		if engine := row[2]; isRead[ddl.Name{Database: row[0], Name: row[1]}] && engine != "" && !strings.EqualFold(engine, "InnoDB") {
+			return fmt.Errorf("table %s has engine %s, which has no consistent snapshots; run ALTER TABLE %[1]s ENGINE=InnoDB on the source, "+
+				"then `transload migrate resume`", catalog.QuoteQualifiedName(row[0], row[1]), engine)
+		}
+	}
+	return err
+}
+
+// queryDictionary runs query, which has no WHERE clause, for the rows whose TABLE_SCHEMA is in databases.
+func (s *Snapshot) queryDictionary(ctx context.Context, query string, databases []string) (rows [][]string, err error) {
+	if len(databases) == 0 {
+		return nil, nil
+	}
+	err = s.watcher.useControl(func(control *Conn) (err error) {
+		rows, err = control.Query(ctx, query+" WHERE TABLE_SCHEMA IN ("+FormatStringList(databases)+")")
+		return err
+	})
+	return rows, err
 }
 
 // CollectRedefinedObjects adds to names the objects that DDL is known to have changed after the snapshot.

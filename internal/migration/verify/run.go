@@ -104,8 +104,13 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	columns, err := snapshot.ListColumns(ctx, schema.Databases)
+	if err != nil {
+		return err
+	}
 	v.report.SnapshotCount++
-	v.report.GTIDSet, v.report.SchemaDifferences = snapshot.GTIDSet.String(), compareSchemas(schema, view.Catalog, options.Databases)
+	v.report.GTIDSet = snapshot.GTIDSet.String()
+	v.report.SchemaDifferences = append(compareSchemas(schema, view.Catalog, options.Databases), compareColumns(columns, view.Catalog)...)
 	return v.compareTables(ctx, snapshot, schema, view)
 }
 

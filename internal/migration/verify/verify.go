@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/ddl"
 	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/statemachine"
@@ -92,7 +93,7 @@ type Report struct {
 func (r *Report) ListDifferences() []string {
 	lines := slices.Clone(r.SchemaDifferences)
 	for _, table := range r.Tables {
-		name := catalog.QuoteIdentifier(table.Database) + "." + catalog.QuoteIdentifier(table.Name)
+		name := catalog.QuoteQualifiedName(table.Database, table.Name)
 		for _, difference := range table.Differences {
 			description := map[DifferenceKind]string{
 				RowChanged:    "row " + difference.Key + " differs in " + strings.Join(difference.Columns, ", "),
@@ -109,8 +110,7 @@ func (r *Report) ListDifferences() []string {
 	return lines
 }
 
-// compareSchemas names the objects that only one side has. A column that only one side has fails
-// the comparison of rows or stops the stream.
+// compareSchemas names the objects that only one side has.
 func compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selected []string) []string {
 	onSource := map[string]bool{}
 	var differences []string
@@ -131,6 +131,19 @@ func compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selected []
 	for _, definition := range inCluster {
 		if !onSource[definition.Describe()] && (len(selected) == 0 || slices.Contains(selected, definition.Database)) {
 			differences = append(differences, definition.Describe()+" is only in the cluster")
+		}
+	}
+	return differences
+}
+
+// compareColumns names the columns that only the source has, which no query for rows selects. A column that
+// only the cluster has fails that query.
+func compareColumns(sourceColumns map[ddl.Name][]string, cluster *catalog.Catalog) (differences []string) {
+	for _, table := range cluster.AllTables() {
+		for _, name := range sourceColumns[ddl.Name{Database: table.Database, Name: table.Name}] {
+			if table.FindColumn(name) < 0 {
+				differences = append(differences, "COLUMN "+table.QualifiedName()+"."+catalog.QuoteIdentifier(name)+" is missing in the cluster")
+			}
 		}
 	}
 	return differences
