@@ -18,6 +18,9 @@ const (
 	// maxPrivateSize is the most that a transaction may hold without drawing from the shared budget, so that large
 	// transactions cannot push small ones to disk.
 	maxPrivateSize = 2 << 20
+	// A temporary database draws preferredSpillMemory from the shared budget if it can, and else has minimumSpillMemory.
+	preferredSpillMemory = 16 << 20
+	minimumSpillMemory   = maxPrivateSize
 	// changeMemoryOverhead approximates the log, map, lock and intent of one change.
 	changeMemoryOverhead = 400
 )
@@ -44,6 +47,16 @@ func (m *changeMemory) reserve(changes *changeSet) bool {
 	return m.used.Add(missing) <= m.budget && size <= sizeLimit
 }
 
+// reserveForSpill replaces the reservation of changes with that of their temporary database, and returns its memory.
+func (m *changeMemory) reserveForSpill(changes *changeSet) int64 {
+	m.release(changes)
+	if changes.reservedMemory = preferredSpillMemory; m.used.Add(preferredSpillMemory) <= m.budget {
+		return preferredSpillMemory
+	}
+	m.release(changes)
+	return minimumSpillMemory
+}
+
 func (m *changeMemory) release(changes *changeSet) {
 	if changes.reservedMemory != 0 {
 		m.used.Add(-changes.reservedMemory)
@@ -57,10 +70,9 @@ func (t *Transaction) spillIfLarge() error {
 	if !isInMemory || t.manager.memory.reserve(&t.changes) {
 		return t.changes.getError()
 	}
-	spilled, err := spillChanges(memory, t.scope.table.epoch.NewFilePath())
+	spilled, err := spillChanges(memory, t.scope.table.epoch.NewFilePath(), t.manager.memory.reserveForSpill(&t.changes))
 	if err == nil {
 		t.changes.store = spilled
-		t.manager.memory.release(&t.changes)
 	}
 	return err
 }

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// spillMemoryBudget is the memory of one transaction's temporary database.
-	spillMemoryBudget = 16 << 20
 	// rowChunkSize is the size at which the rows read from the log are passed on.
 	rowChunkSize = 256 << 10
 	// recordPrefix starts the keys of the log, which sort before every row. A record is its size u64, wasChanged u8,
@@ -32,8 +30,8 @@ type spilledChanges struct {
 }
 
 // spillChanges copies source into a new temporary database in directory.
-func spillChanges(source *memoryChanges, directory string) (*spilledChanges, error) {
-	scratch, err := storage.OpenScratch(directory, spillMemoryBudget)
+func spillChanges(source *memoryChanges, directory string, memoryBudget int64) (*spilledChanges, error) {
+	scratch, err := storage.OpenScratch(directory, memoryBudget)
 	s := &spilledChanges{scratch: scratch, referenceCount: 1}
 	if s.recordError(err) {
 		return nil, s.err
