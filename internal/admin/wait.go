@@ -12,6 +12,12 @@ import (
 
 const progressInterval = 50 * time.Millisecond
 
+// ReadAttemptNumber returns the value for the AttemptNumber of a cutover or rollback request.
+func (c *Client) ReadAttemptNumber(ctx context.Context) (uint64, error) {
+	status, err := c.WaitForLeader(ctx)
+	return status.Migration.AttemptNumber, err
+}
+
 // WaitForCatchUp returns once the lag is under one second, or the cutover has completed.
 // It passes every status that it sees to observe.
 func (c *Client) WaitForCatchUp(ctx context.Context, observe func(migration.Status)) (migration.Status, error) {

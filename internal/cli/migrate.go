@@ -188,7 +188,10 @@ func newCutoverCommand() *cobra.Command {
 	addFreezeTimeoutFlag(command, &request.Timeout)
 	command.Flags().BoolVar(&request.ExternalFence, "external-fence", false, "all writes to the source have been stopped by other means")
 	command.Flags().BoolVar(&request.NoReverseStream, "no-reverse-stream", false, "do not make the source follow the cluster; there is then no rollback")
-	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
+		if request.AttemptNumber, err = session.client.ReadAttemptNumber(ctx); err != nil {
+			return err
+		}
 		return callAndPrint(ctx, session, admin.CutOver, request, printCutoverResult)
 	})
 }
@@ -206,7 +209,10 @@ func newRollbackCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rollback", Short: "Fence the cluster and make the source writable again, with all writes"}
 	var request migration.RollbackRequest
 	addFreezeTimeoutFlag(command, &request.Timeout)
-	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
+		if request.AttemptNumber, err = session.client.ReadAttemptNumber(ctx); err != nil {
+			return err
+		}
 		return callAndPrint(ctx, session, admin.RollBack, request, printMigrationStatus)
 	})
 }

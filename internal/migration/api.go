@@ -62,6 +62,9 @@ type CutoverRequest struct {
 	ExternalFence bool `json:"external_fence,omitempty"`
 	// NoReverseStream leaves the source without a replication channel from the cluster.
 	NoReverseStream bool `json:"no_reverse_stream,omitempty"`
+	// AttemptNumber, unless it is zero, is Status.AttemptNumber from before the first call. If that attempt
+	// has been aborted, a repeated call reports it and does not begin another.
+	AttemptNumber uint64 `json:"attempt_number,omitempty"`
 }
 
 // CutoverResult describes a completed cutover.
@@ -85,6 +88,8 @@ type AbortRequest struct {
 // RollbackRequest moves writes back to the source.
 type RollbackRequest struct {
 	Timeout time.Duration `json:"timeout,omitempty"`
+	// AttemptNumber is as in CutoverRequest.
+	AttemptNumber uint64 `json:"attempt_number,omitempty"`
 }
 
 // Status describes the migration. It never contains a password.
@@ -101,6 +106,8 @@ type Status struct {
 	MaxBytesPerSecond int64          `json:"max_bytes_per_second,omitempty"`
 	StartedAt         time.Time      `json:"started_at,omitzero"`
 	Cutover           *CutoverResult `json:"cutover,omitempty"`
+	// AttemptNumber is that of the running cutover or rollback attempt, or else of the next one.
+	AttemptNumber uint64 `json:"attempt_number,omitempty"`
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 

@@ -37,7 +37,7 @@ func (m *Manager) Cutover(ctx context.Context, request CutoverRequest) (result C
 		if err != nil {
 			return err
 		}
-		if !current.isCuttingOver() && current.Phase != PhaseCompleted {
+		if !current.isCuttingOver() && current.Phase != PhaseCompleted && !current.hasAbortedAttempt(request.AttemptNumber) {
 			if err := t.beginCutover(ctx, current, request); err != nil {
 				return err
 			}

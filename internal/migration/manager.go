@@ -90,7 +90,7 @@ func (m *Manager) Status() Status {
 		Phase: current.Phase, AppliedGTIDSet: state.AppliedGTIDSet().String(), Databases: current.Databases,
 		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
 		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
-		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet,
+		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.getPendingAttemptNumber(),
 	}
 	if current.Phase != PhaseNone {
 		status.Source = current.Source.String()

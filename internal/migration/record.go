@@ -131,6 +131,19 @@ func (r *record) beginAttempt(phase Phase, timeout time.Duration) {
 	r.Attempt = &attempt{Deadline: time.Now().Add(timeout), Timeout: timeout}
 }
 
+// getPendingAttemptNumber returns the number of the running attempt, or else of the next one.
+func (r *record) getPendingAttemptNumber() uint64 {
+	if r.Attempt != nil {
+		return r.AttemptNumber
+	}
+	return r.AttemptNumber + 1
+}
+
+// hasAbortedAttempt reports whether the attempt with number has begun and the last attempt was aborted. Number 0 names none.
+func (r *record) hasAbortedAttempt(number uint64) bool {
+	return number != 0 && number <= r.AttemptNumber && r.AttemptFailure != ""
+}
+
 func (a *attempt) getRemainingTime() time.Duration { return min(time.Until(a.Deadline), a.Timeout) }
 
 func newPhaseError(operation string, phase Phase) error {

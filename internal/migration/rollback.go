@@ -25,7 +25,7 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 		return m.Status(), err
 	}
 	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		if err := t.beginRollback(ctx, timeout); err != nil {
+		if err := t.beginRollback(ctx, timeout, request.AttemptNumber); err != nil {
 			return err
 		}
 		current, err := t.waitForAttemptEnd(ctx)
@@ -36,7 +36,7 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 	})
 }
 
-func (t *term) beginRollback(ctx context.Context, timeout time.Duration) error {
+func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attemptNumber uint64) error {
 	checked, err := readRecord(t.machine.State())
 	switch {
 	case err != nil:
@@ -45,6 +45,8 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration) error {
 		return nil
 	case checked.Phase != PhaseCompleted:
 		return newPhaseError("roll back", checked.Phase)
+	case checked.hasAbortedAttempt(attemptNumber):
+		return nil
 	case checked.Reverse == nil:
 		return errors.New("cannot roll back: there is no reverse stream, so the source lacks the cluster's writes. " +
 			"It exists only after a cutover from MySQL without --no-reverse-stream, until `transload migrate finish`")

@@ -126,6 +126,23 @@ func (k *takeover) expireFencedAttempt(beforeRestart func()) {
 	}
 }
 
+// The client repeats its request after a leader change, when the attempt may already have been aborted.
+func TestRepeatedRequestDoesNotRestartAbortedCutover(t *testing.T) {
+	k := newUpstreamTakeover(t, 3)
+	k.createLedger()
+	k.follow()
+	attemptNumber, err := k.Admin().ReadAttemptNumber(t.Context())
+	require.NoError(t, err)
+	k.expireFencedAttempt(func() {})
+	k.waitForPhase(migration.PhaseFollowing)
+
+	_, err = admin.CutOver.Call(t.Context(), k.Admin(), migration.CutoverRequest{AttemptNumber: attemptNumber})
+	require.ErrorContains(t, err, "the cutover was aborted")
+	k.requireOnlySourceWritable()
+	k.RunCLI("migrate", "cutover")
+	k.requireOnlyClusterWritable()
+}
+
 // A leader is paused after it has decided to unfence. When it wakes, a later attempt has completed.
 func TestPausedLeaderCannotUnfenceAfterCutover(t *testing.T) {
 	k := newUpstreamTakeover(t, 3)
