@@ -62,6 +62,9 @@ type file struct {
 	// successor is the next file, and nil in the last one.
 	successor *file
 	isPurged  bool
+	// writeTime is when this node wrote the last transaction. Unlike LastCommitTime it does not depend on the leader's clock,
+	// and it has a monotonic reading unless the file is from before the start of the process.
+	writeTime time.Time
 }
 
 func (f *file) getName() string { return fmt.Sprintf("%s%06d", fileNamePrefix, f.FirstNumber) }

@@ -308,6 +308,18 @@ func TestIdleLogIsPurgedByAge(t *testing.T) {
 	require.Equal(t, []uint64{2}, n.requireEvents(binlog.DumpRequest{GTIDSet: parseOwnSet(t, ":1")}).listNumbers(t))
 }
 
+func TestCommitTimesFromALateClockExpireNothing(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	n := openNode(t, binlogserver.Options{FS: disk}, 0)
+	cutoff := time.Now().Add(-binlogserver.DefaultRetention)
+	n.apply(buildInsert(1, "a", cutoff.Add(-time.Hour)))
+	require.NoError(t, n.log.Sync())
+	reopened := openNode(t, binlogserver.Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}, 1)
+	require.NoError(t, errors.Join(n.log.PurgeBefore(cutoff), reopened.log.PurgeBefore(cutoff)))
+	require.True(t, n.PurgedGTIDSet().IsEmpty())
+	require.True(t, reopened.PurgedGTIDSet().IsEmpty())
+}
+
 func TestStreamEndsAtPurgedSuccessor(t *testing.T) {
 	n := openNode(t, binlogserver.Options{}, 0)
 	n.applyUpTo(25)

@@ -178,6 +178,7 @@ func (l *Log) discardIncompleteFiles() error {
 			l.files, l.isDirty = l.files[i+1:], true
 			break
 		}
+		listed.writeTime = info.ModTime()
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package binlogserver
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/binlog"
 	"github.com/transload/transload/internal/catalog"
@@ -84,7 +85,7 @@ func (l *Log) Observe(t *command.Transaction, before, after *statemachine.State)
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
 	}
 	active := l.getActiveFile()
-	active.LastCommitTime = max(active.LastCommitTime, commitTime)
+	active.LastCommitTime, active.writeTime = max(active.LastCommitTime, commitTime), time.Now()
 	l.nextNumber++
 	return nil
 }

@@ -26,19 +26,23 @@ func (l *Log) purgePeriodically() {
 	}
 }
 
-// PurgeBefore removes the leading files whose commits are all before cutoff. A stream may finish
-// the file that it is reading.
+// PurgeBefore removes the leading files whose transactions were all committed, and written by this node, before cutoff. A stream
+// may finish the file that it is reading.
 func (l *Log) PurgeBefore(cutoff time.Time) error {
-	if count, err := l.dropExpiredFiles(cutoff.UnixMicro()); err != nil || count == 0 {
+	if count, err := l.dropExpiredFiles(cutoff); err != nil || count == 0 {
 		return err
 	}
 	return l.Sync()
 }
 
-func (l *Log) dropExpiredFiles(cutoff int64) (count int, err error) {
+func (f *file) isOlderThan(cutoff time.Time) bool {
+	return f.LastCommitTime < cutoff.UnixMicro() && f.writeTime.Before(cutoff)
+}
+
+func (l *Log) dropExpiredFiles(cutoff time.Time) (count int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for count < len(l.files) && l.files[count].FirstNumber < l.nextNumber && l.files[count].LastCommitTime < cutoff {
+	for count < len(l.files) && l.files[count].FirstNumber < l.nextNumber && l.files[count].isOlderThan(cutoff) {
 		count++
 	}
 	if l.err != nil || count == 0 {

@@ -36,9 +36,9 @@ func ignoreMissingChannel(err error) error {
 	return err
 }
 
-// changeSource configures a channel whose receiver is stopped to connect to this node.
-func (c channel) changeSource(ctx context.Context, config *Config, user, password string, options ...string) error {
-	host, port, err := net.SplitHostPort(config.SQLAddress)
+// changeSource configures a channel whose receiver is stopped to connect to address.
+func (c channel) changeSource(ctx context.Context, address, user, password string, options ...string) error {
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	for err == nil {
 		t.switchTask.setRetryError(nil)
 		if err = t.detectSourceWrites(ctx, session, current); err == nil && current.Reverse != nil {
-			_, err = t.measureReverseStream(ctx, session)
+			if _, err = t.measureReverseStream(ctx, session); err == nil {
+				err = t.redirectReverseStream(ctx, session, current)
+			}
 		}
 		if err == nil {
 			err = poll.Sleep(ctx, reverseStatusInterval)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/gtid"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/schemachange"
 	"github.com/transload/transload/internal/statemachine"
@@ -24,7 +25,10 @@ type Config struct {
 	MemoryBudget int64
 	// SQLAddress is where the old source reaches this node for the reverse stream.
 	SQLAddress string
-	Logger     *slog.Logger
+	// PurgedGTIDSet returns the transactions that this node's binlog lacks, and ListPeerSQLAddresses the other reachable members.
+	PurgedGTIDSet        func() gtid.Set
+	ListPeerSQLAddresses func() []string
+	Logger               *slog.Logger
 }
 
 // Manager runs the migration while its node leads. Except for Status and Check, its operations fail

@@ -101,7 +101,7 @@ func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn) (err e
 	if err := errors.Join(probe.remove(ctx), channel{conn, reverseChannel}.remove(ctx)); err != nil {
 		return err
 	}
-	if err := probe.changeSource(ctx, &t.manager.config, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
+	if err := probe.changeSource(ctx, t.manager.config.SQLAddress, probeUser, password, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
 		return err
 	}
 	if err := probe.execute(ctx, "START REPLICA IO_THREAD"); err != nil {
@@ -161,7 +161,7 @@ func refuseClusterOnlyTables(state *statemachine.State) error {
 	return nil
 }
 
-// startReverseStream points the source at this node. Each leader does so, which moves the channel
+// startReverseStream points the source at the node of selectReverseSource. Each leader does so, which moves the channel
 // away from a node that has failed.
 func (t *term) startReverseStream(ctx context.Context, session controlSession, current record) error {
 	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
@@ -191,7 +191,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 			return err
 		}
 	}
-	if err := stream.changeSource(ctx, &t.manager.config, reverseUser, reverse.Password, position...); err != nil {
+	if err := stream.changeSource(ctx, t.selectReverseSource(executed.Union(reverse.Skipped)), reverseUser, reverse.Password, position...); err != nil {
 		return err
 	}
 	if err := stream.execute(ctx, "START REPLICA"); err != nil {

@@ -36,6 +36,7 @@ type term struct {
 	copyState
 	lagMonitor    atomic.Pointer[lagMonitor]
 	reverseStatus atomic.Pointer[ReverseStreamStatus]
+	reverseSource reverseSource
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
 }

@@ -172,6 +172,7 @@ func (n *node) newSQLServer(listener net.Listener) (*sqlserver.Server, error) {
 	n.migration = migration.NewManager(migration.Config{
 		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,
 		SQLAddress: n.Consensus.SQLAddress, MemoryBudget: n.MemoryBudget, Logger: n.Logger,
+		PurgedGTIDSet: binlog.PurgedGTIDSet, ListPeerSQLAddresses: n.listPeerSQLAddresses,
 	})
 	adminServer, err := n.newAdminServer()
 	if err != nil {
@@ -196,6 +197,16 @@ func (n *node) getBootstrapPassword() (string, error) {
 	path := n.getPath(secret.PasswordFileName)
 	n.Logger.Warn("no password is set: if this node is the first leader of a new cluster, root gets the password in this file", "path", path)
 	return secret.ReadOrGenerate(path)
+}
+
+func (n *node) listPeerSQLAddresses() (addresses []string) {
+	status := n.consensus.Status()
+	for _, member := range status.Members {
+		if member.Reachable && member.ID != status.ID {
+			addresses = append(addresses, member.SQLAddress)
+		}
+	}
+	return addresses
 }
 
 func (n *node) hasAccounts() bool { return n.machine.State().Record(accounts.RecordName) != nil }

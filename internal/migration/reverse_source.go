@@ -1,0 +1,64 @@
+package migration
+
+import (
+	"context"
+	"time"
+
+	"github.com/transload/transload/internal/gtid"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// The old source follows the leader. Each node has its own binlog, though, and the leader's may lack transactions that the
+// source needs: after a snapshot installation, a purge for space, or a step of its clock. The source then follows the other
+// nodes in turn, until it has passed that gap.
+
+// reverseRedirectInterval bounds the rate of restarts of the channel, which never end if no node has the transactions.
+const reverseRedirectInterval = 2 * time.Second
+
+// reverseSource is the choice of a node for the reverse stream. It belongs to the goroutine of switchTask.
+type reverseSource struct {
+	isOtherNode   bool
+	nextIndex     int
+	selectionTime time.Time
+}
+
+// selectReverseSource returns the SQL address that a source with executed should follow.
+func (t *term) selectReverseSource(executed gtid.Set) string {
+	config, choice := &t.manager.config, &t.reverseSource
+	address := config.SQLAddress
+	if !executed.ContainsSet(config.PurgedGTIDSet()) {
+		if others := config.ListPeerSQLAddresses(); len(others) > 0 {
+			address = others[choice.nextIndex%len(others)]
+			choice.nextIndex++
+		}
+	}
+	choice.isOtherNode, choice.selectionTime = address != config.SQLAddress, time.Now()
+	return address
+}
+
+// redirectReverseStream restarts the channel if its node has refused it, or if it should leave a node other than the leader.
+func (t *term) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
+	if time.Since(t.reverseSource.selectionTime) < reverseRedirectInterval {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	if isDue, err := t.isRedirectDue(ctx, session.Conn); err != nil || !isDue {
+		return err
+	}
+	return t.startReverseStream(ctx, session, current)
+}
+
+func (t *term) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
+	state, err := channel{conn, reverseChannel}.readState(ctx)
+	switch {
+	case err != nil || state.applierError != "":
+		return false, err
+	case !state.isReceiving:
+		return t.reverseSource.isOtherNode || state.receiverErrorNumber == errorSourceRefusedIO, nil
+	case !t.reverseSource.isOtherNode:
+		return false, nil
+	}
+	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	return err == nil && executed.ContainsSet(t.manager.config.PurgedGTIDSet()), err
+}
