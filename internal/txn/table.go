@@ -8,10 +8,6 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/command"
-	"github.com/transload/transload/internal/commit"
-	"github.com/transload/transload/internal/statemachine"
-	"github.com/transload/transload/internal/storage"
 )
 
 // escalationThreshold is the number of row and gap locks in one table at which a transaction locks the
@@ -26,68 +22,6 @@ type tableState struct {
 	modes                  modeSet
 	rowLockCount, gapCount int
 	hasChanges             bool
-}
-
-// Snapshot returns the state that plain reads see, and takes the snapshot if there is none, as
-// START TRANSACTION WITH CONSISTENT SNAPSHOT does. The transaction closes the view.
-func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, err error) {
-	if t.trial != nil {
-		return nil, errOutsideTrial
-	}
-	if t.err != nil {
-		return nil, t.err
-	}
-	// Waiting first also ensures that a new snapshot has the transactions that the changes derive from.
-	if err := commit.ConvertDependencyError(ctx, t.waitForTicket(ctx, t.deferredDependency)); err != nil {
-		return nil, t.handleError(err)
-	}
-	if t.deferredDependency = nil; t.snapshot != nil {
-		return t.snapshot, nil
-	}
-	if err := t.waitForPredecessor(ctx); err != nil {
-		return nil, t.handleError(err)
-	}
-	if t.options.LocalReads {
-		t.snapshot, err = t.manager.pipeline.LocalView(ctx)
-	} else {
-		t.snapshot, err = t.manager.pipeline.ReadView(ctx)
-	}
-	t.statement.hasFreshSnapshot = err == nil
-	return t.snapshot, ConvertError(err)
-}
-
-// HasSnapshot reports whether Snapshot would return an existing view.
-func (t *Transaction) HasSnapshot() bool { return t.snapshot != nil }
-
-// closeIterators ends the reuse of iterators, which pin memtables and sstables, at the end of a statement.
-func (t *Transaction) closeIterators() {
-	if t.iterators != nil {
-		_ = t.iterators.Close() // Each read has reported its own error.
-		t.iterators = nil
-	}
-}
-
-func (t *Transaction) closeSnapshot() {
-	t.closeIterators()
-	if t.snapshot != nil {
-		t.snapshot.Close()
-		t.snapshot = nil
-	}
-}
-
-// Catalog returns the catalog for a statement that only reads the snapshot, and takes the snapshot.
-func (t *Transaction) Catalog(ctx context.Context) (*catalog.Catalog, error) {
-	if t.hasImplicitLocks() {
-		return t.CatalogForWrite()
-	}
-	snapshot, err := t.Snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if t.statement.hasFreshSnapshot {
-		return snapshot.Catalog, nil
-	}
-	return t.manager.pipeline.Machine().State().Catalog, nil
 }
 
 // CatalogForWrite returns the catalog for a statement that writes or locks rows. It takes no
@@ -123,31 +57,6 @@ func (t *Transaction) openScope() (err error) {
 		t.statement.hasCurrentRead, t.statement.lastCommitted = true, t.scope.table.epoch.LastCommitted()
 	}
 	return nil
-}
-
-// openSnapshot returns the snapshot, if it can show index as table defines it.
-func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, index *catalog.Index) (storage.Reader, error) {
-	snapshot, err := t.Snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if snapshot.Gate.GetMode(table.Database) == command.GateLoading {
-		return nil, statemachine.GateError{Mode: command.GateLoading}
-	}
-	if t.iterators == nil {
-		t.iterators = storage.NewIteratorPool(snapshot.Reader)
-	}
-	stored := snapshot.Catalog.TableByID(table.ID)
-	switch {
-	case stored != nil && stored.Version == table.Version:
-		return t.iterators, nil
-	case stored != nil && stored.Version > table.Version, stored == nil && snapshot.Catalog.LastID >= table.ID && t.statement.hasFreshSnapshot:
-		return nil, ErrSchemaChanged
-	case stored == nil || stored.Primary.ID != table.Primary.ID ||
-		index != table.Primary && !slices.ContainsFunc(stored.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID }):
-		return nil, ErrSnapshotTooOld
-	}
-	return t.iterators, nil
 }
 
 func (t *Transaction) findTable(id uint32) *tableState {
@@ -230,62 +139,6 @@ func hasSameDependents(a, b *catalog.Catalog, table *catalog.Table) bool {
 			slices.EqualFunc(a.ReferencingForeignKeys(table), b.ReferencingForeignKeys(table), func(x, y catalog.Reference) bool {
 				return x.Child.ID == y.Child.ID && x.Child.Version == y.Child.Version
 			})
-}
-
-// lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
-// a commit holds it off until the transaction is ordered.
-func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
-	if !isCommit && (t.statement.hasPassedGlobalLock || t.scope.table.globalReadLockCount.Load() == 0) {
-		t.statement.hasPassedGlobalLock = true
-		return nil
-	}
-	if t.options.Session.global != nil {
-		return ErrGlobalReadLock
-	}
-	granted, err := t.scope.acquire(ctx, []byte(globalLockKey), modeIntentExclusive, t.options.LockWaitTimeout)
-	if !isCommit {
-		t.scope.revert(granted, 0)
-		t.statement.hasPassedGlobalLock = err == nil
-	}
-	return err
-}
-
-// passGate refuses what the Gate forbids, and makes a write wait for the end of a freeze. The state
-// machine checks the Gate again at commit.
-func (t *Transaction) passGate(ctx context.Context, database string, mode LockMode) error {
-	epoch := t.scope.table.epoch
-	gateMode := epoch.State().Gate.GetMode(database)
-	if gateMode == command.GateFrozen && mode == LockExclusive {
-		var err error
-		if gateMode, err = WaitWhileFrozen(ctx, epoch, database, t.options.LockWaitTimeout); err != nil {
-			return err
-		}
-	}
-	if gateMode == command.GateLoading || gateMode != command.GateOpen && mode == LockExclusive {
-		return statemachine.GateError{Mode: gateMode}
-	}
-	return nil
-}
-
-// WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.
-func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (command.GateMode, error) {
-	errTimeout := errors.New("the freeze did not end")
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(timeout, func() { cancel(errTimeout) }).Stop()
-	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
-	for {
-		appliedIndex := epoch.Machine().State().AppliedIndex
-		mode := epoch.State().Gate.GetMode(database)
-		if mode != command.GateFrozen {
-			return mode, nil
-		}
-		if _, err := epoch.Machine().WaitForChange(ctx, appliedIndex); errors.Is(err, errTimeout) {
-			return mode, nil
-		} else if err != nil {
-			return mode, err
-		}
-	}
 }
 
 // escalateLocks locks the whole table in mode once the transaction has escalationThreshold locks in it.

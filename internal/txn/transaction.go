@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/commit"
-	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/statemachine"
 	"github.com/transload/transload/internal/storage"
 )
@@ -94,11 +91,6 @@ type statementState struct {
 	// firstReadKey is the key of the first current read, and hasOtherRead is true after any other.
 	firstReadKey []byte
 	hasOtherRead bool
-}
-
-type savepoint struct {
-	name string
-	mark Mark
 }
 
 // Begin starts a transaction. It takes no snapshot and no lock yet.
@@ -264,58 +256,4 @@ func (t *Transaction) finish(reason error) {
 		t.manager.memory.release(&t.changes)
 	}
 	t.changes, t.tables, t.savepoints = changeSet{}, nil, nil
-}
-
-// Mark is a position in the changes of a transaction.
-type Mark struct{ count, temporaryCount int }
-
-// Mark returns the current position.
-func (t *Transaction) Mark() Mark { return Mark{t.changes.count, len(t.temporaryChanges)} }
-
-// RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
-func (t *Transaction) RollbackTo(mark Mark) {
-	if t.trial != nil {
-		return
-	}
-	t.undoTemporaryChanges(mark.temporaryCount)
-	t.statement.start = Mark{min(t.statement.start.count, mark.count), min(t.statement.start.temporaryCount, mark.temporaryCount)}
-	if mark.count < t.changes.count {
-		t.changes.truncate(mark.count)
-		t.scope.changeCount.Store(int64(mark.count))
-		t.lastRead.key = nil
-		t.restoreDependency()
-	}
-}
-
-func (t *Transaction) findSavepoint(name string) (int, error) {
-	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
-	if position < 0 {
-		return 0, sqlerror.New(1305, "SAVEPOINT %s does not exist", name)
-	}
-	return position, nil
-}
-
-// SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
-func (t *Transaction) SetSavepoint(name string) {
-	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
-	t.savepoints = append(t.savepoints, savepoint{name, t.Mark()})
-}
-
-// RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints.
-func (t *Transaction) RollbackToSavepoint(name string) error {
-	position, err := t.findSavepoint(name)
-	if err == nil {
-		t.RollbackTo(t.savepoints[position].mark)
-		t.savepoints = t.savepoints[:position+1]
-	}
-	return err
-}
-
-// ReleaseSavepoint is RELEASE SAVEPOINT. It also removes the later savepoints.
-func (t *Transaction) ReleaseSavepoint(name string) error {
-	position, err := t.findSavepoint(name)
-	if err == nil {
-		t.savepoints = t.savepoints[:position]
-	}
-	return err
 }

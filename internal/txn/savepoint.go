@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/sqlerror"
+)
+
+type savepoint struct {
+	name string
+	mark Mark
+}
+
+// Mark is a position in the changes of a transaction.
+type Mark struct{ count, temporaryCount int }
+
+// Mark returns the current position.
+func (t *Transaction) Mark() Mark { return Mark{t.changes.count, len(t.temporaryChanges)} }
+
+// RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
+func (t *Transaction) RollbackTo(mark Mark) {
+	if t.trial != nil {
+		return
+	}
+	t.undoTemporaryChanges(mark.temporaryCount)
+	t.statement.start = Mark{min(t.statement.start.count, mark.count), min(t.statement.start.temporaryCount, mark.temporaryCount)}
+	if mark.count < t.changes.count {
+		t.changes.truncate(mark.count)
+		t.scope.changeCount.Store(int64(mark.count))
+		t.lastRead.key = nil
+		t.restoreDependency()
+	}
+}
+
+func (t *Transaction) findSavepoint(name string) (int, error) {
+	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	if position < 0 {
+		return 0, sqlerror.New(1305, "SAVEPOINT %s does not exist", name)
+	}
+	return position, nil
+}
+
+// SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
+func (t *Transaction) SetSavepoint(name string) {
+	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	t.savepoints = append(t.savepoints, savepoint{name, t.Mark()})
+}
+
+// RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints.
+func (t *Transaction) RollbackToSavepoint(name string) error {
+	position, err := t.findSavepoint(name)
+	if err == nil {
+		t.RollbackTo(t.savepoints[position].mark)
+		t.savepoints = t.savepoints[:position+1]
+	}
+	return err
+}
+
+// ReleaseSavepoint is RELEASE SAVEPOINT. It also removes the later savepoints.
+func (t *Transaction) ReleaseSavepoint(name string) error {
+	position, err := t.findSavepoint(name)
+	if err == nil {
+		t.savepoints = t.savepoints[:position]
+	}
+	return err
+}

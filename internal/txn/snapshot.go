@@ -1,0 +1,99 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/statemachine"
+	"github.com/transload/transload/internal/storage"
+)
+
+// Snapshot returns the state that plain reads see, and takes the snapshot if there is none, as
+// START TRANSACTION WITH CONSISTENT SNAPSHOT does. The transaction closes the view.
+func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, err error) {
+	if t.trial != nil {
+		return nil, errOutsideTrial
+	}
+	if t.err != nil {
+		return nil, t.err
+	}
+	// Waiting first also ensures that a new snapshot has the transactions that the changes derive from.
+	if err := commit.ConvertDependencyError(ctx, t.waitForTicket(ctx, t.deferredDependency)); err != nil {
+		return nil, t.handleError(err)
+	}
+	if t.deferredDependency = nil; t.snapshot != nil {
+		return t.snapshot, nil
+	}
+	if err := t.waitForPredecessor(ctx); err != nil {
+		return nil, t.handleError(err)
+	}
+	if t.options.LocalReads {
+		t.snapshot, err = t.manager.pipeline.LocalView(ctx)
+	} else {
+		t.snapshot, err = t.manager.pipeline.ReadView(ctx)
+	}
+	t.statement.hasFreshSnapshot = err == nil
+	return t.snapshot, ConvertError(err)
+}
+
+// HasSnapshot reports whether Snapshot would return an existing view.
+func (t *Transaction) HasSnapshot() bool { return t.snapshot != nil }
+
+// closeIterators ends the reuse of iterators, which pin memtables and sstables, at the end of a statement.
+func (t *Transaction) closeIterators() {
+	if t.iterators != nil {
+		_ = t.iterators.Close() // Each read has reported its own error.
+		t.iterators = nil
+	}
+}
+
+func (t *Transaction) closeSnapshot() {
+	t.closeIterators()
+	if t.snapshot != nil {
+		t.snapshot.Close()
+		t.snapshot = nil
+	}
+}
+
+// Catalog returns the catalog for a statement that only reads the snapshot, and takes the snapshot.
+func (t *Transaction) Catalog(ctx context.Context) (*catalog.Catalog, error) {
+	if t.hasImplicitLocks() {
+		return t.CatalogForWrite()
+	}
+	snapshot, err := t.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.statement.hasFreshSnapshot {
+		return snapshot.Catalog, nil
+	}
+	return t.manager.pipeline.Machine().State().Catalog, nil
+}
+
+// openSnapshot returns the snapshot, if it can show index as table defines it.
+func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, index *catalog.Index) (storage.Reader, error) {
+	snapshot, err := t.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Gate.GetMode(table.Database) == command.GateLoading {
+		return nil, statemachine.GateError{Mode: command.GateLoading}
+	}
+	if t.iterators == nil {
+		t.iterators = storage.NewIteratorPool(snapshot.Reader)
+	}
+	stored := snapshot.Catalog.TableByID(table.ID)
+	switch {
+	case stored != nil && stored.Version == table.Version:
+		return t.iterators, nil
+	case stored != nil && stored.Version > table.Version, stored == nil && snapshot.Catalog.LastID >= table.ID && t.statement.hasFreshSnapshot:
+		return nil, ErrSchemaChanged
+	case stored == nil || stored.Primary.ID != table.Primary.ID ||
+		index != table.Primary && !slices.ContainsFunc(stored.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID }):
+		return nil, ErrSnapshotTooOld
+	}
+	return t.iterators, nil
+}

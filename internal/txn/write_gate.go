@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/transload/transload/internal/command"
+	"github.com/transload/transload/internal/commit"
+	"github.com/transload/transload/internal/statemachine"
+)
+
+// lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
+// a commit holds it off until the transaction is ordered.
+func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
+	if !isCommit && (t.statement.hasPassedGlobalLock || t.scope.table.globalReadLockCount.Load() == 0) {
+		t.statement.hasPassedGlobalLock = true
+		return nil
+	}
+	if t.options.Session.global != nil {
+		return ErrGlobalReadLock
+	}
+	granted, err := t.scope.acquire(ctx, []byte(globalLockKey), modeIntentExclusive, t.options.LockWaitTimeout)
+	if !isCommit {
+		t.scope.revert(granted, 0)
+		t.statement.hasPassedGlobalLock = err == nil
+	}
+	return err
+}
+
+// passGate refuses what the Gate forbids, and makes a write wait for the end of a freeze. The state
+// machine checks the Gate again at commit.
+func (t *Transaction) passGate(ctx context.Context, database string, mode LockMode) error {
+	epoch := t.scope.table.epoch
+	gateMode := epoch.State().Gate.GetMode(database)
+	if gateMode == command.GateFrozen && mode == LockExclusive {
+		var err error
+		if gateMode, err = WaitWhileFrozen(ctx, epoch, database, t.options.LockWaitTimeout); err != nil {
+			return err
+		}
+	}
+	if gateMode == command.GateLoading || gateMode != command.GateOpen && mode == LockExclusive {
+		return statemachine.GateError{Mode: gateMode}
+	}
+	return nil
+}
+
+// WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.
+func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (command.GateMode, error) {
+	errTimeout := errors.New("the freeze did not end")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(timeout, func() { cancel(errTimeout) }).Stop()
+	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
+	for {
+		appliedIndex := epoch.Machine().State().AppliedIndex
+		mode := epoch.State().Gate.GetMode(database)
+		if mode != command.GateFrozen {
+			return mode, nil
+		}
+		if _, err := epoch.Machine().WaitForChange(ctx, appliedIndex); errors.Is(err, errTimeout) {
+			return mode, nil
+		} else if err != nil {
+			return mode, err
+		}
+	}
+}

@@ -1,0 +1,47 @@
+# Review of replication, commits and the read loop
+
+An independent reading of what changed since the first release (95ef8f9) in `consensus`, `commit`, `txn`, `statemachine`,
+`storage`, `command`, `sqlserver`, `mysqlwire`, `node` and `eventloop`. Figures are from a 32-core machine at a load of
+about 60.
+
+## Faults
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| Commits are acknowledged before their apply, but the trial of a hot-row statement took the applied row as the committed one. A row count could then agree only with an uncommitted version and an outdated one. | `TestTrialSeesAcknowledgedCommitsThatAreNotApplied` read 100 after 105 was acknowledged. | The trial waits for the apply of what was acknowledged before its statement began. |
+| An upgraded leader wrote entry format 2 for a transaction above 1/64 of its memory. The first release accepted such a transaction, and stops at that entry. | The old binary exits on `format-2.tar.gz` with "format version 2, expected 1". | Reports carry the newest format. While one is old, a transaction is a plain entry, and gets 1197 above 63 MiB. |
+| Session state from an old node has no `sql_mode` for each `PREPARE`, so a new node parsed the statement with an empty one. | `TestRollingUpgrade`: `\|\|` became `OR`, and a wrong value was stored. | The session's mode is the fallback. |
+| The loop takes any text that starts with `SELECT` for a read. Each one that waited for a lock or for the leader stalled the loop until the monitor noticed, 1 to 2 ms later. | 300 blocked `SELECT FOR UPDATE` on four processors delayed another client's read by 210 to 305 ms. | Such a statement replaces its worker first: 25 to 48 ms. |
+| Each spilled transaction had 16 MiB outside the budget, so spilling could raise the memory. | 64 open transactions of 20 MB at `--memory 512MiB`: peaks of 548 and 600 MiB. | The 16 MiB come from the shared budget, or else the database gets 2 MiB: 460 and 464 MiB. The times, 18 and 25 s before and 16 and 41 s after, are too noisy to compare. |
+
+## Options not taken
+
+- **Read the committed row from the overlay** instead of waiting. Merging its runs drops shadowed writes, so it does not have that row.
+- **An upgrade order, followers first.** A failover in the middle makes an upgraded node the leader anyway.
+- **Lower the score of a connection for a mistaken statement.** One statement in nine would still stall the loop.
+
+## Rolling upgrade
+
+`TestRollingUpgrade` starts five nodes of the first release and replaces them one at a time under the freight workload, two
+of them without a witness. After each, an upgraded and an old node lead in turn, and every node writes a row that the next
+one must read. Its first version passed although the `sql_mode` fault was there: strictness follows the session, and only
+a mode that changes parsing shows the fault.
+
+## Suspected, and found correct by reading
+
+- A read ticket is requested only after its whole command has arrived and the previous one is answered, and serves one statement.
+- The commit index is published before any proposal is reported as committed, so a later read on any node covers it.
+- A socket's ownership passes without a lost event, and TLS treats `EAGAIN` as temporary. The loop had no tests of its own; it has now.
+- `RowFiles.FileCount` is decoded as a count that the remaining bytes bound. The file references follow it, so the bound holds.
+- The barrier of the old-disk rule is an entry that no earlier acknowledgement of the caller covers.
+
+## Limits that remain
+
+- An autocommit read that blocks, on a disk or in `SLEEP`, delays the loop by up to 2 ms before its connection's score moves it off.
+- Each transaction may hold 2 MiB beyond the shared budget.
+- A leader knows nothing of the release of a member that has been down since before its own start.
+
+## Design
+
+`consensus.signal` has named fields, and a test fixes its encodings. Files with several jobs were split: the proposal queue,
+the entry decoder, and in `txn` snapshots, the write gate, savepoints and lock modes.
