@@ -18,6 +18,8 @@ type parameterUse uint8
 const (
 	// useNumber is an operand beside a number.
 	useNumber parameterUse = iota
+	// useCompared is an operand that is compared with a string. A number of any class compares with that as a DOUBLE.
+	useCompared
 	// useAnyType is any other operand.
 	useAnyType
 )
@@ -41,6 +43,9 @@ func (f *PlanFacts) recordParameterUses(c *call) {
 		return
 	case hasOperand((*sqlvalue.Type).IsNumber), c.function.Type.IsNumber() && !c.function.Type.IsBoolean:
 		use = useNumber
+	case slices.Contains([]string{"=", "<=>", "<", "<=", ">", ">=", "in", "between"}, c.name) &&
+		hasOperand(func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }):
+		use = useCompared
 	}
 	f.recordUse(c.operands, use)
 }
@@ -105,7 +110,7 @@ func (h *ParameterHistory) reset(parameters []sql.TypedValue) {
 func (h *ParameterHistory) Convert(state *State, facts *PlanFacts, parameters []sql.TypedValue) ([]sql.TypedValue, error) {
 	for index, use := range facts.parameterUses {
 		// A placeholder beside a number has a numeric class from the start, and every one holds an integer.
-		if class := getNumericClass(parameters[index]); class > h.classes[index] && (use == useAnyType || class > sqlvalue.ClassInteger) {
+		if class := getNumericClass(parameters[index]); class > h.classes[index] && (use != useNumber || class > sqlvalue.ClassInteger) {
 			h.reset(parameters)
 			return parameters, nil
 		}
@@ -115,7 +120,7 @@ func (h *ParameterHistory) Convert(state *State, facts *PlanFacts, parameters []
 		v, class := NewValue(parameters[index].Value, parameters[index].Typ), h.classes[index]
 		switch {
 		case v.IsNull() || class <= getNumericClass(parameters[index]):
-		case class == sqlvalue.ClassDouble && (use == useNumber || v.Type.IsNumber()):
+		case class == sqlvalue.ClassDouble && (use == useNumber || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
 			converted[index] = sql.TypedValue{Value: state.ToDouble(v), Typ: exactType{sqlvalue.TypeDouble}}
 		case class == sqlvalue.ClassDecimal && v.Type.IsNumber():
 			converted[index] = sql.TypedValue{Value: state.ToDecimal(v), Typ: exactType{decimalParameterTypes[0]}}

@@ -147,7 +147,7 @@ func unifySetOperation(ctx *sql.Context, operation *plan.SetOp) (sql.Node, error
 func retargetUnion(ctx *sql.Context, union *plan.SetOp, targets []*sqlvalue.Type) sql.Node {
 	left, isUnified := union.Left().(*coercion)
 	if !isUnified || union.SetOpType != plan.UnionType || union.Limit != nil || len(union.SortConditions) > 0 ||
-		slices.EqualFunc(left.targets, targets, func(a, b *sqlvalue.Type) bool { return a.Class() == b.Class() }) {
+		slices.EqualFunc(left.targets, targets, func(a, b *sqlvalue.Type) bool { return a.Class() == b.Class() && a.Collation == b.Collation }) {
 		return union
 	}
 	first := left.Child

@@ -145,7 +145,7 @@ func (exactType) SQL(*sql.Context, []byte, any) (sqltypes.Value, error) {
 
 // GetColumnDefinition returns the data type that CREATE TABLE ... SELECT gives to a computed column of type t.
 func GetColumnDefinition(t sql.Type) string {
-	const maxIntLength, maxVarCharLength = 9, 512
+	const maxIntLength, maxVarCharLength, maxFloatWidth = 9, 512, 255
 	exact := GetType(t)
 	column := catalog.Type{Kind: exact.Kind, Unsigned: exact.Unsigned && exact.Kind.IsNumeric()}
 	switch kind := exact.Kind; {
@@ -155,6 +155,8 @@ func GetColumnDefinition(t sql.Type) string {
 		column.Kind = catalog.KindInt
 	case kind == catalog.KindDecimal:
 		column.Precision, column.Scale = exact.Precision, exact.Scale
+	case exact.Class() == sqlvalue.ClassDouble && exact.Scale != sqlvalue.VariableScale:
+		return fmt.Sprintf("%s(%d,%d)", kind, maxFloatWidth, exact.Scale) // The type does not record the width of its operands.
 	case kind.IsTemporal():
 		column.Scale = exact.Scale
 	case kind == catalog.KindBit:

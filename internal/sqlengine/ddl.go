@@ -146,7 +146,7 @@ func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), er
 }
 
 // planQuery returns the columns of a query that a DDL statement contains. As in MySQL, that of a view is only bound.
-func (s *Session) planQuery(ctx *sql.Context, text string, isView bool) (columns *resultColumns, err error) {
+func (s *Session) planQuery(ctx *sql.Context, program *invocation, text string, isView bool) (columns *resultColumns, err error) {
 	query, err := syntax.ParseQuery(text, s.settings.syntaxMode)
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (s *Session) planQuery(ctx *sql.Context, text string, isView bool) (columns
 			columns, err = s.describeQuery(ctx, query)
 			return err
 		}
-		planned, err := s.getPlan(ctx, &frame{plans: new(planCache)}, query)
+		planned, err := s.getPlan(ctx, &frame{plans: new(planCache), program: program}, query)
 		if err == nil {
 			columns = &planned.columns
 		}
@@ -176,7 +176,7 @@ func (s *Session) validateViews(ctx *sql.Context, change *catalog.Change) error 
 			return err
 		}
 		s.temporaryTableUsed = ""
-		columns, err := s.planQuery(ctx, view.Body, true)
+		columns, err := s.planQuery(ctx, nil, view.Body, true)
 		if err != nil {
 			return err
 		}
@@ -199,7 +199,7 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.S
 		return Result{}, sqlerror.NewUnsupported("CREATE TABLE ... SELECT with the name of a temporary table")
 	}
 	var err error
-	if session.SelectColumns, err = s.defineSelectColumns(ctx, classification.Select); err != nil {
+	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, classification.Select); err != nil {
 		return Result{}, err
 	}
 	created, err := s.changeSchema(ctx, session, text, classification)
@@ -222,8 +222,8 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, f *frame, session ddl.S
 }
 
 // defineSelectColumns returns the columns that a table gets from a query.
-func (s *Session) defineSelectColumns(ctx *sql.Context, query string) ([]catalog.Column, error) {
-	result, err := s.planQuery(ctx, query, false)
+func (s *Session) defineSelectColumns(ctx *sql.Context, f *frame, query string) ([]catalog.Column, error) {
+	result, err := s.planQuery(ctx, f.program, query, false)
 	if err != nil {
 		return nil, err
 	}
@@ -239,11 +239,17 @@ func (s *Session) insertSelectedRows(ctx *sql.Context, f *frame, table *catalog.
 	for i := range columns {
 		names[i] = columns[i].Name
 	}
-	return s.executeText(ctx, f, fmt.Sprintf("INSERT INTO %s (%s) %s", table.QualifiedName(), catalog.JoinIdentifiers(names, ", "), query))
+	text := fmt.Sprintf("INSERT INTO %s (%s) %s", table.QualifiedName(), catalog.JoinIdentifiers(names, ", "), query)
+	return s.executeTextInProgram(ctx, f.program, f.writer, text)
 }
 
 // executeText runs a statement that the engine has composed.
 func (s *Session) executeText(ctx *sql.Context, f *frame, text string) (Result, error) {
+	return s.executeTextInProgram(ctx, nil, f.writer, text)
+}
+
+// executeTextInProgram is executeText for a statement that sees the variables of program, which may be nil.
+func (s *Session) executeTextInProgram(ctx *sql.Context, program *invocation, writer ResultWriter, text string) (Result, error) {
 	statement, remainder, err := s.parse(text)
 	if err == nil && (remainder != "" || statement.ParameterCount > 0) {
 		err = sqlerror.NewUnsupported("placeholders in this statement")
@@ -251,5 +257,5 @@ func (s *Session) executeText(ctx *sql.Context, f *frame, text string) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	return s.executeCommand(ctx, &frame{plans: statement.plans, writer: f.writer}, statement.command)
+	return s.executeCommand(ctx, &frame{plans: statement.plans, writer: writer, program: program}, statement.command)
 }

@@ -94,8 +94,12 @@ func (i *interpreter) run(ctx *sql.Context, statement syntax.Command) error {
 	case *syntax.Loop:
 		return i.handle(ctx, i.runLoop(ctx, statement), nil)
 	}
-	s := i.session
-	if !s.statement.isRunning && !readsDiagnostics(statement) {
+	s, isDeclaration := i.session, false
+	switch statement.(type) {
+	case *syntax.DeclareCondition, *syntax.DeclareCursor, *syntax.DeclareHandler:
+		isDeclaration = true
+	}
+	if !s.statement.isRunning && !readsDiagnostics(statement) && !isDeclaration {
 		// Each statement of a procedure has its own warnings and its own NOW().
 		s.clearWarnings()
 		ctx = s.NewContext(ctx.Context)
@@ -108,11 +112,9 @@ func (i *interpreter) run(ctx *sql.Context, statement syntax.Command) error {
 			s.lastQuery.RowCount.Store(-1)
 		}
 	}
-	switch statement.(type) {
-	case *syntax.GetDiagnostics:
+	if _, isGetDiagnostics := statement.(*syntax.GetDiagnostics); isGetDiagnostics {
 		warnings = nil
-	case *syntax.DeclareCondition, *syntax.DeclareCursor, *syntax.DeclareHandler:
-	default:
+	} else if !isDeclaration {
 		i.conditions = warnings
 	}
 	return i.handle(ctx, err, warnings)

@@ -62,7 +62,7 @@ func (s *Session) checkTable(ctx *sql.Context, name syntax.Name) (fault string, 
 		}
 		table := s.findTable(schema, name)
 		if table == nil {
-			_, err := s.planQuery(ctx, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name), true)
+			_, err := s.planQuery(ctx, nil, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name), true)
 			return err
 		}
 		rowCount, err := s.countEntries(ctx, table, table.Primary)

@@ -36,8 +36,9 @@ type resultColumns struct {
 
 // newResultColumns takes the names of the columns from named and their types from schema.
 func (s *Session) newResultColumns(ctx *sql.Context, named, schema sql.Schema, origins []access.Origin) resultColumns {
-	columns := resultColumns{schema: schema, origins: origins, fields: make([]*querypb.Field, len(schema))}
+	columns := resultColumns{schema: schema.Copy(), origins: origins, fields: make([]*querypb.Field, len(schema))}
 	for i, column := range schema {
+		columns.schema[i].Nullable = column.Nullable || named[i].Nullable
 		columns.fields[i] = mysqlcompat.NewField(ctx, named[i], column.Type)
 		if origins[i].Table != nil {
 			mysqlcompat.DescribeStoredColumn(columns.fields[i], origins[i].Table, origins[i].Position)

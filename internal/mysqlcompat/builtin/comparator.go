@@ -279,6 +279,10 @@ func (b *binder) newComparator(leftIndex, rightIndex int) *Comparator {
 	return comparator
 }
 
+func isExactNumber(t *sqlvalue.Type) bool {
+	return t.Class() == sqlvalue.ClassInteger || t.Class() == sqlvalue.ClassDecimal
+}
+
 // newListComparators compares the first argument with each other one, in one collation for all strings.
 func (b *binder) newListComparators(indexes []int) []*Comparator {
 	types := []*sqlvalue.Type{b.types[0]}
@@ -314,6 +318,15 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil
+		}
+	}
+	isOtherType := func(t *sqlvalue.Type) bool { return isExactNumber(t) || t.Kind == sqlvalue.KindNull }
+	// A BIGINT column is compared with a string as a DOUBLE by CASE, and by IN if another member compares in another type.
+	if types[0].Kind == catalog.KindBigInt && (b.name == "case of" || b.name == "in" && slices.ContainsFunc(types[1:], isOtherType)) {
+		for i, index := range indexes {
+			if !b.arguments[index].IsParameter {
+				comparators[i].column = nil
+			}
 		}
 	}
 	return comparators

@@ -220,7 +220,7 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			if dateTypes = append(dateTypes, t); t.Kind == catalog.KindTime || slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) {
 				return b.refuse("%s of a temporal value and a value of another type", b.name)
 			}
-			comparedType = b.mergeTypes(dateTypes...)
+			comparedType, resultType.HasMixedSources = b.mergeTypes(dateTypes...), true
 		}
 	}
 	return newLazy(resultType, func(c *Call) datum {
@@ -247,9 +247,6 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 // bindInterval returns the count of the arguments after the first that precede the first greater one.
 func bindInterval(b *binder) *Function {
 	const minSortedCount = 9
-	isExact := func(t *sqlvalue.Type) bool {
-		return t.Class() == sqlvalue.ClassInteger || t.Class() == sqlvalue.ClassDecimal
-	}
 	isSorted := len(b.arguments) >= minSortedCount && !slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	for i := 0; i < len(b.arguments) && b.arguments[i].isResolvable(); i++ { // The arguments are a row for MySQL.
 		b.checkConstants(asIs(i))
@@ -267,7 +264,7 @@ func bindInterval(b *binder) *Function {
 		for i := 1; i < c.count(); i++ {
 			switch {
 			case c.get(i).IsNull():
-			case isExact(b.types[0]) && isExact(b.types[i]):
+			case isExactNumber(b.types[0]) && isExactNumber(b.types[i]):
 				if c.getDecimal(i).Cmp(c.getDecimal(0)) > 0 {
 					return int64(i - 1)
 				}

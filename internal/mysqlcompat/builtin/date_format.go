@@ -166,6 +166,7 @@ func (c *Call) formatDatePart(specifier byte, t sqlvalue.Temporal) (text string,
 
 func bindDateParser(b *binder) *Function {
 	resultType := sqlvalue.NewTemporal(catalog.KindDateTime, sqlvalue.MaxTemporalScale)
+	hasDay := false // A day without a month or year counts as 24 hours of a TIME.
 	if format, isKnown := b.getKnownText(1); isKnown {
 		var hasDate, hasTime bool
 		scale := 0
@@ -173,7 +174,8 @@ func bindDateParser(b *binder) *Function {
 			if format[i] == '%' {
 				i++
 				hasTime = hasTime || strings.IndexByte("HISThiklrsf", format[i]) >= 0
-				hasDate = hasDate || strings.IndexByte("MVUXYWabcjmvuxywDde", format[i]) >= 0
+				hasDate = hasDate || strings.IndexByte("MVUXYWabcjmvuxyw", format[i]) >= 0
+				hasDay = hasDay || strings.IndexByte("Dde", format[i]) >= 0
 				if format[i] == 'f' {
 					scale = sqlvalue.MaxTemporalScale
 				}
@@ -189,7 +191,7 @@ func bindDateParser(b *binder) *Function {
 	return newExhaustive(resultType, listSteps(2, asIs), func(c *Call) datum {
 		text := c.getUTF8(0)
 		parser := dateParser{call: c, rest: text}
-		isValid := parser.parse(c.getUTF8(1)) && parser.finish(resultType.Kind == catalog.KindTime)
+		isValid := parser.parse(c.getUTF8(1)) && parser.finish(resultType.Kind == catalog.KindTime && !hasDay)
 		if !isValid {
 			return c.Warn(1411, "Incorrect datetime value: '%.128s' for function str_to_date", text)
 		}
@@ -197,7 +199,7 @@ func bindDateParser(b *binder) *Function {
 			c.WarnTruncated(resultType.Kind.String(), text)
 		}
 		if resultType.Kind == catalog.KindTime {
-			return sqlvalue.GetTimeOfDay(parser.fields)
+			return sqlvalue.GetTimeOfDay(parser.fields) + sqlvalue.Time(parser.Day)*24*time.Hour
 		}
 		return sqlvalue.NewDateTime(parser.fields)
 	})

@@ -70,7 +70,7 @@ type Reference struct {
 type Column struct {
 	// Table is the name or alias of the table whose column is shown unchanged, or empty.
 	Name, Table string
-	// IsNullSupplied is true if an outer join can make the column NULL.
+	// IsNullSupplied is true if an outer join, or an aggregation of no rows, can make the column NULL.
 	IsNullSupplied bool
 
 	internalName string

@@ -146,6 +146,7 @@ func (s *scope) finishSelectList(use queryUse) (nodes sqlparser.SelectExprs, col
 		isOwnColumn := current.column != nil && !current.readsOuterColumn
 		if isOwnColumn {
 			result.Table, result.IsNullSupplied = cmp.Or(current.column.qualifier, current.column.table.name), current.column.isNullSupplied
+			result.IsNullSupplied = result.IsNullSupplied || s.block.aggregateCount > 0 && !s.block.hasGroupBy
 			result.showsNotNullDate = current.column.isNotNullDate() && !result.IsNullSupplied
 		}
 		if use.needsNames && result.internalName == "" {

@@ -112,7 +112,7 @@ func (r *insertion) insertRow(ctx *sql.Context) error {
 	}
 	isInserted := false
 	if err = r.rules.checkPartition(ctx, row); err == nil {
-		isInserted, err = r.storeRow(ctx, row)
+		isInserted, err = r.storeRow(ctx, row, needsValue)
 	}
 	if isInserted && !needsValue {
 		r.sequence.recordExplicitValue(row)
@@ -127,7 +127,7 @@ func (r *insertion) insertRow(ctx *sql.Context) error {
 }
 
 // storeRow reports whether row itself was stored, as opposed to an update of an existing row.
-func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
+func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row, hasGeneratedValue bool) (bool, error) {
 	w, duplicateLock := r.writer, txn.LockShared
 	if r.Replaces || r.onDuplicate != nil {
 		duplicateLock = txn.LockExclusive
@@ -149,6 +149,10 @@ func (r *insertion) storeRow(ctx *sql.Context, row rowcodec.Row) (bool, error) {
 		}
 		if !r.Replaces {
 			return false, r.updateDuplicate(ctx, duplicate.PrimaryKey, existing, row)
+		}
+		// An exhausted AUTO_INCREMENT column repeats its largest value, which must not replace the row that has it.
+		if position := r.sequence.position; hasGeneratedValue && slices.Equal(existing[position], row[position]) {
+			return false, w.undoOnError(mark, duplicate)
 		}
 		if isStored, err = r.replaceDuplicate(ctx, duplicate, existing, row); err != nil {
 			return false, err

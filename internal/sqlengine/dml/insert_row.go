@@ -84,7 +84,8 @@ func (r *insertion) evaluateOnPartialRow(ctx *sql.Context, e *RowExpression, row
 				return nil, nil, err
 			}
 		}
-		if partial[position] == nil && !column.Nullable {
+		// An assigned NULL stays until the BEFORE triggers have run.
+		if keepsNull := r.hasBeforeTrigger && r.isAssigned[position] && !column.AutoIncrement; partial[position] == nil && !column.Nullable && !keepsNull {
 			partial[position] = rowcodec.AppendZero(nil, &column.Type)
 		}
 	}

@@ -45,7 +45,10 @@ EXECUTE quotient USING @whole
 PREPARE lookup FROM 'SELECT id FROM t WHERE s = ? AND id = 1'
 EXECUTE lookup USING @word
 EXECUTE lookup USING @whole
-refused: EXECUTE lookup USING @word
+EXECUTE lookup USING @word
+PREPARE echo FROM 'SELECT ? AS a'
+EXECUTE echo USING @whole
+refused: EXECUTE echo USING @word
 PREPARE store FROM 'UPDATE t SET s = ? WHERE id = ?'
 EXECUTE store USING @double, @whole
 EXECUTE store USING @word, @digits
