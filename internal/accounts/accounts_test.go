@@ -167,3 +167,11 @@ func FuzzStatementsDoNotPanic(f *testing.F) {
 		require.Equal(t, globalPrivileges, set.GetAccess(Root).global, "the original set changed")
 	})
 }
+
+func TestOnlyASystemUserAdministersAnAccountNamedRoot(t *testing.T) {
+	set := newTestSet(t, "CREATE USER administrator, u", "CREATE USER root@'10.%'", "GRANT CREATE USER ON *.* TO administrator")
+	for _, text := range []string{"CREATE USER root@localhost", "RENAME USER u TO root@localhost", "DROP USER root@'10.%'", "RENAME USER root@'10.%' TO v"} {
+		_, _, err := execute(set, Name{User: "administrator", Host: "%"}, text)
+		require.EqualValues(t, sqlerror.SpecificAccessDenied, getErrorNumber(err), text)
+	}
+}

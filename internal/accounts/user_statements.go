@@ -15,6 +15,11 @@ func (e *editor) create(operation string, account *Account, ifNotExists bool) (b
 		return false, nil
 	case exists && !e.replicated:
 		return false, newOperationError(operation, account.Name)
+	case account.User == Root.User && !e.replicated:
+		// The views and stored programs of such an account run as Root once it is dropped.
+		if err := e.actor.CheckGlobal(0, "SYSTEM_USER"); err != nil {
+			return false, err
+		}
 	}
 	e.accounts[account.Name] = account
 	return true, nil
@@ -75,9 +80,9 @@ func (e *editor) checkAdministration(anyOf Privilege, name Name) error {
 	return e.checkSystemUser(name)
 }
 
-// checkSystemUser allows only an account with SYSTEM_USER to modify another such account, as root is.
+// checkSystemUser allows only an account with SYSTEM_USER to modify another such account, or one named root.
 func (e *editor) checkSystemUser(name Name) error {
-	if account := e.accounts[name]; account != nil && (&Access{holders: []*Account{account}}).HasGlobal(0, "SYSTEM_USER") {
+	if account := e.accounts[name]; account != nil && (name.User == Root.User || (&Access{holders: []*Account{account}}).HasGlobal(0, "SYSTEM_USER")) {
 		return e.actor.CheckGlobal(0, "SYSTEM_USER")
 	}
 	return nil
