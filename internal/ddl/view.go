@@ -21,7 +21,7 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 			p.fail(1060, "Duplicate column name '%s'", name)
 		}
 	}
-	var isMaterialized, hasTable, isInWhere, hasDoubtfulForm bool
+	var isMaterialized, hasTable, isInWhere, mayBeRejected bool
 	depth := 0
 	for c := sqllexer.NewCursor(view.Body, sqllexer.ParseMode(view.SQLMode)); c.Token.Kind != sqllexer.End; c.Advance() {
 		isAggregate := c.Peek().Is("(") && c.IsAt(aggregateFunctions...)
@@ -36,19 +36,19 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 		case c.IsAt(")"):
 			depth--
 		case depth > 0:
-			hasDoubtfulForm = hasDoubtfulForm || isAggregate && !isInWhere || c.IsAt("select", "left", "right") && !c.Peek().Is("(")
+			mayBeRejected = mayBeRejected || isAggregate && !isInWhere || c.IsAt("select", "left", "right") && !c.Peek().Is("(")
 		case isAggregate || slices.ContainsFunc(materializingKeywords, c.Token.Is):
 			isMaterialized = true
 		default:
 			hasTable, isInWhere = hasTable || c.IsAt("from", "table"), isInWhere || c.IsAt("where")
-			hasDoubtfulForm = hasDoubtfulForm || c.IsAt("left", "right") && !c.Peek().Is("(") || p.isAtView(c, view)
+			mayBeRejected = mayBeRejected || c.IsAt("left", "right") && !c.Peek().Is("(") || p.isAtView(c, view)
 		}
 	}
 	switch {
 	case view.CheckOption == "":
-	case isMaterialized || algorithm == "TEMPTABLE" || !hasTable && !hasDoubtfulForm:
+	case isMaterialized || algorithm == "TEMPTABLE" || !hasTable && !mayBeRejected:
 		p.fail(1368, "CHECK OPTION on non-updatable view '%s.%s'", view.Database, view.Name)
-	case hasDoubtfulForm:
+	case mayBeRejected:
 		p.refuseIfReplayed("CHECK OPTION on a view with a subquery, an outer join or another view")
 	}
 }

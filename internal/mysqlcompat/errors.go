@@ -4,10 +4,8 @@ import (
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	goerrors "gopkg.in/src-d/go-errors.v1"
 
 	"github.com/transload/transload/internal/sqlerror"
@@ -23,24 +21,22 @@ var errorNumbers = []struct {
 	// The provider reports missing tables itself, so ErrTableNotFound is about the qualifier of a column.
 	{sql.ErrTableNotFound, 1054},
 	{sql.ErrColumnNotFound, 1054}, {sql.ErrTableColumnNotFound, 1054}, {sql.ErrUnknownColumn, 1054},
-	{planbuilder.ErrUnionSchemasDifferentLength, 1222}, {analyzer.ErrOrderByColumnIndex, 1054}, {sql.ErrDatabaseNotFound, 1049}, {sql.ErrNoDatabaseSelected, 1046},
-	{sql.ErrAmbiguousColumnName, 1052}, {sql.ErrAmbiguousColumnOrAliasName, 1052}, {sql.ErrAmbiguousColumnInOrderBy, 1052},
+	{sql.ErrNoDatabaseSelected, 1046},
+	{sql.ErrAmbiguousColumnName, 1052}, {sql.ErrAmbiguousColumnOrAliasName, 1052},
 	{sql.ErrDuplicateAliasOrTable, 1066}, {sql.ErrMisusedAlias, 1054},
 	{sql.ErrSyntaxError, 1064}, {sql.ErrUnsupportedSyntax, 1235}, {sql.ErrUnsupportedFeature, 1235}, {sql.ErrNonAggregatedColumnWithoutGroupBy, 1235},
 	{sql.ErrFunctionNotFound, 1305}, {sql.ErrInvalidArgumentNumber, 1582}, {sql.ErrInvalidArgument, 1210},
-	{sql.ErrInsertIntoMismatchValueCount, 1136}, {sql.ErrColValCountMismatch, 1136}, {sql.ErrColumnSpecifiedTwice, 1110},
+	{sql.ErrColValCountMismatch, 1136},
 	{sql.ErrColumnCountMismatch, 1353}, {sql.ErrInvalidOperandColumns, 1241},
 	{sql.ErrExpectedSingleRow, 1242}, {sql.ErrUnknownSystemVariable, 1193}, {sql.ErrSystemVariableReadOnly, 1238},
 	{sql.ErrSystemVariableGlobalOnly, 1229}, {sql.ErrSystemVariableSessionOnly, 1228}, {sql.ErrInvalidSystemVariableValue, 1231},
-	{sql.ErrInvalidRefInView, 1356}, {sql.ErrUnresolvedTableLock, 3568},
-	{analyzererrors.ErrValidationGroupBy, 1055},
-	{analyzererrors.ErrValidationGroupByOrderBy, 1055}, {sql.ErrAggregationUnsupported, 1111}, {sql.ErrWindowUnsupported, 3593},
+	{sql.ErrAggregationUnsupported, 1111}, {sql.ErrWindowUnsupported, 3593},
 	{analyzererrors.ErrValidationOrderBy, 1111}, {analyzererrors.ErrUnionSchemasMatch, 1222},
 	{sql.ErrUnknownWindowName, 3579},
 	// The binder also reports this for WITH RECURSIVE in front of any EXCEPT or INTERSECT.
 	{sql.ErrRecursiveCTENotUnion, 1235},
 	{sql.ErrCollationUnknown, 1273}, {sql.ErrCharSetUnknown, 1115}, {sql.ErrCollationInvalidForCharSet, 1253},
-	{sql.ErrInvalidTimeZone, 1298}, {plan.ErrInsertIntoNotSupported, 1288}, {plan.ErrUpdateForTableNotSupported, 1288},
+	{plan.ErrUpdateForTableNotSupported, 1288},
 }
 
 // ConvertError returns err with MySQL's number and SQLSTATE.

@@ -21,11 +21,11 @@ type merger struct {
 
 func mergeDerivedTables(ctx *sql.Context, root sql.Node) (sql.Node, error) {
 	m := merger{referenceCounts: map[sql.TableId]int{}, replacements: map[sql.ColumnId]*expression.GetField{}}
-	m.survey(ctx, root)
+	m.collectReferences(ctx, root)
 	return PlanRewriter{Node: m.rewriteNode}.RewritePlan(ctx, root)
 }
 
-func (m *merger) survey(ctx *sql.Context, root sql.Node) {
+func (m *merger) collectReferences(ctx *sql.Context, root sql.Node) {
 	transform.InspectWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) bool {
 		switch node := node.(type) {
 		case *plan.ResolvedTable:
@@ -37,7 +37,7 @@ func (m *merger) survey(ctx *sql.Context, root sql.Node) {
 				transform.InspectExpr(ctx, e, func(ctx *sql.Context, e sql.Expression) bool {
 					if subquery, ok := e.(*plan.Subquery); ok {
 						m.correlated = m.correlated.Union(subquery.Correlated())
-						m.survey(ctx, subquery.Query)
+						m.collectReferences(ctx, subquery.Query)
 					}
 					return false
 				})

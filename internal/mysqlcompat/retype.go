@@ -173,9 +173,6 @@ func unifyRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, e
 	for _, column := range recursion.Schema(ctx) {
 		targets = append(targets, GetType(column.Type))
 	}
-	if len(recursion.Right().Schema(ctx)) != len(targets) {
-		return nil, sqlerror.New(1222, "The used SELECT statements have a different number of columns")
-	}
 	return recursion.WithChildren(ctx, recursion.Left(), newCoercion(recursion.Right(), targets, true))
 }
 

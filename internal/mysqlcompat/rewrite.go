@@ -30,15 +30,9 @@ func (r PlanRewriter) RewritePlan(ctx *sql.Context, root sql.Node) (sql.Node, er
 			return node, same, err
 		}
 		rewritten, err := r.Node(ctx, node)
-		return rewritten, same && transform.TreeIdentity(isSameNode(rewritten, node)), err
+		return rewritten, same && transform.TreeIdentity(rewritten == node), err
 	})
 	return root, err
-}
-
-// isSameNode avoids == on nodes that are not comparable.
-func isSameNode(a, b sql.Node) bool {
-	_, isSlice := a.(plan.ShowWarnings)
-	return isSlice || a == b
 }
 
 // RewriteExpression returns the rewritten expression.

@@ -118,9 +118,6 @@ func (d *jsonTableDefinition) bindLevel(ctx *sql.Context, spec *sqlparser.JSONTa
 
 func (d *jsonTableDefinition) bindColumn(ctx *sql.Context, definition *sqlparser.JSONTableColDef) (err error) {
 	options, name := definition.Opts, definition.Name.String()
-	if slices.ContainsFunc(d.columns, func(other jsonTableColumn) bool { return definition.Name.EqualString(other.Name) }) {
-		return sqlerror.New(1060, "Duplicate column name '%s'", name)
-	}
 	column := jsonTableColumn{Column: catalog.Column{Name: name, Nullable: true}, isOrdinal: bool(definition.Type.Autoincrement), testsExistence: options.Exists}
 	if column.isOrdinal {
 		column.Type = catalog.Type{Kind: catalog.KindBigInt}

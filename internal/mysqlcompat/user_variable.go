@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
@@ -140,4 +141,38 @@ func skipBeforeAssignments(ctx *sql.Context, offset *plan.Offset) (sql.Node, err
 		return output.WithChildren(ctx, plan.NewOffset(offset.Offset, output.Child))
 	}
 	return offset, nil
+}
+
+// GetUserVariableCollation returns the collation that a user variable keeps from a value of type t, or 0 if it keeps none.
+func GetUserVariableCollation(t sql.Type) catalog.Collation {
+	if exact := GetType(t); exact.Coercibility != sqlvalue.CoercibilityIgnorable {
+		return exact.Collation
+	}
+	return 0
+}
+
+// NewUserVariable returns the user variable that holds parameter. If collation is not 0, a string has that collation and, as in
+// MySQL, the coercibility of a column.
+func NewUserVariable(ctx *sql.Context, parameter sqltypes.Value, collation catalog.Collation) (sql.TypedValue, error) {
+	if collation != 0 && (parameter.Type() == sqltypes.VarChar || parameter.Type() == sqltypes.VarBinary) {
+		text, _ := sqlvalue.Transcode(string(parameter.Raw()), collation, catalog.CollationDefault)
+		return sql.TypedValue{Value: text, Typ: exactType{GetTextType(collation, sqlvalue.CoercibilityImplicit)}}, nil
+	}
+	datum, t, err := ConvertParameter(ctx, parameter)
+	if GetType(t).Class() == sqlvalue.ClassDecimal {
+		t = exactType{decimalParameterTypes[sqlvalue.MaxScale].With(func(t *sqlvalue.Type) { t.ShowsOwnScale = true })}
+	}
+	return sql.TypedValue{Value: datum, Typ: t}, err
+}
+
+// ConvertUserVariable returns the argument of EXECUTE for variable. A string takes the collation of any other parameter.
+func ConvertUserVariable(ctx *sql.Context, variable sql.TypedValue) (sql.TypedValue, error) {
+	if GetUserVariableCollation(variable.Typ) == 0 {
+		return variable, nil
+	}
+	parameter, err := ToParameter(ctx, variable.Value, variable.Typ)
+	if err != nil {
+		return sql.TypedValue{}, err
+	}
+	return NewUserVariable(ctx, parameter, 0)
 }

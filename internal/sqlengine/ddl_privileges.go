@@ -81,3 +81,20 @@ func getRoutineLevel(kind catalog.ObjectKind) accounts.Level {
 	}
 	return accounts.ProcedureLevel
 }
+
+// canReadDefinition reports whether the account may see the text of a view, trigger or routine.
+func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
+	switch {
+	case access == nil || access.Name() == getDefiner(object):
+		return true
+	case object.Kind == catalog.ObjectView:
+		return access.CheckTable(accounts.ShowView|accounts.Select, object.Database, object.Name) == nil
+	case object.Kind == catalog.ObjectTrigger:
+		return access.CheckTable(accounts.Trigger, object.Database, object.Table) == nil
+	}
+	return access.HasGlobal(accounts.Select, "SHOW_ROUTINE")
+}
+
+func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
+	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(getRoutineLevel(routine.Kind), routine.Database, routine.Name)
+}

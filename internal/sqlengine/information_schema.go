@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -10,9 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/accounts"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysqlcompat/resolve"
 	"github.com/transload/transload/internal/mysqlcompat/sqlvalue"
-	"github.com/transload/transload/internal/sqlengine/syntax"
 )
 
 // go-mysql-server's own information_schema would describe its types, which lack TIME precision, ZEROFILL, descending
@@ -159,115 +156,4 @@ func withSystemTables(list func(*sql.Context, *Session) ([]sql.Row, error), desc
 		}
 		return l.rows, err
 	}
-}
-
-func listRoutines(describe func(*listing, *program) error) func(*sql.Context, *Session) ([]sql.Row, error) {
-	return func(ctx *sql.Context, s *Session) ([]sql.Row, error) {
-		l, err := s.newListing(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for _, object := range l.schema.AllObjects() {
-			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || l.access != nil && !canSeeRoutine(l.access, object) {
-				continue
-			}
-			// A routine whose body cannot run here is still listed, so that a dump includes it.
-			routine, err := s.getProgram(l.schema, object)
-			if err != nil {
-				routine = &program{Program: &syntax.Program{}, object: object}
-			}
-			if err := describe(l, routine); err != nil {
-				return nil, err
-			}
-		}
-		return l.rows, nil
-	}
-}
-
-func choose[T any](condition bool, whenTrue, whenFalse T) T {
-	if condition {
-		return whenTrue
-	}
-	return whenFalse
-}
-
-func formatDefiner(object *catalog.Object) string {
-	return object.DefinerUser + "@" + object.DefinerHost
-}
-
-func formatSecurity(object *catalog.Object) string {
-	return choose(object.SecurityInvoker, "INVOKER", "DEFINER")
-}
-
-// canReadDefinition reports whether the account may see the text of a view, trigger or routine.
-func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
-	switch {
-	case access == nil || access.Name() == getDefiner(object):
-		return true
-	case object.Kind == catalog.ObjectView:
-		return access.CheckTable(accounts.ShowView|accounts.Select, object.Database, object.Name) == nil
-	case object.Kind == catalog.ObjectTrigger:
-		return access.CheckTable(accounts.Trigger, object.Database, object.Table) == nil
-	}
-	return access.HasGlobal(accounts.Select, "SHOW_ROUTINE")
-}
-
-func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
-	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(getRoutineLevel(routine.Kind), routine.Database, routine.Name)
-}
-
-func describeView(l *listing, view *catalog.Object) {
-	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), view.Body, ""), cmp.Or(view.CheckOption, "NONE"), choose(resolve.IsUpdatable(view), "YES", "NO"),
-		formatDefiner(view), formatSecurity(view), "utf8mb4", view.Collation.Name())
-}
-
-func describeTriggers(l *listing, table *catalog.Table) {
-	counts := map[string]int{}
-	for _, trigger := range l.schema.Triggers(table) {
-		if counts[trigger.Timing+trigger.Event]++; canReadDefinition(l.access, trigger) {
-			l.add("def", table.Database, trigger.Name, trigger.Event, "def", table.Database, table.Name, counts[trigger.Timing+trigger.Event], nil,
-				trigger.Body, "ROW", trigger.Timing, nil, nil, "OLD", "NEW", definitionTime, trigger.SQLMode, formatDefiner(trigger), "utf8mb4",
-				trigger.Collation.Name(), l.schema.Database(table.Database).Collation.Name())
-		}
-	}
-}
-
-// describeDeclaredType returns the columns from DATA_TYPE to the full type, for the text of a type or "".
-func (l *listing) describeDeclaredType(routine *program, text string) ([]any, error) {
-	if text == "" {
-		return []any{"", nil, nil, nil, nil, nil, nil, nil, nil}, nil
-	}
-	declared, err := l.newVariable(routine, "", text)
-	if err != nil {
-		return nil, err
-	}
-	return describeType(&declared.column.Type), nil
-}
-
-func describeRoutine(l *listing, routine *program) error {
-	object := routine.object
-	returnType, err := l.describeDeclaredType(routine, routine.ReturnType)
-	l.add(slices.Concat([]any{object.Name, "def", object.Database, object.Name, string(object.Kind)}, returnType, []any{
-		"SQL", choose[any](canReadDefinition(l.access, object), routine.BodyText, nil), nil, "SQL", "SQL", choose(routine.IsDeterministic, "YES", "NO"),
-		routine.DataAccess, nil, formatSecurity(object), definitionTime, definitionTime, object.SQLMode, routine.Comment, formatDefiner(object),
-		"utf8mb4", object.Collation.Name(), l.schema.Database(object.Database).Collation.Name(),
-	})...)
-	return err
-}
-
-func describeParameters(l *listing, routine *program) error {
-	// Position 0 is the result of a function.
-	for position, parameter := range append([]syntax.Parameter{{Type: routine.ReturnType}}, routine.Parameters...) {
-		if parameter.Type == "" {
-			continue
-		}
-		columns, err := l.describeDeclaredType(routine, parameter.Type)
-		if err != nil {
-			return err
-		}
-		mode := choose(parameter.In, "IN", "") + choose(parameter.Out, "OUT", "")
-		l.add(slices.Concat([]any{"def", routine.object.Database, routine.object.Name, position, choose[any](position > 0, mode, nil),
-			choose[any](position > 0, parameter.Name, nil)}, columns, []any{string(routine.object.Kind)})...)
-	}
-	return nil
 }

@@ -61,7 +61,7 @@ func (s *Session) parseInMode(text, sqlMode string, mode syntax.Mode) (statement
 	memory := mysqlcompat.MemoryAccount{Pool: &s.engine.memory}
 	defer memory.Reset()
 	err = s.runRecovering(func() error {
-		parsed, rest, err := syntax.ParseWithBudget(text, mode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
+		parsed, rest, err := syntax.Parse(text, mode, func(tokenCount int) error { return memory.Reserve(tokenCount * treeBytesPerToken) })
 		statement, remainder = &Statement{Text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command, plans: &planCache{}, sqlMode: sqlMode}, rest
 		return err
 	})

@@ -31,6 +31,8 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 	for _, definition := range schema.Definitions {
 		if definition.Kind == string(catalog.ObjectEvent) {
 			c.addWarning(definition.Describe(), "it is not carried, because the cluster has no event scheduler", "run its statement from a scheduler after the cutover")
+		} else if definition.Kind == source.KindTable && strings.Contains(definition.SQL, "ENCRYPTION='Y'") {
+			c.addWarning(definition.Describe(), "it is encrypted, and the cluster stores it unencrypted", "put the data directories on encrypted volumes")
 		}
 	}
 	for _, summary := range schema.Tables {

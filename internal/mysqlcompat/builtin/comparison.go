@@ -71,6 +71,9 @@ func bindNullSafeEqual(b *binder) *Function {
 		if !c.get(0).IsNull() || c.HasFailed() {
 			return sqlvalue.NewBoolean(false)
 		}
+		if b.types[0].Class() == sqlvalue.ClassDateTime && b.types[1].InvalidDateMayBeNull {
+			comparator.general.Convert(&c.Context, c.get(1)) // This refuses a string that is no date.
+		}
 		return sqlvalue.NewBoolean(c.isNull(1))
 	})
 	function.rejectsInvalidDates = true

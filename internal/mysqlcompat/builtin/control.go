@@ -187,7 +187,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 // hasNumberOfItsOwn reports whether a value of type t converts to another number than its text does. A function that
 // returns one of its arguments as a string leaves the conversion to that argument in MySQL.
 func hasNumberOfItsOwn(t *sqlvalue.Type) bool {
-	return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.IsBitLiteral || t.HasMixedSources
+	return t.Kind.IsTemporal() || t.Kind.HasLabels() || t.Kind == catalog.KindJSON || t.Kind == catalog.KindFloat || t.IsBitLiteral || t.HasMixedSources
 }
 
 // getBranchResult converts an argument to the result type. The text of a DECIMAL keeps the argument's fractional digits.

@@ -159,7 +159,8 @@ func bindFindInSet(b *binder) *Function {
 				return int64(index + 1)
 			}
 		}
-		if list == "" {
+		// MySQL compares the byte lengths first, although a shorter member could be equal in the collation.
+		if list == "" || len(list) < len(searched) {
 			return int64(0)
 		}
 		return int64(1 + slices.IndexFunc(members, func(member string) bool {

@@ -11,7 +11,7 @@ import (
 type commonTable struct {
 	name     string
 	previous *commonTable
-	// query is not resolved. Each reference resolves a copy in definingScope. It is nil for a withheld name.
+	// query is not resolved. Each reference resolves a copy in definingScope. It is nil for a refused name.
 	query         sqlparser.SelectStatement
 	columnNames   []string
 	definingScope scope
@@ -53,8 +53,8 @@ func (s scope) defineCommonTables(with **sqlparser.With, use queryUse) scope {
 	return s
 }
 
-// withholdCommonTables returns a scope that refuses names, which an earlier operand defines. MySQL lets them reach some later operands.
-func (s scope) withholdCommonTables(names []string) scope {
+// refuseCommonTables returns a scope that refuses names, which an earlier operand defines. MySQL lets them reach some later operands.
+func (s scope) refuseCommonTables(names []string) scope {
 	for _, name := range names {
 		s.commonTables = &commonTable{name: name, previous: s.commonTables}
 	}

@@ -163,7 +163,7 @@ func (s scope) resolveSetOperation(operation *sqlparser.SetOp, use queryUse) []C
 	first := queryUse{needsNames: true, isSorted: use.isSorted || operation.OrderBy != nil, isOperand: true, isPredicate: isPredicate, acceptColumns: use.acceptColumns}
 	nameCount := len(s.operandTableNames)
 	columns := slices.Clone(s.resolveQuery(operation.Left, first))
-	others := s.withholdCommonTables(s.operandTableNames[nameCount:]).resolveQuery(operation.Right, queryUse{needsNames: true, isOperand: true, isPredicate: isPredicate})
+	others := s.refuseCommonTables(s.operandTableNames[nameCount:]).resolveQuery(operation.Right, queryUse{needsNames: true, isOperand: true, isPredicate: isPredicate})
 	if len(others) != len(columns) {
 		fail(1222, "The used SELECT statements have a different number of columns")
 	}

@@ -82,7 +82,7 @@ func RoundToInteger(number Decimal, isUnsigned bool) (result Integer, isInRange 
 // getNumberText returns a string in a form that the number and date parsers read.
 func (c *Context) getNumberText(v Value) string {
 	if v.Type.HasMixedSources {
-		c.Refuse("a number from a string that may stand for a date, ENUM, SET or JSON value")
+		c.Refuse("a number from a string that may stand for a date, FLOAT, ENUM, SET or JSON value")
 	}
 	text := v.Datum.(string)
 	if v.Type.Collation != 0 && IsWide(v.Type.Collation) {

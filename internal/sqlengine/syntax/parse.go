@@ -15,12 +15,8 @@ type Statement struct {
 }
 
 // Parse parses the first statement of text. It returns the text after the statement's semicolon, or "" if that has no tokens.
-func Parse(text string, mode Mode) (Statement, string, error) {
-	return ParseWithBudget(text, mode, nil)
-}
-
-// ParseWithBudget is Parse that calls reserveTokens before it builds the tree of each query, and fails with its error.
-func ParseWithBudget(text string, mode Mode, reserveTokens func(tokenCount int) error) (Statement, string, error) {
+// It calls reserveTokens, unless nil, before it builds the tree of each query, and fails with its error.
+func Parse(text string, mode Mode, reserveTokens func(tokenCount int) error) (Statement, string, error) {
 	c := newCursor(text, mode)
 	c.reserveTokens = reserveTokens
 	if c.Err() == nil && strings.Trim(text, " \t\r\n;") == "" {

@@ -17,7 +17,7 @@ func TestParseSplitsStatements(t *testing.T) {
 		"CREATE PROCEDURE p() BEGIN IF 1 THEN SELECT CASE WHEN 1 THEN 2 END; END IF; END",
 		"CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW l: BEGIN LEAVE l; END l",
 	} {
-		_, remainder, err := Parse(first+"; SELECT 2", Mode{})
+		_, remainder, err := Parse(first+"; SELECT 2", Mode{}, nil)
 		require.NoError(t, err, first)
 		require.Equal(t, "SELECT 2", strings.TrimSpace(remainder), first)
 	}
@@ -34,7 +34,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		_, remainder, err := Parse(text, Mode{})
+		_, remainder, err := Parse(text, Mode{}, nil)
 		if err != nil {
 			_, isSQLError := sqlerror.As(err)
 			require.True(t, isSQLError, "actual error: %v", err)

@@ -100,3 +100,10 @@ SELECT COUNT(*) OVER (), id / COUNT(*) OVER (), COUNT(*) OVER (PARTITION BY m > 
 -- Rare pairs of types.
 refused: SELECT JSON_ARRAY(COALESCE(y, CAST('a' AS BINARY))) AS a FROM v
 refused: SELECT CASE CAST(NOW() AS JSON) WHEN NOW() THEN 1 END AS a
+refused: SELECT IF(id = 1, f, s) + 1 AS a FROM w
+CREATE TABLE dates (id INT, d DATE)
+INSERT INTO dates VALUES (1, '2024-02-29'), (7, NULL)
+refused: SELECT d <=> IF(id = 7, 'x', d) AS a FROM dates WHERE id = 7
+refused: SELECT IF(id = 7, 'x', d) <=> d AS a FROM dates WHERE id = 7
+SELECT d <=> IF(id = 7, '2024-01-01', d) AS a, d <=> IF(id = 7, NULL, '2024-02-29') AS b FROM dates
+SELECT FIND_IN_SET('á', 'a') AS a, FIND_IN_SET('á', 'a,b') AS b, FIND_IN_SET(CHAR(97, 1 USING utf8mb4), 'a') AS c
