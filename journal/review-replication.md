@@ -35,6 +35,13 @@ a mode that changes parsing shows the fault.
 - `RowFiles.FileCount` is decoded as a count that the remaining bytes bound. The file references follow it, so the bound holds.
 - The barrier of the old-disk rule is an entry that no earlier acknowledgement of the caller covers.
 
+## The race detector
+
+It reported no race. With 32 tests in parallel at a load of 60 and of 120, one and then 16 tests of `consensus` failed: their
+election timeout is 100 ms, and handshakes alone timed out. With `-parallel 4` at a load under 50 all passed. In one failure a
+leader removed a live member while another was dead. The likely cause is a late report of the dead one, since the guard
+counts a member as reachable for two election timeouts after its last report; that was not confirmed.
+
 ## Limits that remain
 
 - An autocommit read that blocks, on a disk or in `SLEEP`, delays the loop by up to 2 ms before its connection's score moves it off.
