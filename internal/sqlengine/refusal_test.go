@@ -45,6 +45,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		"SELECT id AS body, id AS n FROM (SELECT * FROM a) d GROUP BY body",
 		"SELECT id FROM a HAVING EXISTS (SELECT a.id AS n FROM a AS b HAVING n = 1)",
 		"SELECT _rowid FROM a",
+		"SELECT @'two words'",
 		"SELECT LEAST(DATE '2020-01-01', '2020-01-02') + 0",
 		"INSERT INTO hidden VALUES (1)",
 		"SELECT id FROM a WHERE id IN (SELECT id FROM hidden LIMIT 1)",

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sqlerror"
 	"github.com/transload/transload/internal/sqllexer"
 )
@@ -132,6 +133,11 @@ func (c *cursor) translateQuery(query *Query) {
 		case rows.visit(c, &text, first, markers.depth, markers.keepsOutermostRows):
 		case first.Is(":=") && isAfterUserVariable:
 			text.replace(first, first, formatInserted(" OR `"+AssignmentMarker+"`() OR ", first.Text))
+		case previous.Is("@") && strings.Contains(first.Text, " "):
+			c.Fail(sqlerror.NewUnsupported("a space in the name of a user variable"))
+		case previous.Is("@") && (first.Kind == sqllexer.String || first.Kind == sqllexer.QuotedIdentifier):
+			// The binder removes only backquotes from the name of a user variable.
+			text.replace(first, first, catalog.QuoteIdentifier(first.Unquote(c.mode.Mode)))
 		case first.Kind == sqllexer.String && c.mode.NoBackslashEscapes:
 			text.replace(first, first, strings.ReplaceAll(first.Text, `\`, `\\`))
 		case first.Kind == sqllexer.String && (strings.Contains(first.Text, `\%`) || strings.Contains(first.Text, `\_`)):
