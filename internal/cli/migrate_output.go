@@ -41,8 +41,8 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	} else if status.Stream != nil {
 		printField("Stream", progress.DescribeStream(status.Stream))
 	}
-	if reverse := status.ReverseStream; reverse != nil {
-		printField("Reverse stream", strings.TrimSpace(fmt.Sprintf("running: %t, %d transactions behind. %s", reverse.Running, reverse.LagTransactions, reverse.Error)))
+	if status.ReverseStream != nil {
+		printField("Reverse stream", describeReverseStream(*status.ReverseStream))
 	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
 	printField("Retrying after", status.RetryError)
@@ -103,4 +103,12 @@ func printVerifyReport(output io.Writer, report *verify.Report) {
 	if report.IsEqual {
 		fmt.Fprintln(output, "The cluster equals the source.")
 	}
+}
+
+// describeReverseStream omits a lag of zero for a stopped stream, because an unreachable source has no measured lag.
+func describeReverseStream(status migration.ReverseStreamStatus) string {
+	if !status.Running && status.LagTransactions == 0 {
+		return "running: false. " + status.Error
+	}
+	return strings.TrimSpace(fmt.Sprintf("running: %t, %d transactions behind. %s", status.Running, status.LagTransactions, status.Error))
 }

@@ -82,8 +82,11 @@ func (n *Node) Status() Status {
 			last, reachable = n.loadReport(member.ID)
 		}
 		role := last.role
-		if !reachable {
+		switch {
+		case !reachable:
 			role = RoleUnreachable
+		case role == RoleLeader && current.leaderID != 0 && member.ID != current.leaderID:
+			role = RoleFollower // The last report of the previous leader predates the election.
 		}
 		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,7 +62,8 @@ func TestRollingRestartLosesNoWrite(t *testing.T) {
 	cluster := clustertest.Start(t, 5)
 	traffic := startTraffic(t, cluster.Endpoints()...)
 	for _, node := range cluster.Nodes {
-		cluster.RunCLI("member", "transfer-leader", node.Address)
+		members := cluster.RunCLI("member", "transfer-leader", node.Address)
+		require.Equal(t, 1, strings.Count(members, "leader"), members)
 		traffic.waitForProgress()
 		require.NoError(t, node.Stop(clustertest.NewContext(t)))
 		traffic.waitForProgress()
