@@ -46,9 +46,8 @@ func (r *run) check(ctx context.Context) error {
 		history.CheckPrefixes(r.sampler.samples, commits, r.Source.Address, ledger),
 		history.CheckRecency(r.sampler.samples, r.Source.Address, ledger),
 		history.CheckSingleWriter(ledger, r.Source.Address),
-		checkIsFenced(ctx, r.Source),
-		r.recorder.check(ctx, r.Nodes[0]),
-		r.claims.check(ctx, r.Nodes[0]),
+		checkIsFenced(ctx, r.Source, r.isSourceFenceError),
+		r.checkChecksDatabase(ctx, r.Nodes[0]),
 		findFirstError(clientErrors),
 		consistencyError,
 		r.checkSource(ctx, ledger),
@@ -61,14 +60,18 @@ func (r *run) isCausedByMigration(record workload.Record) bool {
 		// The freight database does not exist on the cluster until the load has created it.
 		return isMissingObjectError(record.Err) && record.Start.Before(r.loadEnd)
 	}
+	if r.isSourceFenceError(record.Err) {
+		return record.End.After(r.cutoverStart)
+	}
 	// The fence interrupts statements on MySQL that wait for a row lock.
 	return sqlclient.GetErrorNumber(record.Err) == errorInterrupted && record.End.After(r.cutoverStart) && record.Start.Before(r.cutoverEnd)
 }
 
-func isFenceError(err error) bool {
-	number := sqlclient.GetErrorNumber(err)
-	return number == errorNotWritable || number == errorSchemaReadOnly
+func (r *run) isSourceFenceError(err error) bool {
+	return isNotWritableError(err) || r.HasSchemaFence && sqlclient.GetErrorNumber(err) == errorSchemaReadOnly
 }
+
+func isNotWritableError(err error) bool { return sqlclient.GetErrorNumber(err) == errorNotWritable }
 
 func isMissingObjectError(err error) bool {
 	number := sqlclient.GetErrorNumber(err)
@@ -85,7 +88,7 @@ func (r *run) checkSource(ctx context.Context, ledger workload.History) error {
 		return fmt.Errorf("roll back: %w", err)
 	}
 	_, err := r.dataset.Check(ctx, r.Source, ledger)
-	return errors.Join(err, r.recorder.check(ctx, r.Source), r.claims.check(ctx, r.Source), checkIsFenced(ctx, r.Nodes[0]))
+	return errors.Join(err, r.checkChecksDatabase(ctx, r.Source), checkIsFenced(ctx, r.Nodes[0], isNotWritableError), checkIsWritable(ctx, r.Source))
 }
 
 func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger workload.History, commits []history.SourceCommit) error {
@@ -121,7 +124,17 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 	return err
 }
 
-func checkIsFenced(ctx context.Context, endpoint sqlclient.Endpoint) error {
+// checkIsWritable changes each migrated database, so it must follow the other checks of endpoint.
+func checkIsWritable(ctx context.Context, endpoint sqlclient.Endpoint) error {
+	pool := endpoint.Open(workload.Database)
+	defer pool.Close()
+	if _, err := pool.ExecContext(ctx, "UPDATE customers, checks.counters SET order_count = order_count + 1, value = value + 1 WHERE customers.id = 1"); err != nil {
+		return fmt.Errorf("%s accepts no write after the rollback: %w", endpoint.Address, err)
+	}
+	return nil
+}
+
+func checkIsFenced(ctx context.Context, endpoint sqlclient.Endpoint, isFenceError func(error) bool) error {
 	pool := endpoint.Open(workload.Database)
 	defer pool.Close()
 	if _, err := pool.ExecContext(ctx, "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"); !isFenceError(err) {

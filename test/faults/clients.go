@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// checksDatabase is migrated only with Takeover.RollBack. Otherwise its clients write to the cluster in every phase.
-	checksDatabase = "checks"
+	createCellsTable = "CREATE TABLE IF NOT EXISTS checks.cells (id INT PRIMARY KEY, register BIGINT NOT NULL, list MEDIUMTEXT NOT NULL)"
 
+	// The keyCount rows that follow these keys belong to runMutexClient.
 	keyCount = 3000
 	// Clients contend on activeKeyCount keys, which move on as operations are made, so that each history stays short.
 	activeKeyCount   = 3
@@ -39,27 +39,6 @@ type recorder struct {
 	transactions []history.ListTransaction
 	// errors are failures that the documentation does not allow.
 	errors []error
-}
-
-// createChecksDatabase is idempotent, so it can be repeated after an unknown outcome.
-func createChecksDatabase(ctx context.Context, endpoint sqlclient.Endpoint) error {
-	pool := endpoint.Open("")
-	defer pool.Close()
-	rows := make([]string, keyCount)
-	for key := range rows {
-		rows[key] = fmt.Sprintf("(%d, 0, '')", key)
-	}
-	for _, statement := range []string{
-		"CREATE DATABASE IF NOT EXISTS checks",
-		"CREATE TABLE IF NOT EXISTS checks.cells (id INT PRIMARY KEY, register BIGINT NOT NULL, list MEDIUMTEXT NOT NULL)",
-		createClaimsTable,
-		"INSERT IGNORE INTO checks.cells VALUES " + strings.Join(rows, ","),
-	} {
-		if _, err := pool.ExecContext(ctx, statement); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // runClient alternates register operations and list transactions on one node until ctx ends.
@@ -80,8 +59,22 @@ func (r *recorder) runClient(ctx context.Context, endpoint sqlclient.Endpoint, r
 		} else {
 			keys := random.Perm(activeKeyCount)[:2]
 			transaction := history.ListTransaction{ID: id, ReadOnly: random.IntN(2) == 0, Reads: map[int][]int64{}, Address: endpoint.Address}
-			r.recordListTransaction(operationContext, pool, transaction, []int{firstKey + keys[0], firstKey + keys[1]})
+			r.recordListTransaction(operationContext, pool, transaction, []int{firstKey + keys[0], firstKey + keys[1]}, "")
 		}
+		cancel()
+	}
+}
+
+// runMutexClient appends to lists that it reads without a lock, after it has locked another row as a mutex.
+func (r *recorder) runMutexClient(ctx context.Context, endpoint sqlclient.Endpoint) {
+	pool := endpoint.Open(checksDatabase)
+	defer pool.Close()
+	for poll.Sleep(ctx, 4*operationPause) == nil {
+		id := r.lastID.Add(1)
+		mutexKey := keyCount + int(id/operationsPerKey)%(keyCount/2)*2
+		operationContext, cancel := context.WithTimeout(context.Background(), workload.TransactionTimeout)
+		transaction := history.ListTransaction{ID: id, Reads: map[int][]int64{}, Address: endpoint.Address}
+		r.recordListTransaction(operationContext, pool, transaction, []int{mutexKey + 1}, fmt.Sprintf("SELECT id FROM cells WHERE id = %d FOR UPDATE", mutexKey))
 		cancel()
 	}
 }
@@ -120,13 +113,20 @@ func executeRegisterOperation(ctx context.Context, connection *sql.Conn, operati
 	return err
 }
 
-func (r *recorder) recordListTransaction(ctx context.Context, pool *sql.DB, transaction history.ListTransaction, keys []int) {
+// recordListTransaction takes its locks with mutexStatement, or else by its reads.
+func (r *recorder) recordListTransaction(ctx context.Context, pool *sql.DB, transaction history.ListTransaction, keys []int, mutexStatement string) {
 	begin, lockClause := "BEGIN", " FOR UPDATE"
 	if transaction.ReadOnly {
 		begin, lockClause = "START TRANSACTION READ ONLY", ""
 	}
 	transaction.Start = time.Since(r.epoch)
 	outcome, err := workload.ExecuteTransaction(ctx, pool, begin, func(connection *sql.Conn) error {
+		if mutexStatement != "" {
+			if _, err := connection.ExecContext(ctx, mutexStatement); err != nil {
+				return err
+			}
+			lockClause = ""
+		}
 		for _, key := range keys {
 			var text string
 			if err := connection.QueryRowContext(ctx, fmt.Sprintf("SELECT list FROM cells WHERE id = %d%s", key, lockClause)).Scan(&text); err != nil {
@@ -193,7 +193,7 @@ func checkErrorIsAllowed(address string, err error) error {
 		return fmt.Errorf("a request to %s got no answer in %s", address, workload.TransactionTimeout)
 	}
 	number := sqlclient.GetErrorNumber(err)
-	if errors.Is(err, sql.ErrNoRows) || number != 0 && number != errorOutcomeUnknown && workload.ClassifyCommit(err) != workload.Refused {
+	if errors.Is(err, sql.ErrNoRows) || number == errorSchemaReadOnly || number != 0 && number != errorOutcomeUnknown && workload.ClassifyCommit(err) != workload.Refused {
 		return fmt.Errorf("unexpected error from %s: %w", address, err)
 	}
 	return nil

@@ -44,6 +44,7 @@ var allFaults = []fault{
 	{"old disk", 1, injection.restoreOldDisk},
 	{"old disk while cut off", 1, injection.restoreOldDiskInPartition},
 	{"old disk decides the quorum", nodeCount, injection.restoreDecidingOldDisk},
+	{"two old disks decide the quorum", nodeCount, injection.restoreTwoDecidingOldDisks},
 	{"drop source connections", 0, injection.dropSourceConnections},
 	{"restart source", 0, injection.restartSource},
 }
@@ -131,16 +132,29 @@ func (i injection) restoreOldDiskInPartition(ctx context.Context, victims []int)
 // restoreDecidingOldDisk lets three nodes acknowledge writes, then leaves only the two others and an old disk of one
 // of the three. They are a majority without those writes, so they must elect no leader.
 func (i injection) restoreDecidingOldDisk(ctx context.Context, victims []int) error {
+	return i.restoreDecidingOldDisks(ctx, victims[:2], victims[2:3], victims[3:])
+}
+
+// restoreTwoDecidingOldDisks leaves four nodes without the writes, whose only copy is on the fifth.
+func (i injection) restoreTwoDecidingOldDisks(ctx context.Context, victims []int) error {
+	return i.restoreDecidingOldDisks(ctx, victims[:1], victims[1:3], victims[3:])
+}
+
+func (i injection) restoreDecidingOldDisks(ctx context.Context, holders, restored, outsiders []int) error {
 	const electionAllowance = 2 * time.Second
-	holders, restored, outsiders := victims[:2], victims[2], victims[3:]
-	if err := errors.Join(i.saveDisk(ctx, restored), i.Nodes[restored].WaitUntilServing(ctx)); err != nil {
-		return err
+	for _, index := range restored {
+		if err := errors.Join(i.saveDisk(ctx, index), i.Nodes[index].WaitUntilServing(ctx)); err != nil {
+			return err
+		}
 	}
 	i.setBoundaryCondition(outsiders, blocked)
-	err := errors.Join(poll.Sleep(ctx, electionAllowance), i.kill(ctx, holders...), i.restoreDisk(ctx, restored), i.deleteWitnesses(restored))
+	err := errors.Join(poll.Sleep(ctx, electionAllowance), i.kill(ctx, holders...))
+	for _, index := range restored {
+		err = errors.Join(err, i.restoreDisk(ctx, index), i.deleteWitnesses(index))
+	}
 	i.dropConnections(outsiders)
 	i.setBoundaryCondition(outsiders, proxy.Condition{})
-	return errors.Join(err, i.start(ctx, restored), poll.Sleep(ctx, electionAllowance), i.start(ctx, holders...))
+	return errors.Join(err, i.start(ctx, restored...), poll.Sleep(ctx, electionAllowance), i.start(ctx, holders...))
 }
 
 func getSavedDiskPath(node *localcluster.Process) string { return node.DataDirectory + ".saved" }

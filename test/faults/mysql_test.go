@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,10 @@ func runMySQLTakeovers(t *testing.T, options ...string) {
 				server.Kill()
 				return nil
 			}
-			require.NoError(t, runTakeover(t, seed, allFaults, sourceServer{Endpoint: server.Endpoint, canReplicate: true, kill: kill, start: server.Restart}))
+			require.NoError(t, runTakeover(t, seed, allFaults, sourceServer{
+				Endpoint: server.Endpoint, kill: kill, start: server.Restart,
+				canReplicate: true, hasSchemaFence: slices.Contains(options, mysqltest.NoDefaults),
+			}))
 		})
 	}
 }

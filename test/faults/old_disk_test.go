@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -12,11 +13,16 @@ import (
 
 func TestOldDiskDoesNotDecideAnElection(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkDecidingOldDisk(t))
+	require.NoError(t, checkDecidingOldDisk(t, injection.restoreDecidingOldDisk))
+}
+
+func TestTwoOldDisksDoNotDecideAnElection(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkDecidingOldDisk(t, injection.restoreTwoDecidingOldDisks))
 }
 
 // checkDecidingOldDisk injects the fault under traffic, and checks one of the nodes that it had cut off.
-func checkDecidingOldDisk(t *testing.T, nodeArguments ...string) error {
+func checkDecidingOldDisk(t *testing.T, inject func(injection, context.Context, []int) error, nodeArguments ...string) error {
 	environment, ctx := startEnvironment(t, nodeArguments...), clustertest.NewContext(t)
 	dataset := workload.NewDataset(1, 1<<20)
 	require.NoError(t, dataset.Populate(ctx, environment.Nodes[0].Endpoint, nil))
@@ -26,7 +32,7 @@ func checkDecidingOldDisk(t *testing.T, nodeArguments ...string) error {
 
 	ledger := workload.NewLedger(dataset)
 	run := dataset.Start(ctx, ledger, workload.Options{Endpoints: environment.Endpoints()[leaderIndex : leaderIndex+1], ClientCount: 4, Rate: 100})
-	err = injection{nemesis: &nemesis{environment: environment}}.restoreDecidingOldDisk(ctx, victims)
+	err = inject(injection{nemesis: &nemesis{environment: environment}}, ctx, victims)
 	run.Stop()
 	require.NoError(t, err)
 	require.Positive(t, ledger.AcknowledgedCount())

@@ -113,7 +113,7 @@ func TestPlantedReadWithoutReadIndex(t *testing.T) {
 }
 
 func TestPlantedOldDiskVotes(t *testing.T) {
-	require.ErrorContains(t, checkDecidingOldDisk(t, "--trust-disk"), "is missing, but")
+	require.ErrorContains(t, checkDecidingOldDisk(t, injection.restoreDecidingOldDisk, "--trust-disk"), "is missing, but")
 }
 
 func TestPlantedLocalReadBeforeCatchingUp(t *testing.T) {
@@ -147,4 +147,31 @@ func TestPlantedStaleReadOnTheEventLoop(t *testing.T) {
 func TestPlantedTicketJoinsAnEarlierProbe(t *testing.T) {
 	requireTestFails(t, "internal/consensus", "TestTicketNeedsAnswersToALaterProbe", mutation{"internal/consensus/read_ticket.go",
 		"ticket.batch, ticket.err = c.getOpenBatch();", "len(c.probed) > 0 { ticket.batch = c.probed[0] } else { ticket.batch, ticket.err = c.getOpenBatch() }; if"})
+}
+
+func TestPlantedReadBeforeTheApply(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/consensus/read.go", "return batch.index <= appliedIndex }", "return batch.index <= appliedIndex+1 }"})
+	requireViolation(t, `stale read on \S+: counter`, "kill")
+}
+
+func TestPlantedMutexIgnoresItsPredecessor(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/txn/predecessor.go", "t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)", ""})
+	requireViolation(t, `list [345]\d{3} (never had|lost)`, "kill")
+}
+
+func TestPlantedSpilledTransactionIsPartial(t *testing.T) {
+	for name, planted := range map[string]mutation{
+		"log entry": {"internal/txn/change_memory.go", "append(transaction.Rows, rows...)", "append(transaction.Rows, rows[1:]...)"},
+		"sstables":  {"internal/commit/large.go", "errors.Join(err, f.resolver.WriteIndexChanges(f.sorter, table, row))", "err"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useMutatedBinary(t, planted)
+			requireViolation(t, "(?s)table blocks: register 0 is not linearizable.*Value:-1 ", "slow links")
+		})
+	}
+}
+
+func TestPlantedOldDisksCountEachOther(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/consensus/old_disk.go", "case silentCount > 0:", "case silentCount < 0:"})
+	require.ErrorContains(t, checkDecidingOldDisk(t, injection.restoreTwoDecidingOldDisks), "is missing, but")
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
-// The other clients of this suite write too often to be served by the nodes' event loops.
 func TestConnectionsThatOnlyReadSeeNoStaleRow(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkPointReads(t))
@@ -24,15 +23,8 @@ func TestConnectionsThatOnlyReadSeeNoStaleRow(t *testing.T) {
 
 // counterHistory bounds the value of a counter that only grows.
 type counterHistory struct {
-	// observed is the largest value that a completed write stored or a completed read returned.
-	observed   atomic.Int64
+	counter
 	readCounts [nodeCount]atomic.Int64
-}
-
-func (h *counterHistory) observe(value int64) {
-	for previous := h.observed.Load(); value > previous && !h.observed.CompareAndSwap(previous, value); {
-		previous = h.observed.Load()
-	}
 }
 
 // readCounter reads through one connection of pool until ctx ends, and returns the first stale read.

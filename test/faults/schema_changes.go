@@ -30,7 +30,7 @@ type schemaChanger struct {
 }
 
 // run moves to the next endpoint after an error. Once an outcome is known, the next statement must agree with it.
-func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint) {
+func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint, isSourceFenceError func(error) bool) {
 	hasIndex, isCertain, isOnCluster := false, true, false
 	for endpointIndex := 0; c.violation == nil && poll.Sleep(ctx, schemaChangePause) == nil; {
 		statement := createIndexStatement
@@ -47,11 +47,13 @@ func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint)
 			if hasIndex = !hasIndex; isCertain {
 				c.violation = fmt.Errorf("%s lost an acknowledged schema change or executed a refused one: %w", endpoint.Address, err)
 			}
-		case endpointIndex == 0 && !isFenceError(err):
+		case endpointIndex == 0 && !isSourceFenceError(err):
 			// The source is down. The cluster lags behind it, so its answers would say nothing about the index.
 			isCertain = isCertain && sqlclient.IsDialError(err)
 		default:
-			c.violation = checkErrorIsAllowed(endpoint.Address, err)
+			if endpointIndex > 0 {
+				c.violation = checkErrorIsAllowed(endpoint.Address, err)
+			}
 			isCertain = isCertain && (sqlclient.IsDialError(err) || workload.ClassifyCommit(err) == workload.Refused)
 			endpointIndex = endpointIndex%(len(endpoints)-1) + 1
 			if !isOnCluster && number == errorNotWritable && endpoint.Address != endpoints[0].Address {

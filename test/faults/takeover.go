@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,8 +18,10 @@ import (
 )
 
 const (
-	freightClientCount = 8
-	clientsPerNode     = 2
+	// There are freightClientCount clients, or one for each ratePerFreightClient transactions per second if that is more.
+	freightClientCount   = 8
+	ratePerFreightClient = 25
+	clientsPerNode       = 2
 )
 
 // Injector causes faults. Each method returns when its faults have ended.
@@ -45,7 +46,9 @@ type Takeover struct {
 	LoadDuration time.Duration
 	// RollBack makes the source follow the cluster after the cutover, and ends with a rollback. It needs MySQL as the source.
 	RollBack bool
-	Injector Injector
+	// HasSchemaFence says that Source is MySQL without an option file, whose fence may also answer with error 3989.
+	HasSchemaFence bool
+	Injector       Injector
 }
 
 // Result counts what was checked.
@@ -54,6 +57,8 @@ type Result struct {
 	RegisterOperations, ListTransactions int
 	ClaimOperations, GeneratedIDs        int
 	Samples, SchemaChanges               int
+	CounterReads, CounterWrites          int
+	LargeCommits                         int
 }
 
 type run struct {
@@ -63,6 +68,8 @@ type run struct {
 	ledger        *workload.Ledger
 	recorder      *recorder
 	claims        *claimRecorder
+	counters      *counterChecker
+	large         *largeRecorder
 	sampler       *sampler
 	schemaChanger schemaChanger
 	// loadEnd is when the load was seen to have published the tables.
@@ -77,6 +84,7 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 	r := &run{
 		Takeover: t, client: admin.NewClient(t.Nodes), dataset: dataset, ledger: workload.NewLedger(dataset),
 		recorder: &recorder{epoch: time.Now()}, claims: &claimRecorder{epoch: time.Now()}, sampler: &sampler{dataset: dataset},
+		counters: &counterChecker{counters: make([]counter, len(t.Nodes))}, large: &largeRecorder{epoch: time.Now()},
 	}
 	if err := dataset.Populate(ctx, t.Source, nil); err != nil {
 		return Result{}, err
@@ -90,6 +98,7 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 		ledger.Count(workload.Acknowledged), ledger.Count(workload.Refused), ledger.Count(workload.Unknown),
 		len(r.recorder.operations), len(r.recorder.transactions), len(r.claims.operations), len(r.claims.ids),
 		len(r.sampler.samples), r.schemaChanger.changeCount,
+		int(r.counters.readCount.Load()), int(r.counters.writeCount.Load()), r.large.countCommits(),
 	}, errors.Join(err, r.sampler.violation, r.schemaChanger.violation)
 }
 
@@ -99,21 +108,16 @@ func (r *run) migrateUnderTraffic(ctx context.Context) error {
 	defer clients.Wait()
 	defer stopClients()
 	endpoints := append([]sqlclient.Endpoint{r.Source}, r.Nodes...)
-	clients.Go(r.dataset.Start(ctx, r.ledger, workload.Options{Endpoints: endpoints, ClientCount: freightClientCount, Rate: r.Rate}).Wait)
-	clients.Go(func() { r.schemaChanger.run(ctx, endpoints) })
+	options := workload.Options{Endpoints: endpoints, ClientCount: max(freightClientCount, r.Rate/ratePerFreightClient), Rate: r.Rate}
+	clients.Go(r.dataset.Start(ctx, r.ledger, options).Wait)
+	clients.Go(func() { r.schemaChanger.run(ctx, endpoints, r.isSourceFenceError) })
 	for _, node := range r.Nodes {
 		// A linearizable read blocks on a node that is cut off, and must not delay the local reads there.
 		clients.Go(func() { r.sampler.run(ctx, node, "linearizable") })
 		clients.Go(func() { r.sampler.run(ctx, node, "local") })
 	}
 	startChecksClients := func(ctx context.Context) error {
-		for index := range clientsPerNode * len(r.Nodes) {
-			node := r.Nodes[index/clientsPerNode]
-			clients.Go(func() { r.recorder.runClient(ctx, node, rand.New(rand.NewPCG(r.Seed, uint64(index)))) })
-		}
-		for index, node := range r.Nodes {
-			clients.Go(func() { r.claims.runClient(ctx, node, rand.New(rand.NewPCG(^r.Seed, uint64(index)))) })
-		}
+		r.startChecksClients(ctx, &clients)
 		return nil
 	}
 
@@ -136,7 +140,7 @@ func (r *run) start(ctx context.Context) error {
 	}
 	if r.RollBack {
 		// A cutover with a reverse stream refuses tables that only the cluster has.
-		if err := createChecksDatabase(ctx, r.Source); err != nil {
+		if err := r.createChecksDatabase(ctx, r.Source); err != nil {
 			return err
 		}
 		request.Databases = append(request.Databases, checksDatabase)
@@ -144,7 +148,7 @@ func (r *run) start(ctx context.Context) error {
 	if _, err := admin.StartMigration.Call(ctx, r.client, request); err != nil || r.RollBack {
 		return err
 	}
-	return poll.WaitUntil(ctx, func() error { return createChecksDatabase(ctx, r.Nodes[0]) })
+	return poll.WaitUntil(ctx, func() error { return r.createChecksDatabase(ctx, r.Nodes[0]) })
 }
 
 func (r *run) load(ctx context.Context) error {

@@ -35,8 +35,8 @@ func TestTakeoverUnderFaults(t *testing.T) {
 // sourceServer is the built-in upstream or MySQL.
 type sourceServer struct {
 	sqlclient.Endpoint
-	canReplicate bool
-	kill         func(context.Context) error
+	canReplicate, hasSchemaFence bool
+	kill                         func(context.Context) error
 	// start returns when the server accepts statements.
 	start func(context.Context) error
 }
@@ -67,7 +67,8 @@ func runTakeover(t *testing.T, seed uint64, faults []fault, source sourceServer)
 	ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout)
 	defer cancel()
 	result, runError := Takeover{
-		Source: nemesis.source.Endpoint, RollBack: source.canReplicate, SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
+		Source: nemesis.source.Endpoint, RollBack: source.canReplicate, HasSchemaFence: source.hasSchemaFence,
+		SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
 		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, LoadDuration: 12 * time.Second, Injector: nemesis,
 	}.Run(ctx)
 	summary, err := json.Marshal(struct {
@@ -81,6 +82,7 @@ func runTakeover(t *testing.T, seed uint64, faults []fault, source sourceServer)
 		require.Positive(t, result.RegisterOperations)
 		require.Positive(t, result.GeneratedIDs)
 		require.Positive(t, result.SchemaChanges)
+		require.Positive(t, result.CounterWrites)
 	}
 	return runError
 }

@@ -38,6 +38,7 @@ func main() {
 	rate := flag.Int("rate", 300, "freight transactions per second")
 	phaseDuration := flag.Duration("phase-duration", time.Minute, "duration of the load, of the stream and of the traffic after cutover")
 	rollBack := flag.Bool("rollback", false, "keep the source, which must be MySQL, following the cluster, and end with a rollback")
+	hasSchemaFence := flag.Bool("no-option-file", false, "the source is MySQL without an option file, so its fence may answer with error 3989")
 	flag.Parse()
 
 	newEndpoint := func(address string) sqlclient.Endpoint {
@@ -45,7 +46,7 @@ func main() {
 	}
 	takeover := faults.Takeover{
 		Source: newEndpoint(*source), SourceURL: newEndpoint(*source).FormatURL() + "?ssl-mode=disabled",
-		Seed: *seed, DatabaseBytes: *databaseBytes, Rate: *rate, LoadDuration: *phaseDuration, RollBack: *rollBack,
+		Seed: *seed, DatabaseBytes: *databaseBytes, Rate: *rate, LoadDuration: *phaseDuration, RollBack: *rollBack, HasSchemaFence: *hasSchemaFence,
 		Injector: externalInjector{*phaseDuration},
 	}
 	for address := range strings.SplitSeq(*nodes, ",") {
