@@ -23,7 +23,7 @@ install: build
 dist: build
 	rm -rf dist/$(ARCHIVE)
 	mkdir -p dist/$(ARCHIVE)
-	cp -R bin/transload LICENSE README.md docs deploy dist/$(ARCHIVE)/
+	cp -R bin/transload LICENSE README.md CHANGELOG.md docs deploy dist/$(ARCHIVE)/
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -rf dist/$(ARCHIVE)
 

@@ -1,6 +1,6 @@
 # Review of the migration
 
-By a model that wrote none of the code. It read this round's changes in `migration`, `binlog` and `binlogserver`, all of `scan`, `verify`'s
+By a model that wrote none of the code. It read the changes since commit 95ef8f9 in `migration`, `binlog` and `binlogserver`, all of `scan`, `verify`'s
 comparison, `backup` and `tabledigest`, and the handling of passwords in `cli` and `migration`. `dump`, `workload`, `demo`, `bench` and the
 rest of `cli` were only searched and matched for duplicates. The new tests pass on MySQL 8.0, 8.4 and 9.6.
 
