@@ -94,3 +94,16 @@ long run of writes was not measured.
 | `UPDATE` of 100,000 rows, `DELETE` of 40,000 | 2.3 to 2.8 | Spread over locks, the write set and the apply. A later `UPDATE` of 100,000 rows took 1.3 to 1.9; a tenth of it reads each locked row again. |
 
 TPC-H Q1 took 3.3 to 5.6 while `DECIMAL` used big integers. Since small decimals need no allocation, it takes 0.9 to 1.2 on 240,000 rows.
+
+## The benchmark's queries on a busy host
+
+`make bench BENCH_FLAGS="--measures queries --peers mysql --nodes 1 --buffer-pool 1G --redo-log 128M"` times single statements
+on 250,000 narrow rows. These are three runs on 32 AMD EPYC cores that other jobs kept at a load average of 50 to 100, so only the
+ratios carry over. Transload uses up to five cores for a scan, and MySQL one.
+
+| Query | Transload, ms | MySQL 8.4, ms | Ratio of medians |
+|---|---|---|---|
+| Primary key range, half the table | 81, 89, 91 | 82, 87, 93 | 1.0 |
+| Secondary index range, 5% of the table | 27, 34, 96 | 56, 59, 70 | 0.6 |
+| Join with `GROUP BY` | 91, 130, 169 | 108, 110, 118 | 1.2 |
+| `GROUP BY` over the table | 163, 178, 185 | 212, 224, 235 | 0.8 |
