@@ -41,14 +41,18 @@ func (t *term) runCopy(ctx context.Context, current record) error {
 	if ctx.Err() != nil || follow.IsTransient(cause) {
 		return cause
 	}
-	t.logger.Error("migration stopped", "error", cause)
-	return t.updateRecord(func(updated *record, _ *command.Transaction) error {
+	err := t.updateRecord(func(updated *record, _ *command.Transaction) error {
 		if updated.RunNumber != current.RunNumber || !updated.isMigrating() {
 			return errSuperseded
 		}
 		updated.Failure = describeError(cause)
 		return nil
 	})
+	// The end of the epoch can cancel the load before ctx. Nothing is recorded then, and the next leader continues.
+	if err == nil {
+		t.logger.Error("migration stopped", "error", cause)
+	}
+	return err
 }
 
 func (t *term) loadAndFollow(ctx context.Context, current record) error {
