@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -141,7 +142,7 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 	if !current.isEstablishedLeader() {
 		return changeResponse{}, ErrNotLeader
 	}
-	next, err := n.planChange(current, request)
+	next, err := n.planChange(ctx, current, request)
 	if err != nil {
 		return changeResponse{Refusal: err.Error()}, nil
 	}
@@ -168,7 +169,7 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 
 // planChange returns the configuration that request leads to, which is the
 // current one if there is nothing to change, or the reason to refuse it.
-func (n *Node) planChange(current *view, request changeRequest) (*membership.Configuration, error) {
+func (n *Node) planChange(ctx context.Context, current *view, request changeRequest) (*membership.Configuration, error) {
 	configuration, member := current.configuration, request.Member
 	existing, hasID := configuration.FindByID(member.ID)
 	occupant, hasAddress := configuration.FindByAddress(member.PeerAddress)
@@ -215,7 +216,7 @@ func (n *Node) planChange(current *view, request changeRequest) (*membership.Con
 		return configuration.WithMember(member), nil
 	case operationRemove:
 		next := configuration.WithoutMember(member.ID)
-		return next, n.checkReachableQuorum(next)
+		return next, n.checkReachableQuorum(ctx, next)
 	}
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)
 }
@@ -232,10 +233,29 @@ func (n *Node) isRunning(id uint64) (isRunning bool) {
 	return isRunning
 }
 
-func (n *Node) checkReachableQuorum(configuration *membership.Configuration) error {
-	reachableCount := 0
+// checkReachableQuorum returns nil once a quorum of configuration's voters has answered a new request.
+// Reports do not suffice: a member's last report stays recent for a while after its process has ended.
+func (n *Node) checkReachableQuorum(ctx context.Context, configuration *membership.Configuration) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout.scale(n.config.ElectionTimeout))
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	selfID, answers := n.Self().ID, make(chan bool, len(configuration.Members))
 	for _, member := range configuration.Members {
-		if _, reachable := n.loadReport(member.ID); !member.Learner && (reachable || member.ID == n.Self().ID) {
+		switch {
+		case member.Learner:
+		case member.ID == selfID:
+			answers <- true
+		default:
+			group.Go(func() {
+				described, err := transport.Call[description](ctx, n.dialService, member.PeerAddress, describeService, selfID)
+				answers <- err == nil && described.Member.ID == member.ID && described.Role != RoleJoining && described.Role != RoleRecovering && described.Role != RoleStopped
+			})
+		}
+	}
+	reachableCount := 0
+	for pendingCount := configuration.VoterCount(); pendingCount > 0 && reachableCount < configuration.Quorum(); pendingCount-- {
+		if <-answers {
 			reachableCount++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,6 +102,25 @@ func TestRemovalThatLeavesNoQuorumIsRefused(t *testing.T) {
 	require.ErrorContains(t, leader.node().RemoveMember(cluster.ctx, alive.config.PeerAddress), "no quorum")
 	require.ErrorContains(t, leader.node().TransferLeadership(cluster.ctx, dead.config.PeerAddress), "not a reachable voter")
 	require.NoError(t, leader.node().RemoveMember(cluster.ctx, dead.config.PeerAddress))
+	cluster.requireConverged(leader, alive)
+}
+
+func TestRemovalDoesNotCountADeadVoterWithARecentReport(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	cluster.requireConverged(cluster.nodes...)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	dead, alive := cluster.listOthers(leader)[0], cluster.listOthers(leader)[1]
+	deadID := dead.node().Self().ID
+	dead.kill()
+	for _, node := range []*testNode{leader, alive} {
+		// A receiveTime in the future keeps the report recent however slowly the test runs.
+		table := &node.node().reports
+		table.mutex.Lock()
+		table.reports[deadID] = report{role: RoleFollower, receiveTime: time.Now().Add(time.Hour)}
+		table.mutex.Unlock()
+	}
+	require.ErrorContains(t, leader.node().RemoveMember(cluster.ctx, alive.config.PeerAddress), "which is no quorum")
+	require.Len(t, leader.node().Members(), 3)
 	cluster.requireConverged(leader, alive)
 }
 
