@@ -39,12 +39,35 @@ a mode that changes parsing shows the fault.
 
 It reported no race. With 32 tests in parallel at a load of 60 and of 120, one and then 16 tests of `consensus` failed: their
 election timeout is 100 ms, and handshakes alone timed out. With `-parallel 4` at a load under 50 all passed. In one failure a
-leader removed a live member while another was dead. The likely cause is a late report of the dead one, since the guard
-counts a member as reachable for two election timeouts after its last report; that was not confirmed.
+leader removed a live member while another was dead. The test had requested that removal; the cause is the first fault below.
+
+## Second review, against the libraries' sources
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| The guard of a removal counted a voter as reachable for two election timeouts after its last report was read. Removing a live voter in that time left a configuration without a quorum. | `TestRemovalDoesNotCountADeadVoterWithARecentReport`: the removal succeeded. | The leader asks the remaining voters and needs the answers of a quorum. A shorter timeout would only narrow the interval. |
+| A scratch database flushed before its bytes reached Pebble's stall limit. But a batch of half a memtable or more is queued separately and also rotates the memtable (`db.go`: `makeRoomForWrite`), and `maybeInduceWriteStall` counts whole memtables. On a full disk that stall does not end. | `TestScratchReportsAFullDiskForEveryValueSize` blocked with values of 130 KiB and 1 MiB. | The memtable stall is disabled there, since the writer bounds itself. Charging large batches more would not do: `AsyncFlush` stalls too. |
+
+No timer or report starts a removal: only `RemoveMember` does. A join replaces a voter only at the request of a process that has
+that voter's peer address.
+
+Read in Raft 3.7.0 and Pebble 2.1.7, and found correct:
+
+| Assumption | Source |
+|---|---|
+| A committed entry is durable on a quorum. | `raft.go`: `send` holds every `MsgAppResp` until the append is done, also the leader's own from `appendEntry`. The appender delivers them after its sync. |
+| The entry answered at commit is the proposal's. | `raft.go`: `appendEntry` only appends, in the leader's term, and `markCommitted` runs only on the leader of that term. `log.go`: `maxAppliableIndex` excludes unsynced entries when writes are asynchronous (`rawnode.go`: `applyUnstableEntries`). |
+| A read index follows a commit in the leader's own term. | `raft.go`: `becomeLeader` appends the entry at `termStartIndex`, so `hasCommittedInTerm` equals `committedEntryInCurrentTerm`. `log.go`: `maybeCommit` requires the term to match. |
+| An unverified node does not vote. | It has no replica. Afterwards it is given a vote for itself, so `canVote` in `raft.go`: `Step` is false for that term, and the floor is checked before `Step`. |
+| A pooled iterator may get new bounds. | `iterator.go`: `processBounds` copies them. `SetBounds` keeps the position if they are equal, but the first move is always absolute. `SeekPrefixGE` steps forward only for a greater key. |
+| `NextPrefix` equals `Next`. | `iterator.go`: `NextPrefix` refuses an upper bound with a suffix, and the default comparer has none. It ends an iterator in prefix mode, and those are pooled apart from the scans. |
+| Iterators of one snapshot may run concurrently. | `snapshot.go`: `NewIterWithContext` reads only the database and the sequence number. `Clone` and indexed batches are not used. |
 
 ## Limits that remain
 
 - An autocommit read that blocks, on a disk or in `SLEEP`, delays the loop by up to 2 ms before its connection's score moves it off.
+- A voter that fails between its answer and the commit of a removal can still cost the quorum until it returns.
+- A second process with a voter's peer address replaces that voter if the leader has read no report from it for an election timeout.
 - Each transaction may hold 2 MiB beyond the shared budget.
 - A leader knows nothing of the release of a member that has been down since before its own start.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"time"
 
@@ -29,6 +30,8 @@ type Options struct {
 	// MustExist refuses to create a database.
 	MustExist bool
 	readOnly  bool
+	// disableMemtableStall is for a writer that bounds its unflushed batches by itself.
+	disableMemtableStall bool
 	// BeforeFlush is called before committed batches become durable. An error fails the flush.
 	BeforeFlush func() error
 	// OnFailure receives each failed background write and each corruption. The DB must not be
@@ -66,6 +69,9 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.CacheSize = o.MemoryBudget
 	options.MemTableSize = getMemtableSize(o.MemoryBudget)
 	options.MemTableStopWritesThreshold = memtableCount
+	if o.disableMemtableStall {
+		options.MemTableStopWritesThreshold = math.MaxInt32
+	}
 	// The space of a dropped table is reclaimed only after its range deletion is flushed.
 	options.FlushDelayDeleteRange = 10 * time.Second
 	options.MaxOpenFiles = 16384

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -16,14 +17,19 @@ const memtableEntryOverhead = 128
 type Scratch struct {
 	*DB
 	directory string
-	// unflushedSize stays below flushSize, which is below the size at which Pebble stalls writes.
+	// A write waits for a flush if unflushedSize would exceed flushSize. Unlike a stall in Pebble, that wait ends if the flush fails.
 	unflushedSize, flushSize int
 }
 
 // OpenScratch creates an empty Scratch in directory, which must not exist.
 func OpenScratch(directory string, memoryBudget int64) (*Scratch, error) {
+	return openScratchOn(vfs.Default, directory, memoryBudget)
+}
+
+func openScratchOn(fs vfs.FS, directory string, memoryBudget int64) (*Scratch, error) {
 	db, err := Open(directory, Options{
-		FS: vfs.Default, MemoryBudget: memoryBudget, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
+		FS: fs, MemoryBudget: memoryBudget, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
+		disableMemtableStall: true,
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
@@ -42,6 +48,9 @@ func (s *Scratch) Delete(key []byte) error {
 }
 
 func (s *Scratch) commitChange(size int, write func(Batch) error) error {
+	if err := context.Cause(s.failure); err != nil {
+		return err
+	}
 	if s.unflushedSize += size + memtableEntryOverhead; s.unflushedSize > s.flushSize {
 		if err := s.Flush(); err != nil {
 			return err
