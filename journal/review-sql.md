@@ -28,7 +28,7 @@ name. Instead every qualifier is replaced by an index, so none that a client wro
 - `INSERT ... VALUES ()` passed with a grant on one column. A view of `mysql.user` showed only the reader's row.
 - Three differences that the manual listed were wrong answers. `FIND_IN_SET` was blamed on control characters, but MySQL returns 0 whenever the list has fewer bytes than the
   string, as in `FIND_IN_SET('á', 'a')`. An `IF` of a `FLOAT` and a string as a number, and a NULL date `<=>` an `IF` that is no date, are now refused.
-- An encrypted table of the source was stored unencrypted without notice. The preflight check now warns. This was not run against a source with a keyring.
+- An encrypted table of the source was stored unencrypted without notice. The preflight now refuses it without `--store-unencrypted`. This was not run against a source with a keyring.
 
 ## Suspicions that were wrong
 

@@ -50,6 +50,7 @@ func newStartRequestCommand(command *cobra.Command, run func(context.Context, *r
 	var request migration.StartRequest
 	sourceFlags.register(command)
 	command.Flags().Var((*nameList)(&request.Databases), "databases", "`names` of the databases to migrate (default: all user databases)")
+	command.Flags().BoolVar(&request.StoresUnencrypted, "store-unencrypted", false, "accept tables that the source encrypts at rest; the cluster does not")
 	command.Flags().StringVar(&request.DumpPath, "dump", "", "load this mysqldump file or mydumper directory, a `path` on the nodes, in place of a snapshot")
 	command.Flags().Var((*byteSize)(&request.MaxBytesPerSecond), "max-rate", "bytes per second to read from the source (default: unlimited)")
 	requireFlags(command, "source")

@@ -37,6 +37,8 @@ type StartRequest struct {
 	DumpPath string `json:"dump_path,omitempty"`
 	// MaxBytesPerSecond limits reads from the source. Zero is unlimited.
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+	// StoresUnencrypted accepts tables that the source encrypts at rest.
+	StoresUnencrypted bool `json:"stores_unencrypted,omitempty"`
 }
 
 // ResumeRequest continues a paused or stopped migration.

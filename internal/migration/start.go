@@ -32,12 +32,12 @@ func (m *Manager) Check(ctx context.Context, request StartRequest) (*preflight.R
 	if err != nil {
 		return nil, err
 	}
-	return m.runPreflight(ctx, requested)
+	return m.runPreflight(ctx, requested, request.StoresUnencrypted)
 }
 
-func (m *Manager) runPreflight(ctx context.Context, requested record) (*preflight.Report, error) {
+func (m *Manager) runPreflight(ctx context.Context, requested record, storesUnencrypted bool) (*preflight.Report, error) {
 	return preflight.Run(ctx, preflight.Options{
-		Source: requested.Source, Databases: requested.Databases, DumpPath: requested.DumpPath,
+		Source: requested.Source, Databases: requested.Databases, DumpPath: requested.DumpPath, StoresUnencrypted: storesUnencrypted,
 		DataDirectory: m.config.DataDirectory, MaxBytesPerSecond: requested.MaxBytesPerSecond, Definitions: m.config.Definitions,
 	})
 }
@@ -64,7 +64,7 @@ func (m *Manager) Start(ctx context.Context, request StartRequest) (Status, erro
 		case state.Gate.Mode != command.GateOpen:
 			return fmt.Errorf("cannot start: the cluster is in mode %s", state.Gate.Mode)
 		}
-		report, err := m.runPreflight(ctx, requested)
+		report, err := m.runPreflight(ctx, requested, request.StoresUnencrypted)
 		if err != nil {
 			return err
 		}

@@ -75,6 +75,8 @@ type Options struct {
 	DataDirectory string
 	// MaxBytesPerSecond is the throttle of the load. Zero is unlimited.
 	MaxBytesPerSecond int64
+	// StoresUnencrypted accepts tables that the source encrypts at rest.
+	StoresUnencrypted bool
 	// Definitions is nil to skip the check of expressions, views and stored programs.
 	Definitions DefinitionChecker
 }

@@ -29,11 +29,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 			"change or drop it on the source, or leave its database out with --databases")
 	}
 	for _, definition := range schema.Definitions {
-		if definition.Kind == string(catalog.ObjectEvent) {
-			c.addWarning(definition.Describe(), "it is not carried, because the cluster has no event scheduler", "run its statement from a scheduler after the cutover")
-		} else if definition.Kind == source.KindTable && strings.Contains(definition.SQL, "ENCRYPTION='Y'") {
-			c.addWarning(definition.Describe(), "it is encrypted, and the cluster stores it unencrypted", "put the data directories on encrypted volumes")
-		}
+		c.checkUncarriedDefinition(definition)
 	}
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
@@ -151,4 +147,15 @@ func (c *checker) checkLabels(ctx context.Context, table *catalog.Table) error {
 		}
 	}
 	return nil
+}
+
+func (c *checker) checkUncarriedDefinition(definition source.Definition) {
+	if definition.Kind == string(catalog.ObjectEvent) {
+		c.addWarning(definition.Describe(), "it is not carried, because the cluster has no event scheduler", "run its statement from a scheduler after the cutover")
+	}
+	// SHOW CREATE TABLE doubles the quotes in a comment or default, so those cannot match.
+	if definition.Kind == source.KindTable && strings.Contains(definition.SQL, "ENCRYPTION='Y'") && !c.options.StoresUnencrypted {
+		c.addError(definition.Describe(), "it is encrypted, and the cluster would store it unencrypted",
+			"put the nodes' data directories on encrypted volumes, and pass --store-unencrypted")
+	}
 }
