@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/transload/transload/internal/admin"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/poll"
@@ -30,10 +32,12 @@ func (r *run) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var nodeChecks errgroup.Group
 	for _, node := range r.Nodes {
-		if err := r.checkNode(ctx, node, ledger, commits); err != nil {
-			return err
-		}
+		nodeChecks.Go(func() error { return r.checkNode(ctx, node, ledger, commits) })
+	}
+	if err := nodeChecks.Wait(); err != nil {
+		return err
 	}
 	var clientErrors []error
 	for _, record := range ledger {
@@ -116,7 +120,9 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 	if err := history.CheckPrefixes([]history.Sample{final}, commits, r.Source.Address, ledger); err != nil {
 		return err
 	}
+	r.sampler.mutex.Lock()
 	r.sampler.samples = append(r.sampler.samples, final)
+	r.sampler.mutex.Unlock()
 	status, err := admin.GetStatus.CallNode(ctx, node, admin.Empty{})
 	if err == nil && status.Migration.Cutover.FinalGTIDSet != status.Migration.AppliedGTIDSet {
 		return fmt.Errorf("%s applied %s, but the cutover recorded %s", node.Address, status.Migration.AppliedGTIDSet, status.Migration.Cutover.FinalGTIDSet)
