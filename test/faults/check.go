@@ -25,6 +25,8 @@ const (
 	errorSchemaReadOnly  = 3989
 )
 
+const fencedStatement = "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"
+
 // check compares the records with the final state. All clients and faults have ended.
 func (r *run) check(ctx context.Context) error {
 	ledger := r.ledger.History()
@@ -130,6 +132,19 @@ func (r *run) checkNode(ctx context.Context, node sqlclient.Endpoint, ledger wor
 	return err
 }
 
+// probeFence writes to the fenced source until ctx ends. The other clients have left it, so they would miss a write that
+// succeeds between its restart and the leader's reconnect.
+func (r *run) probeFence(ctx context.Context) error {
+	pool := r.Source.Open(workload.Database)
+	defer pool.Close()
+	for poll.Sleep(ctx, operationPause) == nil {
+		if _, err := pool.ExecContext(ctx, fencedStatement); err == nil {
+			return fmt.Errorf("%s accepted a write after the cutover", r.Source.Address)
+		}
+	}
+	return nil
+}
+
 // checkIsWritable changes each migrated database, so it must follow the other checks of endpoint.
 func checkIsWritable(ctx context.Context, endpoint sqlclient.Endpoint) error {
 	pool := endpoint.Open(workload.Database)
@@ -143,7 +158,7 @@ func checkIsWritable(ctx context.Context, endpoint sqlclient.Endpoint) error {
 func checkIsFenced(ctx context.Context, endpoint sqlclient.Endpoint, isFenceError func(error) bool) error {
 	pool := endpoint.Open(workload.Database)
 	defer pool.Close()
-	if _, err := pool.ExecContext(ctx, "UPDATE customers SET order_count = order_count + 1 WHERE id = 1"); !isFenceError(err) {
+	if _, err := pool.ExecContext(ctx, fencedStatement); !isFenceError(err) {
 		return errors.Join(fmt.Errorf("%s is not fenced", endpoint.Address), err)
 	}
 	return nil

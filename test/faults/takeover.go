@@ -198,7 +198,12 @@ func (r *run) cutOver(ctx context.Context) error {
 }
 
 func (r *run) serve(ctx context.Context) error {
-	if err := r.Injector.InjectFaults(ctx, migration.PhaseCompleted); err != nil {
+	probeContext, stopProbe := context.WithCancel(ctx)
+	probeResult := make(chan error, 1)
+	go func() { probeResult <- r.probeFence(probeContext) }()
+	err := r.Injector.InjectFaults(ctx, migration.PhaseCompleted)
+	stopProbe()
+	if err := errors.Join(err, <-probeResult); err != nil {
 		return err
 	}
 	countBefore := r.ledger.AcknowledgedCount()
