@@ -84,6 +84,8 @@ func (r *largeRecorder) recordOperation(endpoint sqlclient.Endpoint, operation h
 }
 
 func (r *largeRecorder) countCommits() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return len(slices.DeleteFunc(slices.Clone(r.operations), func(operation history.RegisterOperation) bool {
 		return operation.Action != history.Write || operation.Outcome != workload.Acknowledged
 	}))

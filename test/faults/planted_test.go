@@ -127,8 +127,10 @@ func TestPlantedCounterLostAtLeaderChange(t *testing.T) {
 }
 
 func TestPlantedMissedDuplicateKey(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/txn/write.go", "if !bytes.Equal(cursor.primaryKey, w.oldKey) {",
-		"if !bytes.Equal(cursor.primaryKey, w.oldKey) && cursor.primaryKey[len(cursor.primaryKey)-1] != 0 {"})
+	// Each leader misses one duplicate in 256, beginning with its first, so that every run has some.
+	useMutatedBinary(t,
+		mutation{"internal/txn/write.go", "if !bytes.Equal(cursor.primaryKey, w.oldKey) {", "if !bytes.Equal(cursor.primaryKey, w.oldKey) && duplicateCount.Add(1)%256 != 1 {"},
+		mutation{"internal/txn/change_memory.go", "type changeMemory struct", "var duplicateCount atomic.Int64\ntype changeMemory struct"})
 	requireViolation(t, `has name \d+ twice|table claims: register \d+ is not linearizable`, "kill")
 }
 

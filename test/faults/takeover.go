@@ -211,6 +211,10 @@ func (r *run) serve(ctx context.Context) error {
 		if r.ledger.AcknowledgedCount() < countBefore+freightClientCount {
 			return errors.New("the cluster acknowledges no writes after the faults have ended")
 		}
+		// On a slow machine the faults can end before each payload size has had its turn.
+		if count := r.large.countCommits(); count < len(payloadSizes) {
+			return fmt.Errorf("only %d large transactions were acknowledged", count)
+		}
 		return nil
 	})
 }
