@@ -158,7 +158,11 @@ func checkJSON(t *testing.T, o oracle) {
 		if id < len(texts) {
 			parsed, err := binaryjson.Parse(nil, []byte(texts[id]))
 			require.NoError(t, err)
-			require.Equal(t, []byte(loaded), parsed, "%.300s", texts[id])
+			// The bytes may differ in type tags: MySQL parses an integer above 32 bits as unsigned, which its output does not show.
+			parsedText, err := rowcodec.AppendText(nil, columnType, parsed)
+			require.NoError(t, err)
+			require.Equal(t, string(row[0]), string(parsedText), "%.300s", texts[id])
+			require.Len(t, loaded, len(parsed), "%.300s", texts[id])
 			assert.Equal(t, string(row[1]), strconv.Itoa(len(parsed)), "size of %.300s", texts[id])
 		}
 	}

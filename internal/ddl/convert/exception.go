@@ -49,6 +49,9 @@ func (c *Converter) adapt(v sqlvalue.Value) sqlvalue.Value {
 		return sqlvalue.Value{Type: v.Type.AsNumber(), Datum: c.context.Coerce(v, v.Type.AsNumber())}
 	case isFractional(from) && holdsInteger(to):
 		return sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: c.context.ToInteger(v).Saturate()}
+	case to == catalog.KindJSON && from.IsInteger() && !c.from.Unsigned:
+		// As text, an integer above 32 bits would become unsigned.
+		return sqlvalue.Value{Type: sqlvalue.TypeJSON, Datum: sqlvalue.NewJSON(c.context.ToJSONNode(v))}
 	case to == catalog.KindJSON && !from.IsText(), from == catalog.KindFloat && to.IsString(), from.IsNumeric() && (to.IsTemporal() || to.HasLabels()):
 		return sqlvalue.Value{Type: sqlvalue.TypeJSONText, Datum: c.context.ToUTF8(v)}
 	default:
