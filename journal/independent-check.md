@@ -78,3 +78,71 @@ Every machine had 8 virtual cores.
 | 210 seeds with the built-in upstream, one product commit before the last; 3,060 faults | All passed: 740,474 acknowledged transactions and 2.19 million other operations. |
 | Separate machines, MySQL 8.4, rollback, on the same commit; 22 faults | No violation in 52,451 acknowledged transactions. |
 | 204 seeds on the last product commit, 84 of them with MySQL; 2,981 faults | All passed. |
+
+## Second check
+
+The product had gained an event loop for reads, acknowledgements before the apply, transactions that spill, a new rule for old disks and
+the schema fence. Again the checker had written none of it.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestRebootedQuorumWaitsForAFourthNode` became `TestRebootedQuorumWaitsForEveryVoter` | Stricter for safety: four rebooted nodes must elect nobody. That four of five recover by themselves is no longer promised or tested; with the override it is. The other changes in `consensus` only add checks. |
+| The suite's DDL never pauses | Stricter. |
+| The workload counts error 3989 as refused | Stricter for the data, since such a transaction must be absent. But it made 3989 an allowed error from every server at any time, and a valid answer of the cluster's own fence. Now only a source without an option file may send it, once the cutover has begun. |
+| Test servers read an option file | Needed, or every test would get the schema fence and none the plain one. Both run in the suite. |
+
+### Paths that no recorded client reached
+
+| Path | Added | Planted bug that it catches |
+|---|---|---|
+| Reads on the event loop, during a takeover | On each node, a connection with only text and prepared point reads | Two in the loop's confirmation, through the test with the same kind of reader |
+| A read directly after an acknowledgement | Counter writers that read back on the same or another connection | A read waits for one entry too few. |
+| A row as a mutex | Appends with a plain read under a lock on another row | The wait for the earlier holder is dropped. |
+| Transactions that spill | Updates of a whole table, sized for a log entry and for sstables | Rows, or index entries, are dropped. |
+| Two old disks | A fault that leaves the only copy of some writes on a dead node | The earlier poll of a majority |
+| The source between its restart and the leader's reconnect | A write every 5 ms | No schema fence; planted by hand, since it needs MySQL |
+| The source after a rollback | It must accept a write in each database. | None |
+
+Planting found two holes in these additions. The first payload size was just below the spill threshold, so the log entry path never ran. And eight seeds
+passed without any schema fence: the clients had left the source, and the leader fenced it again before the final check.
+
+### Findings
+
+**A wrong clock ended the option of a rollback.** On seven machines, a node whose clock was 50 hours ahead compared the leader's commit times with its own clock
+and purged each binlog file at once. It won the election after a power loss and pointed the reverse stream at itself. The source needed 27 transactions
+that it had purged, and got error 1236 for good, although six nodes had them. The same faults on three and five machines passed. A leader that has
+installed a snapshot or purged for space has the same gap without any clock.
+
+| Option | Decision |
+|---|---|
+| Also age a file by the node's own time of writing | Done. It covers a wrong clock on any other node, and a step while the process runs. A step during a reboot looks like downtime. |
+| Purge nothing until the process has run for the retention | Rejected: a node that restarts daily would never purge by age. |
+| Give up the leadership | Rejected: it interrupts every client for the sake of one replica. |
+| Point the channel at the other nodes in turn, and back once the source has passed the gap | Done. It covers every cause of a gap. |
+
+**A false error in the log.** A transfer of leadership during the load logged "migration stopped", although the next leader continued. It is now logged once it is recorded.
+
+**Three planted bugs did not always run.** The missed duplicate needed a committed id that is a multiple of 256. With a counter added, it never fired in 6 of 15 runs, and one
+run with a single miss also passed. Each leader now misses its first duplicate and every 256th after it: 10 of 10 runs were caught. The bug in the sstable path
+survived a run that ended after two large transactions, so every run now waits for three. The earlier poll survived once, when the node with the only copy
+returned after 2 s, before the others had held an election. It now stays away for 6 s.
+
+**`TestPlantedResumeFromReadPosition` had failed once, without a log.** It passed all 13 runs here that got as far as a cluster. Another failed in the build, when the shared Go
+cache was deleted under it. The cause of the first failure is unknown.
+
+**Seven nodes in `TestRandomFaultsViolateNoGuarantee`.** Six such clusters in one process with two processors all reach the 60 s limit, since answers to a poll then take longer than
+its timeout, which the tests shorten. So do six at commit `95ef8f9`. Two at a time, 48 of 48 seeds passed.
+
+**Two seeds at once on two cores.** With the new clients, three seeds failed on the 20 s limit or the run's timeout, at statement latencies of up to 18 s. The large
+transactions and their readers now pause in proportion to their duration. Then 14 of 14 seeds passed alone on two cores, about 15% slower than without the new clients, and 4 of 4 in pairs.
+
+### Runs
+
+| Run | Result |
+|---|---|
+| 432 seeds before the last fixes, 240 of them with MySQL; 6,040 faults | All passed. |
+| 3, 5 and 7 machines; 500 MB, 600 transactions/s requested | The violation above on seven. Eight clients reached under 300 transactions/s, so their number now follows the rate. |
+| The same with the fix, 1,000 transactions/s requested | No violation on three and five. The run on seven was stopped in its final comparison, which then read one node at a time. |
+| The last runs | See [docs/guarantees.md](../docs/guarantees.md#last-run). |

@@ -49,6 +49,8 @@ var allFaults = []fault{
 	{"restart source", 0, injection.restartSource},
 }
 
+const electionAllowance = 2 * time.Second
+
 var blocked = proxy.Condition{Blocked: true}
 
 func (i injection) hold(ctx context.Context) error { return poll.Sleep(ctx, i.duration) }
@@ -132,16 +134,16 @@ func (i injection) restoreOldDiskInPartition(ctx context.Context, victims []int)
 // restoreDecidingOldDisk lets three nodes acknowledge writes, then leaves only the two others and an old disk of one
 // of the three. They are a majority without those writes, so they must elect no leader.
 func (i injection) restoreDecidingOldDisk(ctx context.Context, victims []int) error {
-	return i.restoreDecidingOldDisks(ctx, victims[:2], victims[2:3], victims[3:])
+	return i.restoreDecidingOldDisks(ctx, victims[:2], victims[2:3], victims[3:], electionAllowance)
 }
 
-// restoreTwoDecidingOldDisks leaves four nodes without the writes, whose only copy is on the fifth.
+// restoreTwoDecidingOldDisks leaves four nodes without the writes, whose only copy is on the fifth. A wrong election
+// would follow a poll that itself waits until the others have given up the old leader, so it gets more time.
 func (i injection) restoreTwoDecidingOldDisks(ctx context.Context, victims []int) error {
-	return i.restoreDecidingOldDisks(ctx, victims[:1], victims[1:3], victims[3:])
+	return i.restoreDecidingOldDisks(ctx, victims[:1], victims[1:3], victims[3:], 3*electionAllowance)
 }
 
-func (i injection) restoreDecidingOldDisks(ctx context.Context, holders, restored, outsiders []int) error {
-	const electionAllowance = 2 * time.Second
+func (i injection) restoreDecidingOldDisks(ctx context.Context, holders, restored, outsiders []int, outage time.Duration) error {
 	for _, index := range restored {
 		if err := errors.Join(i.saveDisk(ctx, index), i.Nodes[index].WaitUntilServing(ctx)); err != nil {
 			return err
@@ -154,7 +156,7 @@ func (i injection) restoreDecidingOldDisks(ctx context.Context, holders, restore
 	}
 	i.dropConnections(outsiders)
 	i.setBoundaryCondition(outsiders, proxy.Condition{})
-	return errors.Join(err, i.start(ctx, restored...), poll.Sleep(ctx, electionAllowance), i.start(ctx, holders...))
+	return errors.Join(err, i.start(ctx, restored...), poll.Sleep(ctx, outage), i.start(ctx, holders...))
 }
 
 func getSavedDiskPath(node *localcluster.Process) string { return node.DataDirectory + ".saved" }
