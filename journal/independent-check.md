@@ -127,9 +127,9 @@ installed a snapshot or purged for space has the same gap without any clock.
 **Three planted bugs did not always run.** The missed duplicate needed a committed id that is a multiple of 256. With a counter added, it never fired in 6 of 15 runs, and one
 run with a single miss also passed. Each leader now misses its first duplicate and every 256th after it: 10 of 10 runs were caught. The bug in the sstable path
 survived a run that ended after two large transactions, so every run now waits for three. The earlier poll survived once, when the node with the only copy
-returned after 2 s, before the others had held an election. It now stays away for 6 s.
+returned after 2 s, before the others had held an election. It now stays away for 6 s: 8 of 8 runs were caught.
 
-**`TestPlantedResumeFromReadPosition` had failed once, without a log.** It passed all 13 runs here that got as far as a cluster. Another failed in the build, when the shared Go
+**`TestPlantedResumeFromReadPosition` had failed once, without a log.** It passed all 14 runs here that got as far as a cluster. Another failed in the build, when the shared Go
 cache was deleted under it. The cause of the first failure is unknown.
 
 **Seven nodes in `TestRandomFaultsViolateNoGuarantee`.** Six such clusters in one process with two processors all reach the 60 s limit, since answers to a poll then take longer than
