@@ -14,7 +14,24 @@ transaction that already blocked many others queued behind ones that blocked nob
 Loads ran at 67 to 83 MB/s with `--memory 1GiB` under traffic, and at 269 MB/s with the default budget and an idle source. Catch-up was
 4,100 tx/s at both data sizes, too steady for a CPU limit. The cause was neither memory nor traffic alone: the runs had different leaders, and a plain
 TCP test gave 118 MB/s from the source to one and 294 MB/s to the other. Moving leadership raised catch-up to 7,079 and 9,471 tx/s.
-Protocol compression on the source connection should help such links; it is not built.
+Protocol compression now helps such links (catch-up.md).
+
+## Data larger than memory
+
+Reserving huge pages takes memory from the page cache as well as from the process, so it made a 32 GB machine one of 1.5 GB. The first plan gave
+both systems the same limit. A member of the group with a 1 GB buffer pool was killed for lack of memory at limits of 2.2 and 3.5 GB, so the group ran
+without one; direct I/O keeps the page cache from helping it. In one trial each, on different machines, four clone threads copied 1.5 GB to four
+members in 64 s and the default in 122 s, so the peer uses four.
+
+The takeover kept its lead there, at 17 times. `oltp_read_write` lost to the group, at 11 ms of the leader's CPU for a transaction. A local
+reproduction at 256 MiB showed garbage collection and not cache misses, and its fix did not close the gap at 1 GiB. The group also wins that workload with
+three nodes and data in memory, so cache misses cannot be the whole cause. `oltp_write_only` on three nodes fell from 1.4 to 1.1 times the group
+between two builds, on different machines. Neither is explained.
+
+## Wrong guess: reads do not scale with nodes
+
+With one client machine, 3, 5 and 7 nodes all gave about 46,000 reads a second. That was the client's tunnel. Six client machines get 106,000 from one
+node and 166,000 from five.
 
 ## Smaller findings
 
