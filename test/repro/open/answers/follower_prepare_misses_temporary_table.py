@@ -1,0 +1,43 @@
+"""SQL-3, DDL-8, CLIENT-5: prepared statements act through a follower as on one server.
+
+Trigger: a connection to a follower creates a temporary table and prepares a statement on it with COM_STMT_PREPARE, as
+go-sql-driver/mysql does for every statement with arguments. No fault.
+Control: the connection goes to the leader.
+Expected (MySQL 8.4, the leader): the statement is prepared.
+Actual: error 1146, "Table 'd.work' doesn't exist". If the temporary table hides a permanent one, the statement is checked
+and described against the permanent table (1054, or the wrong columns).
+Cause (proven): internal/server/prepared.go:54 always describes the statement in the follower's own session, while the
+temporary tables exist only in its session on the leader.
+"""
+import struct
+
+import pymysql
+from pymysql.constants import COMMAND
+
+from harness import IS_CONTROL, Cluster, expect, query, run_scenario
+
+
+def count_prepared_columns(connection: pymysql.Connection, statement: str) -> int:
+    connection._execute_command(COMMAND.COM_STMT_PREPARE, statement)
+    column_count, parameter_count = struct.unpack_from("<HH", connection._read_packet().get_all_data(), 5)
+    for _ in range(column_count + bool(column_count) + parameter_count + bool(parameter_count)):
+        connection._read_packet()
+    return column_count
+
+
+def scenario() -> None:
+    cluster = Cluster()
+    connection = (cluster.get_leader() if IS_CONTROL else cluster.get_followers()[0]).connect()
+    query(connection, "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY)",
+          "CREATE TEMPORARY TABLE work (id INT)", "CREATE TEMPORARY TABLE t (a INT, b INT)")
+    problems = []
+    for statement, expected in ("INSERT INTO work VALUES (?)", 0), ("SELECT id FROM work WHERE id = ?", 1), ("SELECT * FROM t", 2):
+        try:
+            if (actual := count_prepared_columns(connection, statement)) != expected:
+                problems.append(f"{statement}: {actual} columns instead of {expected}")
+        except pymysql.MySQLError as error:
+            problems.append(f"{statement}: {error}")
+    expect(not problems, "; ".join(problems))
+
+
+run_scenario(scenario)

@@ -1,0 +1,41 @@
+"""SQL-1: a query returns only rows that satisfy its WHERE.
+
+Trigger: ORDER BY ... LIMIT gets a Speculation plan, and its WHERE calls a DETERMINISTIC stored function that reads a table and has a handler
+for SQLEXCEPTION, such as one that reads a setting and falls back to a default.
+Expected: the latest order whose amount exceeds the setting, as in MySQL.
+Actual: an order whose amount is below the setting. The function ran its handler although no SQL error occurred, and returned the default.
+Control: the function has no handler.
+Cause (from the code and EXPLAIN): the function's scans are charged to the budget of the outer plan, which runPlan does not suspend
+(internal/sql/engine/query.go:33). The internal errBudgetExhausted (internal/sql/executor/speculation.go:24) reaches the handler as error 1105.
+"""
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
+
+SETUP = [
+    "CREATE DATABASE d", "USE d", "SET cte_max_recursion_depth = 20000",
+    "CREATE TABLE orders (id INT PRIMARY KEY, customer INT, amount INT, KEY (customer))",
+    "INSERT INTO orders WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 20000) SELECT n, n * 7919 % 1000, n % 97 FROM r",
+    "CREATE TABLE settings (id INT PRIMARY KEY, name VARCHAR(20), value INT)",
+    "INSERT INTO settings SELECT id, IF(id = 1, 'large order', id), 90 FROM orders WHERE id <= 300",
+    f"""CREATE FUNCTION get_setting(wanted VARCHAR(20)) RETURNS INT DETERMINISTIC READS SQL DATA BEGIN
+          DECLARE result INT;
+          {'' if IS_CONTROL else 'DECLARE EXIT HANDLER FOR SQLEXCEPTION RETURN 0;'}
+          SELECT value INTO result FROM settings WHERE name = wanted;
+          RETURN result;
+        END""",
+]
+
+
+def scenario() -> None:
+    mysql, node, difference_count = MySQL(), Cluster(1).nodes[0], 0
+    for server in mysql, node:
+        server.query(*SETUP)
+    for bound in range(15, 40, 5):
+        statement = f"SELECT id, amount FROM orders WHERE customer < {bound} AND amount > get_setting('large order') ORDER BY id DESC LIMIT 1"
+        expected, actual = mysql.query(statement, database="d"), node.query(statement, database="d")
+        if actual != expected:
+            difference_count += 1
+            print(f"{statement}\n  MySQL:     {expected}\n  Transload: {actual}")
+    expect(difference_count == 0, f"{difference_count} queries for an amount above 90 returned another row than in MySQL")
+
+
+run_scenario(scenario)

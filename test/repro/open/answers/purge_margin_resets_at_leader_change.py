@@ -1,0 +1,32 @@
+"""OPS-8, MIG-22: TransloadPurgeMarginLow fires when the source may purge unapplied transactions within an hour, and `lag_seconds`
+is an upper bound.
+
+Trigger: the migration is paused with an unapplied transaction, and then the leader changes. Control: the leader stays.
+Expected: the margin keeps falling, and stays below the alert's 3,600 s.
+Actual: the lag starts again at zero and the margin at the whole retention, so the alert ends and the purge comes unannounced.
+Cause (proven by the control): internal/migration/lag.go:123 takes the time of a new leader's first sample as the age of a backlog
+of which it has applied nothing.
+"""
+import time
+
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
+
+
+def scenario() -> None:
+    source, cluster = MySQL(["binlog_expire_logs_seconds=3610"]), Cluster()
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    cluster.follow(source)
+    cluster.run("migrate", "pause")
+    source.query("INSERT INTO d.t VALUES (1)")
+    commit_time = time.monotonic()
+    time.sleep(15)
+    if not IS_CONTROL:
+        cluster.run("member", "transfer-leader")
+    time.sleep(2)
+    age = time.monotonic() - commit_time
+    stream = cluster.get_status()["migration"]["stream"]
+    expect(stream["lag_seconds"] > age - 1 and stream["purge_margin_seconds"] < 3600,
+           f"the unapplied transaction is {age:.0f} s old, and the retention is 3610 s, but the status is {stream}")
+
+
+run_scenario(scenario)

@@ -1,0 +1,43 @@
+"""TXN-4, MIG-3, CUT-8: a unique key holds across the cutover.
+
+Trigger: a source with the global time zone +09:00 has UNIQUE (account, day), where day is
+DATE(timestamp_column) VIRTUAL. No session sets another zone. Control: the global zone is +00:00.
+Expected: after the cutover, a second row for a loaded row's day gets 1062, as it did on the source.
+Actual: it is accepted, a row for the day before gets a false 1062, and the old source's applier stops.
+docs/schema-changes.md mentions the comparison with UTC values.
+Cause (documented): the load computes such index entries in UTC (internal/migration/source/conn.go:34),
+although it copies the global time_zone, in which later writes compute theirs.
+"""
+import pymysql
+
+from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
+
+
+def try_insert(server: Server, row_id: int, time: str) -> bool:
+    try:
+        server.query(f"INSERT INTO d.claims (id, account, claimed_at) VALUES ({row_id}, 7, '{time}')")
+        return True
+    except pymysql.IntegrityError:
+        return False
+
+
+def scenario() -> None:
+    source, cluster = MySQL([f"default_time_zone={'+00:00' if IS_CONTROL else '+09:00'}"]), Cluster(1)
+    source.query("CREATE DATABASE d", "CREATE TABLE d.claims (id INT PRIMARY KEY, account INT, claimed_at TIMESTAMP, "
+                 "day DATE AS (DATE(claimed_at)) VIRTUAL, UNIQUE (account, day))")
+    assert try_insert(source, 1, "2024-05-02 08:00:00") and not try_insert(source, 2, "2024-05-02 08:00:00")
+    if cluster.run("migrate", "check", "--source", source.url, check=False).returncode:
+        return
+    cluster.follow(source)
+    cluster.run("migrate", "cutover")
+    node, violations = cluster.nodes[0], []
+    if try_insert(node, 2, "2024-05-02 08:00:00"):
+        violations.append(f"the unique key has duplicates: {node.query('SELECT account, CONCAT(day) FROM d.claims')}")
+    if not try_insert(node, 3, "2024-05-01 12:00:00"):
+        violations.append("a row for a free day got 1062")
+    if cluster.run("migrate", "rollback", "--timeout", "15s", check=False).returncode:
+        violations.append("the rollback is refused")
+    expect(not violations, "; ".join(violations))
+
+
+run_scenario(scenario)

@@ -1,0 +1,43 @@
+"""TXN-7: error 1205 undoes the statement and keeps the transaction.
+
+Trigger: COMMIT waits for another session's FLUSH TABLES WITH READ LOCK (as a backup takes it) for longer than
+innodb_lock_wait_timeout (50 s by default, 1 s here). The client repeats the statement, as the table of errors allows.
+Control: the read lock is released before the timeout.
+Expected: the rows are committed (MySQL 8.4 waits for lock_wait_timeout, a year by default), or an error says that the transaction is undone.
+Actual: COMMIT gets 1205 and the whole transaction is discarded; the repeated COMMIT returns OK; the row does not exist.
+Cause (proven): internal/txn/write_gate.go:24 waits for the global lock with the row lock timeout, and
+internal/txn/transaction.go:225 ends the transaction on that error.
+"""
+import threading
+
+import pymysql
+
+from harness import IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario
+
+
+def commit_under_read_lock(server: Server) -> None:
+    server.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    writer, backup = server.connect(), server.connect()
+    query(writer, f"SET innodb_lock_wait_timeout = {50 if IS_CONTROL else 1}", "BEGIN", "INSERT INTO d.t VALUES (1)")
+    query(backup, "FLUSH TABLES WITH READ LOCK")
+    unlock = threading.Timer(3, query, (backup, "UNLOCK TABLES"))
+    unlock.start()
+    answers = []
+    while not answers or answers[-1] == 1205:
+        try:
+            query(writer, "COMMIT")
+            answers.append("OK")
+        except pymysql.MySQLError as error:
+            answers.append(error.args[0])
+    unlock.join()
+    rows = server.query("SELECT * FROM d.t")
+    expect(answers[-1] != "OK" or rows == [(1,)], f"COMMIT answered {answers}, but the table has the rows {rows}")
+
+
+def scenario() -> None:
+    commit_under_read_lock(MySQL())
+    print("MySQL commits the row")
+    commit_under_read_lock(Cluster().get_leader())
+
+
+run_scenario(scenario)

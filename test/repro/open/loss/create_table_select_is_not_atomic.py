@@ -1,0 +1,53 @@
+"""DDL-1, TXN-6, P1: DDL is all or nothing, and keeps concurrent writes.
+
+Triggers: (1) another session inserts into the table of a running CREATE TABLE ... SELECT, which
+then fails; (2) `member transfer-leader` during such a statement. Control: neither.
+Expected, as in MySQL 8.4: (1) the insert waits and gets 1146; (2) all rows or no table.
+Actual: (1) the insert is acknowledged and then dropped with the table; (2) the client gets an
+error, an empty table remains, and a retry with IF NOT EXISTS succeeds without copying a row.
+Cause (proven): internal/sql/engine/ddl.go:207 commits the table and its rows separately, holds no
+lock between them, and undoes the first commit with a DROP TABLE that a former leader cannot commit.
+"""
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pymysql
+
+from harness import IS_CONTROL, Cluster, Server, expect, run_scenario
+
+
+def try_query(server: Server, statement: str) -> list[tuple] | int:
+    """Returns the rows or the error number."""
+    try:
+        return server.query(statement)
+    except pymysql.MySQLError as error:
+        return error.args[0]
+
+
+def scenario() -> None:
+    cluster, pool, violations = Cluster(), ThreadPoolExecutor(), []
+    node = cluster.get_followers()[0]
+    node.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT)", "INSERT INTO d.t VALUES (1, 1), (2, 2), (3, 3), (4, 3)")
+
+    creation = pool.submit(try_query, node, "CREATE TABLE d.failing (UNIQUE (n)) SELECT n + SLEEP(1) AS n FROM d.t")
+    time.sleep(1.5)
+    if IS_CONTROL:
+        creation.result()
+    insertion = try_query(node, "INSERT INTO d.failing VALUES (100)")
+    assert creation.result() == 1062, creation.result()
+    if insertion == [] and (rows := try_query(node, "SELECT * FROM d.failing")) != [(100,)]:
+        violations.append(f"an acknowledged insert was dropped with the table (the read gives {rows})")
+
+    statement = "CREATE TABLE IF NOT EXISTS d.archive SELECT id + SLEEP(1) AS id FROM d.t"
+    creation = pool.submit(try_query, node, statement)
+    time.sleep(1.5)
+    if not IS_CONTROL:
+        cluster.run("member", "transfer-leader")
+    if outcome := creation.result():
+        node.query(statement)
+    if (rows := node.query("SELECT COUNT(*) FROM d.archive")) != [(4,)]:
+        violations.append(f"after error {outcome} and a successful retry, the table has {rows[0][0]} of 4 rows")
+    expect(not violations, "; ".join(violations))
+
+
+run_scenario(scenario)

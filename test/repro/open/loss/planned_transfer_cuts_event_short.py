@@ -1,0 +1,38 @@
+"""CLIENT-1, EVENT-1: a planned leader change fails no transaction younger than 1 s.
+
+Trigger: `member transfer-leader` while a one-time event runs a batch of 300 short transactions.
+Control: no transfer.
+Expected: the body completes, or the command refuses or names the event. No node has failed.
+Actual: the command exits 0, the body stops halfway, and the event is dropped as completed.
+docs/events.md states this only for a lost leader.
+Cause (proven): internal/server/event.go:35 counts the whole body as one transaction, and
+internal/server/drain.go:76 does not wait for one that is older than 1 s.
+"""
+import contextlib
+
+from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until
+
+ROW_COUNT = 300
+
+
+def scenario() -> None:
+    cluster = Cluster()
+    node = cluster.nodes[0]
+    node.query("CREATE DATABASE d", "CREATE TABLE d.invoices (id INT PRIMARY KEY)",
+               "CREATE EVENT d.billing ON SCHEDULE AT NOW() + INTERVAL 1 SECOND DO BEGIN DECLARE i INT DEFAULT 0; "
+               f"WHILE i < {ROW_COUNT} DO INSERT INTO d.invoices VALUES (i); DO SLEEP(0.02); SET i = i + 1; END WHILE; END")
+
+    def count_rows() -> int:
+        return node.query("SELECT COUNT(*) FROM d.invoices")[0][0]
+
+    wait_until(lambda: count_rows() >= 60, "the event")
+    if not IS_CONTROL:
+        result = cluster.run("member", "transfer-leader", check=False)
+        if "billing" in result.stdout + result.stderr:
+            return
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: count_rows() == ROW_COUNT, "the end of the event", 20)
+    expect(count_rows() == ROW_COUNT, f"the body stopped after {count_rows()} of {ROW_COUNT} rows; remaining events: {node.query('SHOW EVENTS FROM d')}")
+
+
+run_scenario(scenario)

@@ -1,0 +1,31 @@
+"""P6, P3, MIG-20: a migration continues only from a server that has the loaded data.
+
+Trigger: the source's gtid_executed is empty during the load, as on an idle server whose GTIDs were just turned on.
+The operator runs `migrate abort`, and then `migrate start` with another, unrelated server.
+Control: the first server has executed a transaction.
+Expected: a refusal, or the second server's rows.
+Actual: nothing is loaded; `wait` and `cutover` succeed with the first server's rows plus the second one's later changes.
+Cause (proven): internal/migration/start.go:218 skips the position check for an empty set, and no server UUID is recorded.
+"""
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
+
+
+def scenario() -> None:
+    staging, production, cluster = MySQL(), MySQL(), Cluster(1)
+    for server, rows in (staging, "(1, 'staging')"), (production, "(1, 'production'), (2, 'production')"):
+        server.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, origin VARCHAR(20))",
+                     f"INSERT INTO d.t VALUES {rows}", "RESET BINARY LOGS AND GTIDS")
+    if IS_CONTROL:
+        staging.query("INSERT INTO d.t VALUES (9, 'staging')")
+    cluster.follow(staging)
+    cluster.run("migrate", "abort")
+    production.query("INSERT INTO d.t VALUES (3, 'production')")
+    if cluster.run("migrate", "start", "--source", production.url, check=False).returncode:
+        return
+    cluster.run("migrate", "wait")
+    cluster.run("migrate", "cutover")
+    expected, actual = (server.query("SELECT * FROM d.t ORDER BY id") for server in (production, cluster.nodes[0]))
+    expect(actual == expected, f"after the cutover the cluster has {actual}, and the source {expected}")
+
+
+run_scenario(scenario)

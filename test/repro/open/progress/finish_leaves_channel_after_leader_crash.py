@@ -1,0 +1,62 @@
+"""CUT-11, CUT-10, CUT-3: `migrate finish` removes the reverse channel and restores the source's syncs.
+
+Trigger: the leader crashes after the commit of `migrate finish`, before it has reached the source.
+A held link to the source keeps that window open. Control: the same held link, no crash.
+With --relaxed, the old source has lagged before, so the leader has turned off its syncs,
+and the leader's connections to it drop.
+Expected: the channel is gone and the settings are restored, or the command says what remains.
+Actual: the command follows the leader change and exits 0, as does a repetition. The channel
+remains, and with --relaxed so do sync_binlog=1000 and innodb_flush_log_at_trx_commit=2.
+Cause (proven): internal/migration/finish.go:27 forgets the password and the reverse stream in the
+commit that precedes the cleanup, so the next leader returns at line 37. Line 62 discards the
+error of the earlier attempt to restore the syncs.
+"""
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import IS_CONTROL, Cluster, Link, MySQL, expect, run_scenario, wait_until
+
+SETTINGS_QUERY = "SELECT @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@replica_preserve_commit_order"
+
+
+def scenario() -> None:
+    source, cluster = MySQL(), Cluster()
+    link = Link(source.port)
+    source.url = source.url.replace(source.address, f"127.0.0.1:{link.port}")
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT)", "INSERT INTO d.t VALUES (1, 0)")
+    cluster.follow(source)
+    cluster.run("migrate", "cutover")
+    cluster.nodes[0].query("UPDATE d.t SET n = 1")
+    wait_until(lambda: source.query("SELECT n FROM d.t") == [(1,)], "the reverse stream")
+    if "--relaxed" in sys.argv:
+        source.query("SET GLOBAL binlog_group_commit_sync_delay = 20000")
+        cluster.get_leader().query(*["UPDATE d.t SET n = n + 1"] * 2500)
+        wait_until(lambda: source.query(SETTINGS_QUERY) != [(1, 1, 1)], "relaxed settings")
+        source.query("SET GLOBAL binlog_group_commit_sync_delay = 0")
+        wait_until(lambda: source.query("SELECT n FROM d.t") == [(2501,)], "the reverse stream")
+    leader, follower = cluster.get_leader(), cluster.get_followers()[0]
+    link.cut()
+    if "--relaxed" in sys.argv:  # Otherwise the link would deliver the statement that restores the syncs later.
+        for (connection_id,) in source.query("SELECT processlist_id FROM performance_schema.session_connect_attrs WHERE attr_value = 'go-mysql'"):
+            source.query(f"KILL {connection_id}")
+    command = ThreadPoolExecutor().submit(cluster.run, "migrate", "finish", check=False)
+    deadline = time.monotonic() + 40
+    while time.monotonic() < deadline and not command.done() and follower.query("SELECT 1 FROM mysql.user WHERE user = 'transload_reverse'"):
+        time.sleep(0.01)
+    if not IS_CONTROL:
+        leader.kill()
+    link.heal()
+    result = command.result()
+    print(result.returncode, result.stdout, result.stderr)
+    if "RESET REPLICA" in result.stdout + result.stderr:
+        return
+    cluster.run("migrate", "finish")
+    time.sleep(5)
+    channels = source.query("SELECT channel_name FROM performance_schema.replication_connection_configuration")
+    settings = source.query(SETTINGS_QUERY)
+    expect(not channels and settings == [(1, 1, 1)],
+           f"finish exited 0, but the source has the channels {channels} and (sync_binlog, flush_log, commit_order) = {settings[0]}")
+
+
+run_scenario(scenario)
