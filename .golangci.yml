@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [gms_pure_go, mysql, failpoints, plantedbugs]
+  build-tags: [gms_pure_go, mysql, failpoints, plantedbugs, repro]
   allow-parallel-runners: true
 linters:
   default: standard

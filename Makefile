@@ -11,7 +11,7 @@ ARCHIVE := transload-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM)
 
-.PHONY: build install dist demo test test-mysql test-faults lint bench clean
+.PHONY: build install dist demo test test-mysql test-repro test-faults lint bench clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -39,13 +39,17 @@ test-mysql:
 	go test $(TEST_FLAGS) -tags $(MYSQL_TAGS) \
 		$$(grep -rlE '^//go:build.*mysql' --include='*_test.go' . | xargs -n 1 dirname | sort -u)
 
+# The scripts mostly wait, so more of them run at once. The test cache does not see changes of a script.
+test-repro:
+	go test $(TEST_FLAGS) -parallel $$(( 3 * $(TEST_PARALLELISM) )) -count 1 -v -tags repro ./test/repro
+
 # The long fault run, and the planted bugs that its checkers must catch.
 SEEDS ?= 200
 test-faults:
 	go test $(TEST_FLAGS) -timeout 0 -v -tags plantedbugs ./test/faults -seeds $(SEEDS)
 
 lint:
-	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs ./...
+	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs,repro ./...
 	$(GOLANGCI_LINT) run
 
 bench: build
