@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -101,7 +102,7 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	}
 	accountSession := accounts.Session{
 		Account: accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, Database: statement.Database, Mode: mode,
-		Time: statement.Time.UTC(), NameCase: r.getNameCase(),
+		Time: statement.Time.UTC(), NameCase: r.getNameCase(), IsMySQL57: r.serverVersion < 80000,
 	}
 	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
 		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
@@ -239,6 +240,9 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		return err
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
+	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
+		return accounts.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost})
+	}
 	execute := func(base *logentry.Transaction) error {
 		request.Base = *base
 		_, err := schemachange.Execute(ctx, r.epoch, request)

@@ -62,7 +62,7 @@ func getErrorNumber(err error) uint16 {
 }
 
 func TestMatchPrefersTheMostSpecificHost(t *testing.T) {
-	set := newTestSet(t, "CREATE USER u, u@'10.%', u@'10.1.%', u@10.1.2.3, u@'10.2.0.0/255.255.0.0', u@'10.3.0.0/16', u@localhost, u@'db.example'")
+	set := newTestSet(t, "CREATE USER u, u@'10.%', u@'10.1.%', u@10.1.2.3, u@'10.2.0.0/255.255.0.0', u@'10.3.0.0/16', u@localhost, u@'db.example', u@'10.9.0.5/24', u@'11.0.0.1/255.0.0.0'")
 	for address, expectedHost := range map[string]string{
 		"11.0.0.1": "%", "10.9.0.1": "10.%", "10.1.0.1": "10.1.%", "10.1.2.3": "10.1.2.3", "10.2.7.7": "10.2.0.0/255.255.0.0",
 		"10.3.7.7": "10.3.0.0/16", "127.0.0.1": "localhost", "::1": "localhost", "::ffff:10.1.2.3": "10.1.2.3",

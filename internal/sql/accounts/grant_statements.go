@@ -224,6 +224,9 @@ func (p *parser) parseGrant() {
 	}
 	p.statement.apply = func(e *editor) error {
 		err := cmp.Or(e.checkGrantor(clause), e.checkObjectExists(clause))
+		for _, name := range names {
+			err = cmp.Or(err, e.checkSystemUser(name))
+		}
 		for index := 0; index < len(names) && err == nil; index++ {
 			err = e.update(names[index], sqlerror.New(1410, "You are not allowed to create a user with GRANT"), func(account *Account) error {
 				account.grant(clause, grantOption)
@@ -273,6 +276,9 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 			return newUnknownRoleError(role)
 		}
 		for _, name := range names {
+			if err := e.checkSystemUser(name); err != nil {
+				return err
+			}
 			if slices.ContainsFunc((&Set{byName: e.accounts}).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
 				return sqlerror.New(4027, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
 			}

@@ -30,7 +30,8 @@ func matchesHost(host string, address netip.Addr) bool {
 		return true
 	}
 	if network, ok := parseNetwork(host); ok {
-		return network.Contains(address)
+		// MySQL compares the masked address with the unmasked network, so a network with host bits matches nothing.
+		return network == network.Masked() && network.Contains(address)
 	}
 	return matchesPattern(host, address.String())
 }

@@ -48,6 +48,8 @@ type Session struct {
 	// Time is the time of a password change, in UTC. It is zero if unknown.
 	Time             time.Time
 	PasswordDefaults PasswordDefaults
+	// IsMySQL57 marks a statement of such a source, where REVOKE ALL ON *.* covers only the global level.
+	IsMySQL57 bool
 }
 
 // parser reports syntax errors without quoting the statement, which may hold a password.

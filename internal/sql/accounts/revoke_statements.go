@@ -15,15 +15,15 @@ func (p *parser) parseRevoke() {
 		clause := p.parsePrivilegeClause()
 		authorize = func(e *editor) error { return e.checkGrantor(clause) }
 		revoke = func(e *editor, account *Account) error { return account.revoke(clause, ifExists || e.replicated) }
+		if clause.all && clause.object.Level == GlobalLevel && !p.session.IsMySQL57 {
+			revoke = revokeAllPrivileges
+		}
 	case p.Accept("ALL"):
 		p.Accept("PRIVILEGES")
 		p.Expect(",")
 		p.Expect("GRANT", "OPTION")
 		authorize = func(e *editor) error { return e.actor.CheckGlobal(CreateUser) }
-		revoke = func(_ *editor, account *Account) error {
-			account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
-			return nil
-		}
+		revoke = revokeAllPrivileges
 	default:
 		roles := p.parseNames()
 		authorize = func(e *editor) error {
@@ -55,6 +55,12 @@ func (p *parser) parseRevoke() {
 		}
 		return err
 	}
+}
+
+// revokeAllPrivileges covers every level and the grant option, but no role.
+func revokeAllPrivileges(_ *editor, account *Account) error {
+	account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
+	return nil
 }
 
 func (a *Account) revokeRoles(roles ...Name) {

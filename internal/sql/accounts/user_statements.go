@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -9,6 +10,9 @@ import (
 
 // create adds account unless its name is taken, and reports whether it did.
 func (e *editor) create(operation string, account *Account, ifNotExists bool) (bool, error) {
+	if err := e.checkOrphans(operation, account.Name); err != nil {
+		return false, err
+	}
 	exists := e.accounts[account.Name] != nil
 	switch {
 	case !e.includes(account.Name), exists && ifNotExists:
@@ -81,12 +85,8 @@ func (e *editor) checkAdministration(anyOf Privilege, name Name) error {
 	return e.checkSystemUser(name)
 }
 
-// checkSystemUser allows only an account with SYSTEM_USER to modify another such account, or one named root.
 func (e *editor) checkSystemUser(name Name) error {
-	if account := e.accounts[name]; account != nil && (name.User == Root.User || (&Access{holders: []*Account{account}}).HasGlobal(0, "SYSTEM_USER")) {
-		return e.actor.CheckGlobal(0, "SYSTEM_USER")
-	}
-	return nil
+	return (&Set{byName: e.accounts}).CheckSystemUser(e.actor, name)
 }
 
 func (p *parser) parseAlterUser() {
@@ -167,7 +167,7 @@ func (p *parser) parseDrop(operation string, anyOf Privilege) {
 			if account := e.accounts[name]; account != nil && !account.Locked {
 				required = CreateUser // DROP ROLE alone covers only accounts that cannot log in.
 			}
-			if err := e.checkAdministration(required, name); err != nil {
+			if err := cmp.Or(e.checkAdministration(required, name), e.checkOrphans(operation, name)); err != nil {
 				return err
 			}
 			if err := e.update(name, whenAbsent, func(*Account) error {
@@ -190,7 +190,7 @@ func (p *parser) parseRenameUser() {
 	p.statement.apply = func(e *editor) error {
 		for _, pair := range pairs {
 			from, to := pair[0], pair[1]
-			if err := e.checkAdministration(CreateUser, from); err != nil {
+			if err := cmp.Or(e.checkAdministration(CreateUser, from), e.checkOrphans("RENAME USER", from)); err != nil {
 				return err
 			}
 			if err := e.update(from, newOperationError("RENAME USER", from), func(account *Account) error {

@@ -58,6 +58,8 @@ type Request struct {
 	Validate func(*ddl.Result) error
 	// ListRecords, if set, returns further record writes that are committed with the given plan.
 	ListRecords func(*ddl.Result) []logentry.RecordWrite
+	// Extend, if set, adds writes to the transaction that depend on state. It runs again if a record of its conditions changes first.
+	Extend func(transaction *logentry.Transaction, state *statemachine.State) error
 	// MemoryBudget bounds the sort buffers, and again the keys changed during an online build. Zero
 	// means DefaultMemoryBudget.
 	MemoryBudget int
@@ -248,6 +250,11 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 		if err := e.checkScope(transaction, scope); err != nil {
 			return nil, err
 		}
+		if e.Extend != nil {
+			if err := e.Extend(transaction, e.epoch.State()); err != nil {
+				return nil, err
+			}
+		}
 		if listCounters != nil {
 			counters, err := listCounters(current.Work.New)
 			if err != nil {
@@ -266,7 +273,7 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 		if errors.Is(err, catalog.ErrVersionMismatch) && current.base.Version != e.epoch.State().Catalog.Version {
 			continue
 		}
-		if errors.Is(err, statemachine.ErrConditionFailed) && !bytes.Equal(scope, e.epoch.State().Record(ScopeRecordName)) {
+		if errors.Is(err, statemachine.ErrConditionFailed) && slices.ContainsFunc(transaction.Conditions.Records[len(e.Base.Conditions.Records):], e.isOutdated) {
 			continue
 		}
 		if err != nil {
@@ -275,6 +282,10 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 		// The locks must outlast the commit, so cancellation does not end this wait; the epoch's end does.
 		return current.Result, future.Wait(context.WithoutCancel(ctx))
 	}
+}
+
+func (e *execution) isOutdated(condition logentry.RecordWrite) bool {
+	return !bytes.Equal(condition.Value, e.epoch.State().Record(condition.Name))
 }
 
 func (e *execution) newTransaction(p plan) *logentry.Transaction {

@@ -1,0 +1,115 @@
+package accounts
+
+import (
+	"maps"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// GetDefiner returns the DEFINER of a view or stored program.
+func GetDefiner(object *catalog.Object) Name {
+	return Name{User: object.DefinerUser, Host: strings.ToLower(object.DefinerHost)}
+}
+
+// GetRoutineLevel returns the level of grants on an object of kind, or "" if it is not a routine.
+func GetRoutineLevel(kind catalog.ObjectKind) Level {
+	switch kind {
+	case catalog.ObjectFunction:
+		return FunctionLevel
+	case catalog.ObjectProcedure:
+		return ProcedureLevel
+	}
+	return ""
+}
+
+// CheckSystemUser allows only an actor with SYSTEM_USER to act on another such account, or on one named root, and on its objects.
+func (s *Set) CheckSystemUser(actor *Access, name Name) error {
+	if name.User == Root.User || s.GetAccessWithRoles(name, &[]Name{}).HasGlobal(0, "SYSTEM_USER") {
+		return actor.CheckGlobal(0, "SYSTEM_USER")
+	}
+	return nil
+}
+
+// CheckDefiner requires the privileges to write a definition that runs as definer.
+func (s *Set) CheckDefiner(actor *Access, definer Name) error {
+	if definer.Host = strings.ToLower(definer.Host); actor.name == definer {
+		return nil
+	}
+	if err := actor.CheckGlobal(Super, "SET_ANY_DEFINER", "SET_USER_ID"); err != nil {
+		return err
+	}
+	if err := s.CheckSystemUser(actor, definer); err != nil || s.byName[definer] != nil {
+		return err
+	}
+	return actor.CheckGlobal(Super, "ALLOW_NONEXISTENT_DEFINER", "SET_USER_ID")
+}
+
+// checkOrphans restricts an operation that adds or removes the account name, which would adopt or orphan the objects that it defines.
+func (e *editor) checkOrphans(operation string, name Name) error {
+	if e.replicated || e.actor.HasGlobal(0, "ALLOW_NONEXISTENT_DEFINER", "SET_USER_ID") {
+		return nil
+	}
+	for _, object := range e.schema.AllObjects() {
+		if GetDefiner(object) == name {
+			return sqlerror.New(4006, "Operation %s failed for %s as it is referenced as a definer account in a stored %s.", operation, name, strings.ToLower(string(object.Kind)))
+		}
+	}
+	return nil
+}
+
+// AddRoutineGrants extends a transaction that changes the catalog of state, as MySQL's automatic_sp_privileges does: a dropped
+// routine loses all its grants, and creator may execute and alter a new one.
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator Name) error {
+	listRoutine := func(key catalog.ObjectKey) []Object {
+		if level := GetRoutineLevel(key.Kind); level != "" {
+			return []Object{{Level: level, Database: key.Database, Name: strings.ToLower(key.Name)}}
+		}
+		return nil
+	}
+	var dropped, created []Object
+	// DROP DATABASE keeps the grants.
+	if len(transaction.Catalog.DropDatabases) == 0 {
+		for _, key := range transaction.Catalog.DropObjects {
+			dropped = append(dropped, listRoutine(key)...)
+		}
+	}
+	for _, object := range transaction.Catalog.PutObjects {
+		if state.Catalog.Object(object.Kind, object.Database, object.Name) == nil {
+			created = append(created, listRoutine(object.Key())...)
+		}
+	}
+	if dropped == nil && created == nil {
+		return nil
+	}
+	record := state.Record(RecordName)
+	set, err := Decode(record)
+	if err != nil {
+		return err
+	}
+	changed := maps.Clone(set.byName)
+	setPrivileges := func(name Name, routine Object, privileges Privilege) {
+		if changed[name].getPrivileges(routine) != privileges {
+			changed[name] = changed[name].clone()
+			changed[name].setPrivileges(routine, privileges)
+		}
+	}
+	for _, routine := range dropped {
+		for name := range changed {
+			setPrivileges(name, routine, 0)
+		}
+	}
+	for _, routine := range created {
+		const automatic = Execute | AlterRoutine
+		if account := changed[creator]; account != nil && automatic&^set.GetAccess(creator).getObjectPrivileges(routine) != 0 {
+			setPrivileges(creator, routine, account.getPrivileges(routine)|automatic)
+		}
+	}
+	if maps.Equal(changed, set.byName) {
+		return nil
+	}
+	return newSet(changed).AddToTransaction(transaction, record)
+}
