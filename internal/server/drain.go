@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/store/commit"
 )
@@ -31,6 +32,8 @@ func (a *activity) begin(s *Server) {
 }
 
 func (a *activity) end() { a.startTime.Store(0) }
+
+func (a *activity) isOpen() bool { return a.startTime.Load() != 0 }
 
 func (a *activity) isShort(s *Server) bool {
 	startTime := time.Duration(a.startTime.Load())
@@ -89,12 +92,21 @@ func (s *session) waitWhilePaused(ctx context.Context) error {
 			return nil
 		}
 		s.process.leaderActivity.end()
+		admission.ReleaseSlot(ctx)
 		select {
 		case <-(*pause).Done():
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// admitLeaderWork is waitWhilePaused for a statement that turns out to need the leader. It never delays a session that may hold a lock.
+func (s *session) admitLeaderWork(ctx context.Context) error {
+	if s.process.leaderActivity.isOpen() || s.engine.IsPinned() {
+		return nil
+	}
+	return s.waitWhilePaused(ctx)
 }
 
 // DrainClients precedes Close. It refuses new clients, closes each connection as soon as it is between transactions, and

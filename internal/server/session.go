@@ -53,8 +53,6 @@ type session struct {
 	server  *Server
 	process *process
 	engine  *engine.Session
-	// lockLeadership is the leadership under which the session's named and table locks were taken, or nil.
-	lockLeadership context.Context
 	// holdsRemoteLocks reports the locks and temporary tables of the client's session on the leader. It is nil in that session.
 	holdsRemoteLocks func() bool
 }
@@ -66,7 +64,7 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		Account:      owner.Account,
 		Client:       engine.Client{User: owner.User, Address: owner.Host, Capabilities: owner.Capabilities},
 		TLSVersion:   owner.TLSVersion, TLSCipher: owner.TLSCipher,
-		ListProcesses: created.listVisibleProcesses, Monitor: created,
+		ListProcesses: created.listVisibleProcesses, Monitor: created, AdmitLeaderWork: created.admitLeaderWork,
 	}
 	if wire.Capabilities(owner.Capabilities).Has(mysql.CLIENT_LOCAL_FILES) {
 		options.OpenLocalFile = openLocalFile
@@ -150,7 +148,7 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	case parsed.local != nil:
 		return result, parsed.local(ctx, writer)
 	case parsed.account != nil:
-		return result, s.executeAccountStatement(ctx, parsed.account)
+		return result, s.engine.RunClientStatement(func() error { return s.executeAccountStatement(ctx, parsed.account) })
 	}
 	// Without this check, BEGIN or CALL would start on a node whose leadership has not begun, and then fail.
 	if startsOnLeader {
@@ -159,16 +157,13 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		}
 	}
 	result, err = s.engine.Execute(ctx, parsed.engine, parsed.parameters, writer)
-	if !s.engine.HoldsLocks() {
-		s.lockLeadership = nil
-	} else if s.lockLeadership == nil {
-		epoch, epochErr := s.server.config.Pipeline.Epoch()
-		if epochErr != nil {
-			return result, newLocksLostError()
-		}
-		s.lockLeadership = epoch.Context()
+	switch {
+	case err == nil || !s.hasLostLocks():
+		return result, err
+	case sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit):
+		return result, fatalError{err}
 	}
-	return result, err
+	return result, newLocksLostError()
 }
 
 // runInternalStatement parses text, which the client did not send, and passes it to execute.
@@ -187,9 +182,7 @@ func (s *session) endStatement(ctx context.Context) {
 	}
 }
 
-func (s *session) hasLostLocks() bool {
-	return s.lockLeadership != nil && s.lockLeadership.Err() != nil
-}
+func (s *session) hasLostLocks() bool { return s.engine.HasLostLocks() }
 
 // recoverPanic turns a panic outside the engine's own recovery into the statement's error.
 func (s *session) recoverPanic(err *error) {

@@ -54,19 +54,15 @@ func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *cat
 	if table.IsTemporary() {
 		return t.scanTemporaryTable(table, index, options)
 	}
-	if options.Lock = t.getLockMode(options.ReadOptions); options.Lock != LockNone {
-		state, err := t.openTable(ctx, table, options.Lock)
-		if err == nil {
-			err = t.spillLocksIfLarge()
-		}
-		if err != nil {
+	state, snapshot, err := t.openForRead(ctx, table, index, &options.ReadOptions)
+	if err != nil {
+		return nil, err
+	}
+	if state != nil {
+		if err := t.spillLocksIfLarge(); err != nil {
 			return nil, t.handleError(err)
 		}
 		return t.newLockingCursor(state, index, options, t.options.Isolation != ReadCommitted), nil
-	}
-	snapshot, err := t.openSnapshot(ctx, table, index)
-	if err != nil {
-		return nil, ConvertError(err)
 	}
 	c := t.newCursor(table, index, options)
 	if err := c.openIterator(snapshot); err != nil {

@@ -25,6 +25,8 @@ var (
 	ErrReadOnly         = sqlerror.New(1792, "Cannot execute statement in a READ ONLY transaction.")
 	ErrGlobalReadLock   = sqlerror.New(1223, "Can't execute the query because you have a conflicting read lock")
 	ErrTooLarge         = sqlerror.New(1197, "The transaction's row images and index entries exceed the limit of %d GiB; split it into smaller transactions", MaxSize>>30)
+	// errCommitTimeout is not 1205, which would tell the client that its transaction is still open.
+	errCommitTimeout = sqlerror.New(sqlerror.Deadlock, "The commit waited for a global read lock for lock_wait_timeout and the transaction was rolled back; try restarting transaction")
 	// ErrNamedLockDeadlock leaves the transaction open.
 	ErrNamedLockDeadlock = sqlerror.New(3058, "Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition.")
 	// ErrSessionLocksLost is the error of Session.Err.
@@ -80,21 +82,30 @@ func ConvertError(err error) error {
 		converted = ErrOutcomeUnknown
 	case errors.Is(err, commit.ErrNotCommitted) && !errors.Is(err, commit.ErrOldMember):
 		converted = ErrLeaderChanged
+	case errors.Is(err, commit.ErrAuthorityChanged):
+		converted = sqlerror.New(sqlerror.Deadlock, "The transaction was rolled back because %s; try restarting transaction", err)
 	case errors.Is(err, commit.ErrDiskFull):
 		converted = sqlerror.New(sqlerror.TableFull, "The transaction was rolled back: %s", err)
 	case errors.Is(err, commit.ErrTooLarge):
 		converted = ErrTooLarge
-	case errors.Is(err, commit.ErrOldMember), errors.Is(err, commit.ErrNoQuorum), errors.Is(err, commit.ErrNotLeader), errors.Is(err, consensus.ErrClosed), errors.Is(err, statemachine.ErrClosed):
+	case errors.As(err, &gate):
+		converted = sqlerror.New(sqlerror.OptionPrevents, "%s", describeGate(gate.Mode))
+	case IsUnavailable(err):
 		converted = sqlerror.New(sqlerror.OptionPrevents, "The statement was not executed: %s", err)
 	case storage.IsCorruption(err):
 		// Corruption of the state ends the process, so this is a temporary file.
 		converted = newSpillError(err)
-	case errors.As(err, &gate):
-		converted = sqlerror.New(sqlerror.OptionPrevents, "%s", describeGate(gate.Mode))
 	default:
 		return err
 	}
 	return fmt.Errorf("%w: %w", converted, err)
+}
+
+// IsUnavailable reports whether err means that the node, the cluster or the database does not accept the statement at present.
+func IsUnavailable(err error) bool {
+	_, isGateError := errors.AsType[statemachine.GateError](err)
+	return isGateError || errors.Is(err, commit.ErrOldMember) || errors.Is(err, commit.ErrNoQuorum) || errors.Is(err, commit.ErrNotLeader) ||
+		errors.Is(err, consensus.ErrClosed) || errors.Is(err, statemachine.ErrClosed)
 }
 
 func describeGate(mode logentry.GateMode) string {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/storage"
 )
 
 // LockMode selects between a snapshot read and a current read under a row lock.
@@ -73,8 +74,12 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	if t.dryRun != nil {
 		return t.dryRun.getRow(primaryKey)
 	}
-	if options.Lock = t.getLockMode(options); options.Lock != LockNone {
-		row, err := t.getLocked(ctx, table, primaryKey, options)
+	state, snapshot, err := t.openForRead(ctx, table, table.Primary, &options)
+	if err != nil {
+		return nil, err
+	}
+	if state != nil {
+		row, err := t.getLocked(ctx, state, primaryKey, options)
 		if err == nil && !options.ForWrite {
 			err = t.confirmReads(ctx)
 		}
@@ -83,10 +88,6 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 		}
 		return row, nil
 	}
-	snapshot, err := t.openSnapshot(ctx, table, table.Primary)
-	if err != nil {
-		return nil, ConvertError(err)
-	}
 	if row, isChanged := findChange(t.changes.store, primaryKey); isChanged || t.changes.getError() != nil {
 		return row, t.handleError(t.changes.getError())
 	}
@@ -94,11 +95,22 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	return row, err
 }
 
-func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key []byte, options ReadOptions) ([]byte, error) {
-	state, err := t.openTable(ctx, table, options.Lock)
-	if err != nil {
-		return nil, err
+// openForRead returns either the table whose rows a read locks, or else the state that it reads. It sets options.Lock to the mode in use.
+func (t *Transaction) openForRead(ctx context.Context, table *catalog.Table, index *catalog.Index, options *ReadOptions) (*tableState, storage.Reader, error) {
+	if options.Lock = t.getLockMode(*options); options.Lock == LockNone {
+		snapshot, err := t.openSnapshot(ctx, table, index)
+		return nil, snapshot, ConvertError(err)
 	}
+	state, err := t.openTable(ctx, table, options.Lock)
+	if err != nil || options.Lock == LockExclusive || !state.period.AcceptsUpstream(table.Database) {
+		return state, nil, t.handleError(err)
+	}
+	options.Lock = LockNone
+	view, err := t.openStreamedView(ctx, table, index)
+	return nil, view, t.handleError(err)
+}
+
+func (t *Transaction) getLocked(ctx context.Context, state *tableState, key []byte, options ReadOptions) ([]byte, error) {
 	granted, err := t.lockRow(ctx, key, options.Lock.toModeSet(), t.getTimeout(options.Wait))
 	if options.Wait == SkipLocked && errors.Is(err, ErrLockNotAvailable) {
 		return nil, nil
@@ -108,7 +120,7 @@ func (t *Transaction) getLocked(ctx context.Context, table *catalog.Table, key [
 	}
 	key = bytes.Clone(key)
 	t.recordRead(key)
-	row, err := t.readCurrentRow(ctx, table, key)
+	row, err := t.readCurrentRow(ctx, state.table, key)
 	switch {
 	case err != nil:
 		return nil, err

@@ -30,6 +30,7 @@ type Session struct {
 	named, tables, global *lockScope
 	namedLocks            map[string]*namedLock
 	temporary             temporaryTables
+	hasLostLocks          bool
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
@@ -63,19 +64,23 @@ func (s *Session) Close() {
 	s.UnlockTables()
 }
 
-// HasLocks reports whether the session holds a named, table or global lock, or a temporary table.
+// HasLocks reports whether the session holds, or has lost, a named, table or global lock, or a temporary table.
 func (s *Session) HasLocks() bool {
-	return len(s.namedLocks) > 0 || s.tables != nil || s.global != nil || s.temporary.scope != nil
+	return s.hasLostLocks || len(s.namedLocks) > 0 || s.tables != nil || s.global != nil || s.temporary.scope != nil
 }
 
-// Err returns ErrSessionLocksLost, once, if the session held locks when the leader changed.
+// Err returns ErrSessionLocksLost if the session held locks when the leader changed. The session is unusable from then on.
 func (s *Session) Err() error {
+	if s.hasLostLocks {
+		return ErrSessionLocksLost
+	}
 	if len(s.namedLocks) == 0 {
 		s.named = nil
 	}
 	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
 		if scope != nil && scope.table.epoch.Context().Err() != nil {
 			s.Close()
+			s.hasLostLocks = true
 			return ErrSessionLocksLost
 		}
 	}

@@ -114,6 +114,7 @@ func TestNamedLocks(t *testing.T) {
 	f.ChangeLeader(t)
 	require.True(t, acquire(a, "x", 0))
 	require.ErrorIs(t, f.begin(txn.Options{Session: b}).insert(row{id: 1}), txn.ErrSessionLocksLost)
-	require.False(t, b.HasLocks())
-	require.True(t, acquire(b, "y", 0))
+	_, err = b.AcquireNamedLock(t.Context(), "y", 0)
+	require.ErrorIs(t, err, txn.ErrSessionLocksLost)
+	require.True(t, acquire(a, "y", 0))
 }

@@ -80,19 +80,32 @@ func (t *Transaction) closeSnapshot() {
 	}
 }
 
-// Catalog returns the catalog for a statement that only reads the snapshot, and takes the snapshot.
+// Catalog returns the catalog for a statement whose text takes no lock. It confirms the catalog with a snapshot, which becomes
+// that of the transaction only if the statement reads a row from it before DiscardUnreadSnapshot.
 func (t *Transaction) Catalog(ctx context.Context) (*catalog.Catalog, error) {
 	if t.hasImplicitLocks() {
 		return t.CatalogForWrite()
 	}
+	hadSnapshot := t.HasSnapshot()
 	snapshot, err := t.Snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if t.statement.hasFreshSnapshot {
-		return snapshot.Catalog, nil
+	if !hadSnapshot {
+		t.statement.hasUnreadSnapshot = true
 	}
-	return t.manager.pipeline.Machine().State().Catalog, nil
+	if t.statement.catalog = snapshot.Catalog; !t.statement.hasFreshSnapshot {
+		t.statement.catalog = t.manager.pipeline.Machine().State().Catalog
+	}
+	return t.statement.catalog, nil
+}
+
+// DiscardUnreadSnapshot accompanies any wait of a statement, so that its first plain read sees what was committed meanwhile.
+func (t *Transaction) DiscardUnreadSnapshot() {
+	if t.statement.hasUnreadSnapshot {
+		t.statement.hasUnreadSnapshot = false
+		t.closeSnapshot()
+	}
 }
 
 // openSnapshot returns the snapshot, if it can show index as table defines it.
@@ -107,24 +120,52 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.Gate.GetMode(table.Database) == logentry.GateLoading {
-		return nil, statemachine.GateError{Mode: logentry.GateLoading}
-	}
-	if t.iterators == nil {
+	if t.statement.hasUnreadSnapshot = false; t.iterators == nil {
 		t.iterators = storage.NewIteratorPool(snapshot.Reader)
 	}
-	stored := snapshot.Catalog.TableByID(table.ID)
+	return t.iterators, checkView(snapshot, t.statement.hasFreshSnapshot, table, index)
+}
+
+// checkView fails unless view can show index as table defines it. isFresh is true if view was opened during the statement.
+func checkView(view *statemachine.View, isFresh bool, table *catalog.Table, index *catalog.Index) error {
+	if view.Gate.GetMode(table.Database) == logentry.GateLoading {
+		return statemachine.GateError{Mode: logentry.GateLoading}
+	}
+	stored := view.Catalog.TableByID(table.ID)
 	if err := refuseRecopiedTable(table, stored); err != nil {
-		return nil, err
+		return err
 	}
 	switch {
 	case stored != nil && stored.Version == table.Version:
-		return t.iterators, nil
-	case stored != nil && stored.Version > table.Version, stored == nil && snapshot.Catalog.LastID >= table.ID && t.statement.hasFreshSnapshot:
-		return nil, ErrSchemaChanged
-	case stored == nil || stored.Primary.ID != table.Primary.ID ||
+		return nil
+	case stored != nil && stored.Version > table.Version, stored == nil && view.Catalog.LastID >= table.ID && isFresh:
+		return ErrSchemaChanged
+	case stored == nil || stored.Primary.ID != table.Primary.ID || hasReassignedName(view.Catalog, table) ||
 		index != table.Primary && !slices.ContainsFunc(stored.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID }):
-		return nil, ErrSnapshotTooOld
+		return ErrSnapshotTooOld
 	}
-	return t.iterators, nil
+	return nil
+}
+
+// hasReassignedName reports whether the name of table, or of one of its columns, denotes another one in earlier. A repeated
+// read would then return other values.
+func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
+	named := earlier.Table(table.Database, table.Name)
+	if named == nil || named.ID != table.ID {
+		return named != nil
+	}
+	for position := range table.Columns {
+		if other := named.FindColumn(table.Columns[position].Name); other >= 0 && findCell(named, other) != findCell(table, position) {
+			return true
+		}
+	}
+	return false
+}
+
+// findCell returns the index in a stored row of the column at position.
+func findCell(table *catalog.Table, position int) int {
+	if table.CellColumns == nil {
+		return position
+	}
+	return slices.Index(table.CellColumns, position)
 }

@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
 )
 
 // tableState is a table on which a transaction holds a lock, so that its definition is fixed.
 type tableState struct {
 	table *catalog.Table
 	locks *tableLocks
+	// period is that of the first lock.
+	period *commit.GatePeriod
 	// modes are held on the table itself.
 	modes      modeSet
 	hasChanges bool
@@ -71,6 +74,7 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 	if err := t.openScope(); err != nil {
 		return nil, err
 	}
+	t.DiscardUnreadSnapshot()
 	intention := modeIntentShared
 	if mode == LockExclusive {
 		intention = modeIntentExclusive
@@ -84,11 +88,14 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 	if err := t.passGate(ctx, table, mode); err != nil {
 		return nil, err
 	}
+	if err := t.checkAuthority(); err != nil {
+		return nil, err
+	}
 	state := t.findTable(table.ID)
 	if state != nil && state.modes.covers(intention) && state.table.Version == table.Version {
 		return state, nil
 	}
-	granted, err := t.lockTable(ctx, table, intention, t.options.LockWaitTimeout)
+	granted, err := t.lockTable(ctx, table, intention, t.options.MetadataLockTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +104,7 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 		return nil, err
 	}
 	if state == nil {
-		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID)}
+		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID), period: t.scope.table.epoch.GatePeriod()}
 		t.tables = append(t.tables, state)
 	}
 	state.table = table

@@ -45,8 +45,10 @@ type Options struct {
 	LocalReads bool
 	// RefusesSnapshotReads is for a transaction that takes the locks of a READ ONLY one whose snapshot is on another node.
 	RefusesSnapshotReads bool
-	// LockWaitTimeout bounds each wait for a lock or for the end of a write freeze.
+	// LockWaitTimeout bounds each wait for a row or gap lock or for the end of a write freeze.
 	LockWaitTimeout time.Duration
+	// MetadataLockTimeout bounds each wait for a table lock or the global read lock. Zero means LockWaitTimeout.
+	MetadataLockTimeout time.Duration
 }
 
 // Transaction is a sequence of statements, each between BeginStatement and EndStatement. It must end
@@ -59,6 +61,10 @@ type Transaction struct {
 
 	// snapshot is nil until the first snapshot read of the transaction or statement.
 	snapshot *statemachine.View
+	// streamedView is nil until openStreamedView.
+	streamedView *statemachine.View
+	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.
+	hasUnconfirmedAnswer bool
 	// iterators reads snapshot for the current statement. It is nil until the first read.
 	iterators *storage.IteratorPool
 	// scope is nil until the first write or locking read.
@@ -87,10 +93,14 @@ type Transaction struct {
 
 type statementState struct {
 	start Mark
-	// catalog is the result of CatalogForWrite, or nil.
+	// catalog is the result of Catalog or CatalogForWrite, or nil.
 	catalog *catalog.Catalog
 	// hasFreshSnapshot is true if the snapshot was taken during this statement.
 	hasFreshSnapshot bool
+	// hasUnreadSnapshot is true while the snapshot has served only to look up names.
+	hasUnreadSnapshot bool
+	// requiresConfirmation is set by RequireConfirmation.
+	requiresConfirmation bool
 	// hasCurrentRead is true if the answer depends on the leader's state, and isConfirmed if
 	// leadership was confirmed during the statement.
 	hasCurrentRead, isConfirmed bool
@@ -104,8 +114,9 @@ type statementState struct {
 
 // Begin starts a transaction. It takes no snapshot and no lock yet.
 func (m *Manager) Begin(options Options) *Transaction {
-	options.LockWaitTimeout = cmp.Or(options.LockWaitTimeout, DefaultLockWaitTimeout)
 	t := &Transaction{manager: m, options: options}
+	t.SetLockWaitTimeout(options.LockWaitTimeout)
+	t.SetMetadataLockTimeout(options.MetadataLockTimeout)
 	options.Session.registerTransaction(t)
 	return t
 }
@@ -114,6 +125,14 @@ func (m *Manager) Begin(options Options) *Transaction {
 func (t *Transaction) SetLockWaitTimeout(timeout time.Duration) {
 	t.options.LockWaitTimeout = cmp.Or(timeout, DefaultLockWaitTimeout)
 }
+
+// SetMetadataLockTimeout changes Options.MetadataLockTimeout.
+func (t *Transaction) SetMetadataLockTimeout(timeout time.Duration) {
+	t.options.MetadataLockTimeout = cmp.Or(timeout, t.options.LockWaitTimeout)
+}
+
+// RequireConfirmation makes EndStatement confirm leadership although the statement writes, because it gives the client values of rows.
+func (t *Transaction) RequireConfirmation() { t.statement.requiresConfirmation = !t.options.Autocommit }
 
 // IsActive is false after Commit, Rollback, ErrDeadlock, ErrLeaderChanged and a failure of the temporary storage.
 func (t *Transaction) IsActive() bool { return t.err == nil }
@@ -157,15 +176,16 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 		err = statementErr
 	case statementErr != nil && (ctx.Err() != nil || errors.Is(statementErr, ErrSchemaChanged) || errors.Is(statementErr, commit.ErrNoQuorum)):
 		// Such an error tells nothing about the rows.
-	case t.changes.count == t.statement.start.count:
+	case t.changes.count == t.statement.start.count, t.statement.requiresConfirmation:
 		err = t.confirmReads(ctx)
 	case !t.options.Autocommit:
-		err = t.waitForDependency(ctx)
+		t.hasUnconfirmedAnswer, err = true, t.waitForDependency(ctx)
 	}
 	if err != nil {
 		t.RollbackTo(t.statement.start)
 	}
 	t.endTemporaryStatement()
+	t.DiscardUnreadSnapshot()
 	if t.options.Isolation == ReadCommitted {
 		t.closeSnapshot()
 	}
@@ -197,7 +217,9 @@ func (t *Transaction) confirmReads(ctx context.Context) error {
 		return err
 	}
 	err := t.scope.table.epoch.ConfirmLeadership(ctx)
-	t.statement.isConfirmed = err == nil
+	if err == nil {
+		t.statement.isConfirmed, t.hasUnconfirmedAnswer = true, false
+	}
 	return err
 }
 
@@ -209,12 +231,15 @@ func (t *Transaction) handleError(err error) error {
 	if t.scope != nil && errors.Is(err, commit.ErrNotLeader) {
 		err = ErrLeaderChanged
 	}
-	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) ||
+	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) || errors.Is(err, commit.ErrAuthorityChanged) ||
 		errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || storage.IsCorruption(err) {
 		t.finish(err)
 	}
 	return ConvertError(err)
 }
+
+// HasChanges reports whether Commit would change a stored or temporary table.
+func (t *Transaction) HasChanges() bool { return t.Mark() != Mark{} }
 
 // Commit ends the transaction, and returns nil once its changes are durable on a quorum. After any
 // error other than ErrOutcomeUnknown, nothing was changed.
@@ -227,13 +252,18 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	if t.changes.count == 0 {
+		if t.hasUnconfirmedAnswer {
+			if err := t.scope.table.epoch.ConfirmLeadership(ctx); err != nil {
+				return t.handleError(err)
+			}
+		}
 		t.commitTemporaryChanges()
 		return nil
 	}
 	if err := t.lockGlobally(ctx, true); err != nil {
 		return t.handleError(err)
 	}
-	future, err := t.submitChanges(ctx)
+	future, err := t.submitChanges(commit.WithPrecondition(ctx, t.checkAuthority))
 	if err != nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -262,6 +292,9 @@ func (t *Transaction) finish(reason error) {
 	t.err = reason
 	t.undoTemporaryChanges(0)
 	t.closeSnapshot()
+	if t.streamedView != nil {
+		t.streamedView.Close()
+	}
 	if t.scope != nil {
 		t.scope.release()
 	}

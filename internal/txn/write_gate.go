@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/store/storage"
 )
 
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
@@ -21,7 +22,10 @@ func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
 	if t.options.Session.global != nil {
 		return ErrGlobalReadLock
 	}
-	granted, err := t.scope.acquire(ctx, []byte(globalLockKey), modeIntentExclusive, t.options.LockWaitTimeout)
+	granted, err := t.scope.acquire(ctx, []byte(globalLockKey), modeIntentExclusive, t.options.MetadataLockTimeout)
+	if isCommit && !t.options.Autocommit && errors.Is(err, ErrLockWaitTimeout) {
+		return errCommitTimeout
+	}
 	if !isCommit {
 		t.scope.revert(granted, 0)
 		t.statement.hasPassedGlobalLock = err == nil
@@ -29,12 +33,12 @@ func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
 	return err
 }
 
-// passGate refuses what the Gate forbids, and makes a write wait for the end of a freeze. The state
+// passGate refuses what the Gate forbids, and makes a lock of any mode wait for the end of a freeze. The state
 // machine checks the Gate again at commit.
 func (t *Transaction) passGate(ctx context.Context, table *catalog.Table, mode LockMode) error {
 	epoch, database := t.scope.table.epoch, table.Database
 	gateMode := epoch.State().Gate.GetMode(database)
-	if gateMode == logentry.GateFrozen && mode == LockExclusive {
+	if gateMode == logentry.GateFrozen {
 		var err error
 		if gateMode, err = WaitWhileFrozen(ctx, epoch, database, t.options.LockWaitTimeout); err != nil {
 			return err
@@ -47,6 +51,26 @@ func (t *Transaction) passGate(ctx context.Context, table *catalog.Table, mode L
 		return refuseRecopiedTable(table, nil)
 	}
 	return refuseRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID))
+}
+
+// checkAuthority fails if the stream of a migration may have written under one of the transaction's locks.
+func (t *Transaction) checkAuthority() (err error) {
+	for i := 0; i < len(t.tables) && err == nil; i++ {
+		err = t.tables[i].period.CheckAuthority(t.tables[i].table.Database)
+	}
+	return err
+}
+
+// openStreamedView returns the state that shared locks read in a database that follows its source. The stream does not wait for
+// locks, so the transaction keeps the state of its first such read, as if that had stopped the stream.
+func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table, index *catalog.Index) (_ storage.Reader, err error) {
+	isFresh := t.streamedView == nil
+	if isFresh {
+		if t.streamedView, err = t.manager.pipeline.ReadView(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return t.streamedView.Reader, checkView(t.streamedView, isFresh, table, index)
 }
 
 // WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.

@@ -51,6 +51,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
+	s.releaseTableLocks()
 	locks := []txn.TableLock{}
 	for _, lock := range command.Locks {
 		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
@@ -61,12 +62,16 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
 		}
 	}
-	s.lockedTables = nil
 	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
 	if err == nil {
 		s.lockedTables = locks
 	}
 	return err
+}
+
+func (s *Session) releaseTableLocks() {
+	s.locks.ReleaseTableLocks()
+	s.lockedTables = nil
 }
 
 // checkTableLock refuses a client's write to a table that LOCK TABLES has not locked for writing.

@@ -77,8 +77,8 @@ func (e *environment) BindFunction(name ast.Name, arguments []expression.Express
 		name.Database = binder.GetViewDatabase(views[len(views)-1])
 	}
 	call, err := e.session.bindStoredFunction(e.ctx, name, arguments, views)
-	if err == nil && e.target != nil && !e.target.mayNeedLeader {
-		e.target.mayNeedLeader = e.session.functionMayNeedLeader(name)
+	if err == nil && e.target != nil {
+		e.session.addFunctionEffects(&e.target.functionEffects, name)
 	}
 	return call, err
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/sysvar"
-	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -42,7 +41,7 @@ func (i *interpreter) handle(ctx *expression.Context, err error, warnings []cond
 	s := i.session
 	_, isWriterError := errors.AsType[writerError](err)
 	// A trigger or function cannot continue once the transaction of its statement has been rolled back.
-	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) && !s.requiresStatementRetry(err) {
+	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) && !s.requiresStatementRetry(err) && !isInterruption(err) {
 		// MySQL would have run a refused statement, so a handler that caught the refusal would give another answer.
 		raised := convertError(ctx, err)
 		if handler, declaring := i.findHandler(raised, "Error"); handler != nil && raised.Number != sqlerror.NotSupportedYet {
@@ -54,10 +53,10 @@ func (i *interpreter) handle(ctx *expression.Context, err error, warnings []cond
 	return unhandledError{err}
 }
 
-// requiresStatementRetry reports whether err makes the statement that invoked a function or trigger run again, on the leader or
-// with a new plan. A handler must not catch it.
+// requiresStatementRetry reports whether err makes the statement that invoked a function or trigger run again with a new plan.
+// A handler must not catch it.
 func (s *Session) requiresStatementRetry(err error) bool {
-	return s.statement.isRunning && (errors.Is(err, commit.ErrNotLeader) || errors.Is(err, txn.ErrSchemaChanged))
+	return s.statement.isRunning && errors.Is(err, txn.ErrSchemaChanged)
 }
 
 // findHandler returns the most specific handler of the innermost block that has one. As in MySQL, a handler that is not yet active hides the outer ones.
@@ -169,7 +168,7 @@ func (s *Session) executeSignal(ctx *expression.Context, f *frame, signal *ast.S
 		s.addCondition(newCondition(level, &raised))
 		return nil
 	}
-	return &raised
+	return signalError{&raised}
 }
 
 // setSignalItem ignores the items other than the message and number, which GET DIAGNOSTICS refuses to read.

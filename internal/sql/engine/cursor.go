@@ -61,10 +61,11 @@ func (i *interpreter) runCursorOperation(ctx *expression.Context, operation *ast
 }
 
 func (i *interpreter) openCursor(ctx *expression.Context, opened *cursor) error {
-	current, byteCount := i.scope, 0
-	i.scope, opened.rows, opened.pendingFetchCount = opened.scope, nil, 0
+	current := i.scope
+	i.scope, opened.pendingFetchCount = opened.scope, 0
 	err := i.session.runPlan(ctx, i.frame, opened.query, func(planned *queryPlan) error {
-		opened.columnCount = len(planned.columns.schema)
+		byteCount := 0
+		opened.rows, opened.columnCount = nil, len(planned.columns.schema)
 		foundRowCount, err := planned.root.Run(ctx, opened.query.CountsAllRows, func(row expression.Row) error {
 			if byteCount += expression.EstimateRowSize(row); byteCount > maxCursorBytes {
 				return sqlerror.New(3170, "Memory capacity of %d bytes for a cursor exceeded", maxCursorBytes)

@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -65,8 +66,7 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return Result{}, err
 	}
-	// The implicit commit also ends a transaction that SET TRANSACTION has only described.
-	if s.next = (characteristics{}); s.isNextTransactionReadOnly() {
+	if s.isNextTransactionReadOnly() {
 		return Result{}, txn.ErrReadOnly
 	}
 	if err := s.checkAccess(func(access *accounts.Access) error { return checkDDLPrivileges(access, &classification) }); err != nil {
@@ -105,7 +105,7 @@ func (s *Session) changeSchema(ctx *expression.Context, session ddl.Session, tex
 	if err != nil {
 		return nil, err
 	}
-	result, err := schemachange.Execute(ctx, epoch, schemachange.Request{
+	request := schemachange.Request{
 		Session: session, SQL: text, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
 		Validate: func(result *ddl.Result) error {
@@ -114,10 +114,20 @@ func (s *Session) changeSchema(ctx *expression.Context, session ddl.Session, tex
 			}
 			return cmp.Or(s.checkPrimaryKeys(classification, epoch.State().Catalog, result), s.engine.validateTables(ctx, epoch.State().Catalog, ctx.Mode, result))
 		},
+	}
+	var databases []string
+	for _, name := range slices.Concat(classification.Targets, classification.References) {
+		databases = append(databases, name.Database)
+	}
+	var result *ddl.Result
+	err = epoch.RunWithAuthority(ctx, databases, func(ctx context.Context) (err error) {
+		result, err = schemachange.Execute(ctx, epoch, request)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.hasCommitted = true
 	for _, warning := range result.Warnings {
 		expression.Note(ctx, warning)
 	}
@@ -134,7 +144,7 @@ func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, ta
 			return err
 		}
 		if mode != logentry.GateOpen {
-			return sqlerror.New(sqlerror.OptionPrevents, "The MySQL server is running with the --super-read-only option so it cannot execute this statement")
+			return txn.ConvertError(statemachine.GateError{Mode: logentry.GateReadOnly})
 		}
 	}
 	return nil

@@ -33,7 +33,9 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 				Evaluate: func(ctx *expression.Context, arguments []sqlvalue.Value) (_ sqlvalue.Datum, err error) {
 					texts := make([]string, len(arguments))
 					for i, argument := range arguments {
-						if argument.IsNull() {
+						if argument.IsNull() && name == "get_lock" && i == 1 {
+							continue // A NULL timeout is 0.
+						} else if argument.IsNull() {
 							return nil, nil
 						}
 						if texts[i], err = expression.ToText(ctx, argument.Datum, argument.Type); err != nil {
@@ -60,10 +62,11 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 	})
 	define("row_count", 0, 0, sqlvalue.TypeSigned, func(_ *expression.Context, s *Session, _ []string) (any, error) { return s.counters.RowCount, nil })
 	define("found_rows", 0, 0, sqlvalue.TypeSigned, func(_ *expression.Context, s *Session, _ []string) (any, error) { return s.counters.FoundRows, nil })
-	define("sleep", 1, 1, sqlvalue.TypeSigned, func(ctx *expression.Context, _ *Session, arguments []string) (any, error) {
+	define("sleep", 1, 1, sqlvalue.TypeSigned, func(ctx *expression.Context, s *Session, arguments []string) (any, error) {
 		if parseTimeout(arguments[0]) < 0 {
 			return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to sleep.")
 		}
+		s.discardUnreadSnapshot()
 		return false, poll.Sleep(ctx, parseTimeout(arguments[0]))
 	})
 	functions["last_insert_id"] = &expression.FunctionDefinition{Name: "last_insert_id", MaximumCount: 1, Type: sqlvalue.TypeUnsigned, Evaluate: accessLastInsertID}
@@ -114,7 +117,7 @@ func newCurrentUser(views []*catalog.Object) *expression.FunctionDefinition {
 func accessLastInsertID(ctx *expression.Context, arguments []sqlvalue.Value) (any, error) {
 	s := getSession(ctx)
 	if len(arguments) == 1 {
-		s.counters.LastInsertID = int64(s.values.ToInteger(arguments[0]).Bits)
+		s.counters.LastInsertID, s.undo.hasSetInsertID = int64(s.values.ToInteger(arguments[0]).Bits), true
 		if s.stateVersion++; arguments[0].IsNull() {
 			return nil, nil
 		}
@@ -140,6 +143,7 @@ func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (
 	if err != nil {
 		return nil, err
 	}
+	s.discardUnreadSnapshot()
 	return s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
 }
 
@@ -157,6 +161,9 @@ func findNamedLockOwner(ctx *expression.Context, s *Session, arguments []string)
 
 // releaseNamedLock returns 1 if the session held the lock, 0 if another one does, and NULL if none does.
 func releaseNamedLock(ctx *expression.Context, s *Session, arguments []string) (any, error) {
+	if err := s.locks.Err(); err != nil {
+		return nil, err
+	}
 	if s.locks.ReleaseNamedLock(strings.ToLower(arguments[0])) {
 		return true, nil
 	}
@@ -178,6 +185,7 @@ func waitForGTIDSet(ctx *expression.Context, s *Session, arguments []string) (an
 		wait, cancel = context.WithTimeout(ctx, parseTimeout(arguments[1]))
 		defer cancel()
 	}
+	s.discardUnreadSnapshot()
 	machine := s.engine.config.Pipeline.Machine()
 	for state := machine.State(); !state.ExecutedGTIDSet().ContainsSet(set); {
 		if state, err = machine.WaitForChange(wait, state.AppliedIndex); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {

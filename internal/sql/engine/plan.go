@@ -42,9 +42,8 @@ type queryPlan struct {
 	// expiresAt is zero for a plan that does not depend on statistics.
 	expiresAt time.Time
 	// isReusable is false for LOAD DATA.
-	isReusable bool
-	// mayNeedLeader is true if a stored function of the query may write or lock.
-	mayNeedLeader bool
+	isReusable      bool
+	functionEffects functionEffects
 	// tables lists the stored and temporary tables that the query reads or writes.
 	tables []*catalog.Table
 	// lockedTables lists those that a query reads FOR UPDATE.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"runtime"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -19,6 +20,12 @@ import (
 
 // maxProgramDepth bounds stored programs that call or fire one another. It exceeds the largest max_sp_recursion_depth.
 const maxProgramDepth = 300
+
+// The heights of the expressions of nested programs add up on one stack, whose overflow would end the process. From
+// stackCheckDepth programs on, a further one starts only below maxStackFrameCount frames.
+const stackCheckDepth, maxStackFrameCount = 3, 100_000
+
+func isStackExhausted() bool { return runtime.Callers(maxStackFrameCount, make([]uintptr, 1)) > 0 }
 
 const routineAccessDenied = 1370
 
@@ -133,6 +140,8 @@ func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer R
 		return sqlerror.New(1424, "Recursive stored functions and triggers are not allowed.")
 	case len(s.running) == maxProgramDepth:
 		return sqlerror.New(1436, "Thread stack overrun: more than %d nested stored programs", maxProgramDepth)
+	case len(s.running) >= stackCheckDepth && isStackExhausted():
+		return sqlerror.New(1436, "Thread stack overrun: the expressions of %d nested stored programs are too deep", len(s.running))
 	}
 	defer s.restoreConnectionSettings(s.enterCollation(object.Collation))
 	defer s.setStrictState(s.strict)

@@ -11,6 +11,11 @@ type connectionSettings struct {
 	collation, resultCollation catalog.Collation
 }
 
+// isRestoredByProgram reports whether the end of a stored program undoes its assignments to a session variable.
+func isRestoredByProgram(name string) bool {
+	return name == "sql_mode" || name == "character_set_client" || name == "character_set_connection" || name == "collation_connection"
+}
+
 // enterCollation sets collation_connection, unless collation is 0, and returns the previous settings. It runs for each row of a
 // trigger, so it avoids refreshSettings.
 func (s *Session) enterCollation(collation catalog.Collation) connectionSettings {

@@ -36,6 +36,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.scans.DirectRow = parameters, lock, writes, directRow
 		s.setStrictState(strict)
 	}()
+	defer s.scans.RestoreBudget(s.scans.SuspendBudget())
 	locksSubqueries := s.locksSubqueries(query)
 	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries, func() error {
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
@@ -46,6 +47,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if query.Writes && errors.Is(err, commit.ErrNotLeader) && s.isReadOnlyHere() {
 			return txn.ErrReadOnly
 		}
+		if err == nil && !f.isExplained {
+			err = s.checkPlacement(ctx, planned)
+		}
 		s.strict = strict.enterStatement(getRequiredStrictScope(f, query))
 		s.widenStrictScope(choose(f.isStrict, strictInQueries, strictNowhere))
 		if err == nil && !query.Writes { // A write checks them once it is known to be strict.
@@ -53,6 +57,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		}
 		if err != nil {
 			return err
+		}
+		if planned.functionEffects.hasWrite || query.Writes { // As in MySQL, max_execution_time applies only to a SELECT that changes nothing.
+			s.stopExecutionTimer()
 		}
 		// As in InnoDB, the reads of a write are current reads, except in READ COMMITTED. A SELECT of its triggers and functions reads the snapshot.
 		if locksSubqueries || query.Writes && s.current.Isolation != txn.ReadCommitted {
@@ -214,9 +221,6 @@ func (s *Session) sendRows(ctx *expression.Context, f *frame, query *ast.Query) 
 	var rowCount uint64
 	var foundRowCount int64
 	err := s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
-		if err := s.checkPlacement(planned); err != nil {
-			return err
-		}
 		columns = planned.columns.withNames(f.columnNames)
 		limit := s.settings.selectLimit
 		if planned.root.HasLimit || f.program != nil {

@@ -24,6 +24,8 @@ type SessionOptions struct {
 	TLSVersion, TLSCipher string
 	// ListProcesses returns the processes that the session may see. May be nil.
 	ListProcesses func(context.Context) []Process
+	// AdmitLeaderWork precedes a query whose stored functions may write or lock, and may delay it. May be nil.
+	AdmitLeaderWork func(context.Context) error
 	// Monitor may be nil.
 	Monitor Monitor
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.
@@ -52,6 +54,10 @@ type Session struct {
 	stateVersion  uint64
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool
+	// hasCommitted is true once the client's statement has committed a change.
+	hasCommitted bool
+	// executionTimer enforces max_execution_time on the client's statement. It may be nil.
+	executionTimer *time.Timer
 
 	locks        *txn.Session
 	lockedTables []txn.TableLock

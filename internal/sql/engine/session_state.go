@@ -67,6 +67,9 @@ func (s *Session) IsPinned() bool { return s.InTransaction() || s.HoldsLocks() }
 // HoldsLocks reports whether the session holds a lock that outlives its transactions, or a temporary table.
 func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
 
+// HasLostLocks reports whether a leader change has taken such locks or tables from the session, which is then unusable.
+func (s *Session) HasLostLocks() bool { return s.locks.Err() != nil }
+
 // ExportState encodes the default database, variables, PREPARE statements and warnings.
 func (s *Session) ExportState() ([]byte, error) {
 	ctx := s.NewContext(context.Background())

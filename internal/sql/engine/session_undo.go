@@ -17,7 +17,25 @@ type sessionUndo struct {
 	diagnostics diagnostics
 	// userVariables has the previous value of each assigned variable. Typ is nil if the variable did not exist.
 	userVariables map[string]sqlvalue.Value
-	hasWrites     bool
+	// systemVariables has the previous value of each assigned session variable, or nil for the built-in default.
+	systemVariables map[string]*any
+	// hasSetInsertID is true after LAST_INSERT_ID(expression).
+	hasWrites, hasSetInsertID bool
+}
+
+// saveSystemVariable precedes the assignment of a session variable, which a stored function or trigger can make.
+func (s *Session) saveSystemVariable(name string) {
+	if !s.statement.isRunning || isRestoredByProgram(name) {
+		return
+	}
+	previous, wasSet := s.variables[name]
+	if _, isSaved := s.undo.systemVariables[name]; isSaved {
+		return
+	}
+	if s.undo.systemVariables == nil {
+		s.undo.systemVariables = map[string]*any{}
+	}
+	s.undo.systemVariables[name] = choose(wasSet, &previous, nil)
 }
 
 func (u *sessionUndo) saveUserVariable(name string, previous sqlvalue.Value) {
@@ -44,6 +62,12 @@ func (s *Session) endUndo(ctx context.Context, err error) {
 		if s.userVariables[name] = previous; previous.Type == nil {
 			delete(s.userVariables, name)
 		}
+	}
+	for name, previous := range undo.systemVariables {
+		if delete(s.variables, name); previous != nil {
+			s.variables[name] = *previous
+		}
+		s.refreshSettings()
 	}
 	s.SetCounters(undo.counters)
 	s.diagnostics = undo.diagnostics

@@ -153,12 +153,18 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	case name == "autocommit" && s.statement.isRunning:
 		return sqlerror.New(1445, "Not allowed to set autocommit from a stored function or trigger")
 	case name == "autocommit" && number != 0 && !s.settings.autocommit:
-		if err := s.ImplicitCommit(ctx); err != nil {
+		if err := s.commitTransaction(ctx); err != nil {
 			return err
 		}
+	case name == "transaction_isolation":
+		s.next.Isolation = nil
+	case name == "transaction_read_only":
+		s.next.ReadOnly = nil
 	}
+	s.saveSystemVariable(target.Name)
 	s.variables[target.Name] = value
 	if companion, companionValue := getCompanion(target.Name, value); companion != "" {
+		s.saveSystemVariable(companion)
 		s.variables[companion] = companionValue
 	}
 	s.refreshSettings()
@@ -194,7 +200,9 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 	if companion, companionValue := getCompanion(name, value); companion != "" {
 		records = append(records, newSettingRecord(companion, companionValue))
 	}
-	return epoch.Commit(ctx, &logentry.Transaction{Records: records})
+	err = epoch.Commit(ctx, &logentry.Transaction{Records: records})
+	s.hasCommitted = s.hasCommitted || err == nil
+	return err
 }
 
 // setReadOnly fences or unfences the cluster. The gate is ordered after every commit in flight, so when it returns, those are

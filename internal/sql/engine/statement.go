@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -148,19 +149,19 @@ type frame struct {
 // Execute runs a statement to its end, including the commit under autocommit. An error is the writer's own or has a
 // *sqlerror.Error in its chain. It matches commit.ErrNotLeader only if the statement had no effect.
 func (s *Session) Execute(ctx context.Context, statement *Statement, parameters []wire.Value, writer ResultWriter) (result Result, err error) {
-	if query, ok := statement.command.(*ast.Query); ok && !query.Writes {
-		if timeout := cmp.Or(query.Timeout, s.settings.executionTimeout); timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeoutCause(ctx, timeout, errExecutionTimeout)
-			defer cancel()
-		}
+	if timeout := s.getExecutionTimeout(statement); timeout > 0 {
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		s.executionTimer = time.AfterFunc(timeout, func() { cancel(errExecutionTimeout) })
+		defer s.stopExecutionTimer()
 	}
 	if !readsDiagnostics(statement.command) {
 		s.clearWarnings()
 	}
-	s.hasCompletedEffects, s.variableTypes = false, variableTypes{}
+	s.variableTypes = variableTypes{}
 	sqlContext := s.NewContext(ctx)
-	err = s.runRecovering(func() (err error) {
+	execute := func() (err error) {
 		if err := s.locks.Err(); err != nil {
 			s.lockedTables = nil
 			return err
@@ -181,14 +182,33 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		}
 		result, err = s.executeStatement(sqlContext, &top, statement)
 		return err
-	})
-	if s.hasCompletedEffects && errors.Is(err, commit.ErrNotLeader) {
-		err = txn.ErrOutcomeUnknown
 	}
-	if err != nil {
+	if err := s.RunClientStatement(func() error { return s.runRecovering(execute) }); err != nil {
 		return Result{}, s.reportError(ctx, err)
 	}
 	return result, nil
+}
+
+// getExecutionTimeout returns the limit of max_execution_time, which applies only to SELECT, or 0.
+func (s *Session) getExecutionTimeout(statement *Statement) time.Duration {
+	switch command := statement.command.(type) {
+	case *ast.Execute:
+		if prepared := s.prepared[command.Name]; prepared != nil {
+			return s.getExecutionTimeout(prepared)
+		}
+	case *ast.Query:
+		if !command.Writes && !command.DiscardsRows {
+			return cmp.Or(command.Timeout, s.settings.executionTimeout)
+		}
+	}
+	return 0
+}
+
+func (s *Session) stopExecutionTimer() {
+	if s.executionTimer != nil {
+		s.executionTimer.Stop()
+		s.executionTimer = nil
+	}
 }
 
 func readsDiagnostics(command ast.Command) bool {

@@ -31,6 +31,8 @@ type transactionState struct {
 	statement   statementState
 	// isReadConfirmed is the argument of SetReadConfirmed.
 	isReadConfirmed bool
+	// suspended is the open transaction during runInSeparateTransaction, or nil.
+	suspended *txn.Transaction
 }
 
 // statementState belongs to the top-level statement. The statements of its triggers and stored functions share it.
@@ -41,6 +43,8 @@ type statementState struct {
 	// hasBegun is true once the transaction knows of the statement.
 	hasBegun bool
 	catalog  *catalog.Catalog
+	// isPlaced is true once checkPlacement has found this node to be the leader.
+	isPlaced bool
 	// hasOutput is true once the client has received a part of the result.
 	hasOutput bool
 }
@@ -71,23 +75,35 @@ func (s *Session) begin(isAutocommit bool) {
 	if s.next.Isolation != nil {
 		s.current.Isolation = *s.next.Isolation
 	}
+	s.clearNextCharacteristics()
+	s.transaction = s.engine.config.Transactions.Begin(s.current)
+}
+
+func (s *Session) clearNextCharacteristics() {
 	if s.next != (characteristics{}) {
 		s.next = characteristics{}
 		s.stateVersion++
 	}
-	s.transaction = s.engine.config.Transactions.Begin(s.current)
 }
 
-// ImplicitCommit commits the open transaction, if any.
+// ImplicitCommit commits the open transaction, if any. It also ends one that SET TRANSACTION has only described.
 func (s *Session) ImplicitCommit(ctx context.Context) error {
 	if s.statement.isRunning {
 		return sqlerror.New(1422, "Explicit or implicit commit is not allowed in stored function or trigger.")
 	}
+	s.clearNextCharacteristics()
+	return s.commitTransaction(ctx)
+}
+
+func (s *Session) commitTransaction(ctx context.Context) error {
 	transaction := s.transaction
 	if s.transaction = nil; transaction == nil {
 		return nil
 	}
-	return transaction.Commit(ctx)
+	hasChanges := transaction.HasChanges()
+	err := transaction.Commit(ctx)
+	s.hasCommitted = s.hasCommitted || hasChanges && err == nil
+	return err
 }
 
 func (s *Session) rollback() {
@@ -97,7 +113,7 @@ func (s *Session) rollback() {
 	}
 }
 
-// getCatalog returns the catalog of the running statement. The first call starts the transaction and takes its snapshot, so a
+// getCatalog returns the catalog of the running statement. The first call starts the transaction and confirms the catalog, so a
 // statement without tables needs neither a transaction nor a quorum.
 func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err error) {
 	s.usesCatalog = true
@@ -113,6 +129,7 @@ func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err e
 	if !s.statement.hasBegun {
 		s.statement.hasBegun, s.scans.Transaction = true, s.transaction
 		s.transaction.SetLockWaitTimeout(s.settings.rowLockTimeout)
+		s.transaction.SetMetadataLockTimeout(s.settings.metadataLockTimeout)
 		if err := s.transaction.BeginStatement(); err != nil {
 			return nil, err
 		}
@@ -123,6 +140,13 @@ func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err e
 		s.statement.catalog, err = s.transaction.Catalog(ctx)
 	}
 	return s.statement.catalog, err
+}
+
+// discardUnreadSnapshot accompanies a function that waits.
+func (s *Session) discardUnreadSnapshot() {
+	if s.statement.hasBegun {
+		s.transaction.DiscardUnreadSnapshot()
+	}
 }
 
 // runAtomically runs body as one statement: if it fails, its changes are undone. Under autocommit it then commits.
@@ -176,9 +200,12 @@ func (s *Session) endStatement(ctx *expression.Context, err error) error {
 	if s.statement = (statementState{}); !hasBegun {
 		return err
 	}
+	if len(s.undo.userVariables) > 0 || s.undo.hasSetInsertID {
+		s.transaction.RequireConfirmation()
+	}
 	switch err = s.transaction.EndStatement(ctx, err); {
 	case s.current.Autocommit && err == nil:
-		return s.ImplicitCommit(ctx)
+		return s.commitTransaction(ctx)
 	case s.current.Autocommit || !s.transaction.IsActive(),
 		errors.Is(err, txn.ErrLockWaitTimeout) && s.engine.GetGlobalNumber("innodb_rollback_on_timeout") != 0:
 		s.rollback()
@@ -198,7 +225,7 @@ func (s *Session) runInSeparateTransaction(ctx *expression.Context, overrides ch
 	}
 	saved := s.transactionState
 	defer func() { s.transactionState = saved }()
-	s.next = overrides
+	s.next, s.suspended = overrides, s.transaction
 	s.begin(true)
 	defer s.rollback()
 	return s.runAtomically(ctx, false, body)
@@ -220,11 +247,12 @@ func (s *Session) AbandonDeferredBegin() {
 }
 
 func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) error {
+	next := s.next
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
-	s.locks.ReleaseTableLocks()
-	s.lockedTables = nil
+	s.next = next
+	s.releaseTableLocks()
 	if command.ReadOnly || command.ReadWrite {
 		s.next.ReadOnly = &command.ReadOnly
 	}
@@ -243,14 +271,15 @@ func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) erro
 }
 
 func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.EndTransaction) error {
-	previous, wasOpen := s.current, s.transaction != nil
+	previous, next, wasOpen := s.current, s.next, s.transaction != nil
 	if !command.Commit && !s.statement.isRunning {
 		s.rollback()
 	}
 	if err := s.ImplicitCommit(ctx); err != nil || !command.Chain {
 		return err
 	}
-	if wasOpen {
+	s.releaseTableLocks()
+	if s.next = next; wasOpen {
 		s.next = characteristics{Isolation: &previous.Isolation, ReadOnly: &previous.ReadOnly}
 	}
 	s.begin(false)

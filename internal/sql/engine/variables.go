@@ -140,8 +140,11 @@ func parseVariable(name, text string) (value sqlvalue.Datum, err error) {
 
 // getState returns the open transaction's snapshot, or else a state as recent as a read would see.
 func (s *Session) getState(ctx *expression.Context) (*statemachine.State, error) {
-	if s.transaction != nil && s.transaction.HasSnapshot() {
-		view, err := s.transaction.Snapshot(ctx)
+	for _, transaction := range [...]*txn.Transaction{s.suspended, s.transaction} {
+		if transaction == nil || !transaction.HasSnapshot() {
+			continue
+		}
+		view, err := transaction.Snapshot(ctx)
 		if err != nil {
 			return nil, err
 		}

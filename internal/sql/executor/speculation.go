@@ -27,6 +27,15 @@ func (s *State) charge(cost int) error {
 	return nil
 }
 
+// SuspendBudget precedes a nested statement, whose handlers must not meet the budget of its caller. It returns the argument of RestoreBudget.
+func (s *State) SuspendBudget() (budget int) {
+	budget, s.budget = s.budget, 0
+	return budget
+}
+
+// RestoreBudget undoes SuspendBudget.
+func (s *State) RestoreBudget(budget int) { s.budget = budget }
+
 // Speculation has two plans with the same first rows and no side effects. Optimistic stops early if the matching rows are spread evenly
 // over an index, but may read all of it. Once its scans have cost Budget, Fallback runs instead.
 type Speculation struct {

@@ -39,9 +39,10 @@ type Epoch struct {
 
 	// lastCommitted is written before the future's waiters are told of its commit.
 	lastCommitted atomic.Pointer[Future]
-	// state and overlay are written under mutex.
-	state   atomic.Pointer[statemachine.State]
-	overlay atomic.Pointer[overlay]
+	// state, overlay and gatePeriod are written under mutex.
+	gatePeriod atomic.Pointer[GatePeriod]
+	state      atomic.Pointer[statemachine.State]
+	overlay    atomic.Pointer[overlay]
 
 	// mutex defines the commit order and protects the fields below.
 	mutex sync.Mutex
@@ -64,6 +65,7 @@ func newEpoch(pipeline *Pipeline, term uint64, leadership context.Context) *Epoc
 	e.ctx, e.end = context.WithCancel(leadership)
 	e.state.Store(pipeline.machine.State())
 	e.overlay.Store(&overlay{})
+	e.startGatePeriod(e.State().Gate)
 	return e
 }
 
@@ -102,6 +104,7 @@ func (e *Epoch) Submit(ctx context.Context, t *logentry.Transaction) (*Future, e
 	if err := e.admitTransaction(ctx, t); err != nil {
 		return nil, err
 	}
+	precondition := getPrecondition(ctx)
 	for {
 		basis := e.State()
 		resolved, err := e.resolveTransaction(basis, t)
@@ -121,7 +124,7 @@ func (e *Epoch) Submit(ctx context.Context, t *logentry.Transaction) (*Future, e
 		isCurrent := hasSameResolution(t, basis.Catalog, e.State().Catalog)
 		var fileReports []func()
 		if isCurrent {
-			if err = e.enqueueTransaction(*t, future, run); err == nil {
+			if err = e.enqueueTransaction(*t, future, run, precondition); err == nil {
 				fileReports = e.notifyWatchers(t)
 			}
 		}
@@ -169,12 +172,15 @@ func (e *Epoch) confirmRefusal(ctx context.Context, refusal error) error {
 }
 
 // enqueueTransaction advances the pending state past header. The caller holds e.mutex.
-func (e *Epoch) enqueueTransaction(header logentry.Transaction, future *Future, run pendingRun) (err error) {
+func (e *Epoch) enqueueTransaction(header logentry.Transaction, future *Future, run pendingRun, precondition func() error) (err error) {
 	if e.ctx.Err() != nil {
 		return errEpochEnded
 	}
 	before := e.State()
 	if future.state, err = before.Advance(&header); err != nil {
+		return err
+	}
+	if err := precondition(); err != nil {
 		return err
 	}
 	if err := e.checkFiles(&header, before); err != nil {
@@ -203,6 +209,9 @@ func (e *Epoch) enqueueTransaction(header logentry.Transaction, future *Future, 
 		future.sequence += e.lastFuture.sequence
 	}
 	e.overlay.Store(e.overlay.Load().addTransaction(future, run, &header))
+	if header.Gate != nil {
+		e.startGatePeriod(future.state.Gate)
+	}
 	e.state.Store(future.state)
 	e.lastFuture = future
 	e.queue = append(e.queue, future)

@@ -1,14 +1,4 @@
-"""TXN-3, TXN-1: whoever gets a lock sees what its earlier holders wrote to any row.
-
-Trigger: `SELECT withdraw(100)` calls a stored function that locks a row FOR UPDATE and then reads a balance from another table,
-while an earlier caller still holds that row. No fault; default settings.
-Control: the second call starts after the first has committed, so it does not wait.
-Expected (and MySQL 8.4): the snapshot starts at the first plain read, after the lock; the second call returns 0; the balance is 0.
-Actual: the second call waits for the lock but reads the old balance; both withdrawals commit; the balance is -100.
-The same early snapshot makes `BEGIN; SELECT any_function(); SELECT ... FOR UPDATE; SELECT ...` stale.
-Cause (proven): internal/sql/engine/query.go:40 derives needsLocks from the outer statement's text alone, so
-internal/sql/engine/transaction.go:123 takes the snapshot merely to look up the function, before the function takes its lock.
-"""
+"""A stored function that gets a row lock sees what the earlier holder wrote to other rows."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 

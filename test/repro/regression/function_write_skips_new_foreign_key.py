@@ -1,13 +1,4 @@
-"""DDL-1, TXN-1: a write that is ordered after a schema change obeys its foreign keys and triggers.
-
-Trigger: `SELECT f()` (also SET) calls a stored function that writes a table, and waits behind
-ALTER TABLE child ADD FOREIGN KEY or CREATE TRIGGER. No fault.
-Control: the same writes as plain statements.
-Expected: either the DELETE or the ALTER fails; and a row that is written after CREATE TRIGGER fires the trigger.
-Actual: both succeed and the child keeps a row without a parent under a validated foreign key; the trigger does not fire.
-Cause (proven): such a statement takes its catalog from the snapshot (internal/sql/engine/transaction.go:123), so the transaction's
-statement.catalog is nil, and internal/txn/table.go:120 skips the comparison of triggers and child tables after the table lock.
-"""
+"""A write in a stored function that waits behind DDL obeys the new foreign keys and triggers."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 

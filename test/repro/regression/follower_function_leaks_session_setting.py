@@ -1,13 +1,4 @@
-"""SQL-3: a follower gives the leader's results, and variables act as on one server.
-
-Trigger: through a follower, `SET @r = f()` (also DO and SELECT ... INTO) calls a stored function that saves a session variable,
-changes it, writes, and restores it. No fault.
-Control: the same statements on the leader.
-Expected (MySQL 8.4, the leader): foreign_key_checks is 1 afterward, and a row without a parent gets error 1452.
-Actual: foreign_key_checks stays 0 for the rest of the connection, and the row without a parent is committed.
-Cause (proven): only sendRows calls checkPlacement (internal/sql/engine/query.go:217), so the function runs on the follower up to its
-first write. internal/sql/engine/session_undo.go:15 does not restore system variables, so the repetition on the leader starts from the changed value.
-"""
+"""A stored function that changes and restores a session variable leaves it unchanged on a follower."""
 import contextlib
 
 import pymysql

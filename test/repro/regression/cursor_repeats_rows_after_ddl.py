@@ -1,13 +1,4 @@
-"""SQL-1, DDL-1: a cursor yields each row of its query once, also beside a schema change.
-
-Trigger: OPEN of a FOR UPDATE cursor has read some rows when it first needs its second table, and waits there for an
-instant ADD COLUMN. No fault.
-Control: no ALTER TABLE.
-Expected: the procedure bills the orders 1, 2 and 3 once each.
-Actual: the orders before the wait are billed twice, and the transaction commits.
-Cause (proven): internal/sql/engine/cursor.go:65 clears the rows outside the body that internal/sql/engine/transaction.go:148
-repeats after ErrSchemaChanged.
-"""
+"""A cursor whose OPEN is planned again after DDL yields each row once."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 

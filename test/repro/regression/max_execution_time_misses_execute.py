@@ -1,11 +1,4 @@
-"""SQL-6, CLIENT-4: max_execution_time ends a read with error 3024, and nothing else, as in MySQL.
-
-Trigger: a slow SELECT through PREPARE and EXECUTE; a slow DO; a SELECT whose stored function writes.
-Control: a plain slow SELECT.
-Expected (MySQL 8.4): EXECUTE gets 3024, and the other two finish.
-Actual: EXECUTE has no limit, and the other two get 3024.
-Cause (proven): internal/sql/engine/statement.go:151 decides from the outer statement's text alone.
-"""
+"""max_execution_time ends an EXECUTE of a SELECT, but neither DO nor a SELECT that writes."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario

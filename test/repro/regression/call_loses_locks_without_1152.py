@@ -1,13 +1,4 @@
-"""TXN-11, DDL-8: a session that loses named locks or temporary tables to a leader change gets 1152, and its connection closes.
-
-Trigger: a connection to the leader holds GET_LOCK and a temporary table, and is inside a CALL during `member transfer-leader`.
-Control: the connection is idle during the transfer.
-Expected: error 1152 or a closed connection before the next write.
-Actual: CALL gets 1213 ("retry the transaction"), or nothing if the procedure has a handler, and the connection stays open.
-A second session gets the same named lock, and the first one's DELETE of its temporary table empties the permanent table of that name.
-Cause (proven): Session.Err (internal/txn/session.go:72) drops the locks and reports that once, as 1213. internal/server/session.go:163
-then sees no locks, and clears lockLeadership without testing whether they were lost.
-"""
+"""A session that loses its named locks and temporary tables during a CALL is closed."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,10 +1,4 @@
-"""SQL-7: in a transaction with a snapshot, gtid_executed is exactly the transactions of that snapshot.
-
-Trigger: the variable is read with SHOW GLOBAL VARIABLES. Control: SELECT @@global.gtid_executed.
-Expected: the snapshot's set.
-Actual: the newest set. A tool that copies the snapshot and then follows the binlog from that set misses the transactions in between.
-Cause (proven by reading): SHOW runs in a separate transaction (internal/sql/engine/transaction.go:191), which hides the open one.
-"""
+"""SHOW VARIABLES gives the gtid_executed of the open snapshot."""
 from harness import IS_CONTROL, Cluster, expect, query, run_scenario
 
 

@@ -1,13 +1,4 @@
-"""TXN-7: error 1205 undoes the statement and keeps the transaction.
-
-Trigger: COMMIT waits for another session's FLUSH TABLES WITH READ LOCK (as a backup takes it) for longer than
-innodb_lock_wait_timeout (50 s by default, 1 s here). The client repeats the statement, as the table of errors allows.
-Control: the read lock is released before the timeout.
-Expected: the rows are committed (MySQL 8.4 waits for lock_wait_timeout, a year by default), or an error says that the transaction is undone.
-Actual: COMMIT gets 1205 and the whole transaction is discarded; the repeated COMMIT returns OK; the row does not exist.
-Cause (proven): internal/txn/write_gate.go:24 waits for the global lock with the row lock timeout, and
-internal/txn/transaction.go:225 ends the transaction on that error.
-"""
+"""A COMMIT that waits for the global read lock is not reported as 1205 with its transaction discarded."""
 import threading
 
 import pymysql

@@ -1,12 +1,4 @@
-"""CLIENT-1: a planned leader change fails no transaction younger than 1 s.
-
-Trigger: `member transfer-leader` while clients run `SELECT next_value()` under autocommit, a stored function that writes.
-Control: the same UPDATE as a plain statement.
-Expected: no error.
-Actual: statements that are some milliseconds old fail with 1213 (64 to 76 in 15 transfers).
-Cause (proven): internal/server/session.go:143 pauses and waits for a statement only if its own text needs the leader, so a
-query that writes through a function starts and runs during the handover.
-"""
+"""A planned leader change fails no query that writes through a stored function."""
 import collections
 import threading
 import time

@@ -1,13 +1,4 @@
-"""SQL-1: a query returns only rows that satisfy its WHERE.
-
-Trigger: ORDER BY ... LIMIT gets a Speculation plan, and its WHERE calls a DETERMINISTIC stored function that reads a table and has a handler
-for SQLEXCEPTION, such as one that reads a setting and falls back to a default.
-Expected: the latest order whose amount exceeds the setting, as in MySQL.
-Actual: an order whose amount is below the setting. The function ran its handler although no SQL error occurred, and returned the default.
-Control: the function has no handler.
-Cause (from the code and EXPLAIN): the function's scans are charged to the budget of the outer plan, which runPlan does not suspend
-(internal/sql/engine/query.go:33). The internal errBudgetExhausted (internal/sql/executor/speculation.go:24) reaches the handler as error 1105.
-"""
+"""The handlers of a stored function do not catch the budget of the speculative plan that calls it."""
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 SETUP = [

@@ -1,14 +1,4 @@
-"""TXN-1, SQL-1: a transaction has the isolation level and access mode that it would have in MySQL.
-
-Trigger: SET TRANSACTION is followed by COMMIT or ROLLBACK without a table access in between, as when a framework opens a
-transaction under autocommit=0 and then needs no query; or by SET SESSION TRANSACTION. No fault.
-Control: the transaction reads a table before it ends.
-Expected (MySQL 8.4): these statements discard the pending characteristics.
-Actual: they apply to the connection's next, unrelated transaction. A session that asked for REPEATABLE READ silently gets a
-nonrepeatable read, and a write gets error 1792.
-Cause (proven): executeEndTransaction (internal/sql/engine/transaction.go:245) and setSessionVariable
-(internal/sql/engine/set.go:137) do not clear Session.next.
-"""
+"""COMMIT, ROLLBACK and SET SESSION TRANSACTION discard a pending SET TRANSACTION, as in MySQL."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario

@@ -1,12 +1,4 @@
-"""TXN-6, P5: errors 1290 and 1213 mean that nothing was applied; otherwise the error is 1180.
-
-Trigger: a procedure commits an INSERT and later reads a table; in between, the leader is cut off from the other nodes.
-Control: no partition.
-Expected: CALL succeeds or gets 1180.
-Actual: CALL gets 1290, "The statement was not executed", although its INSERT is committed. The documented retry inserts it twice.
-Cause (proven): internal/sql/engine/program.go:263 and internal/sql/engine/statement.go:185 turn only ErrNotLeader into 1180
-after completed effects, but not ErrNoQuorum.
-"""
+"""A CALL that loses its quorum after a commit gets neither 1290 nor 1213."""
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until

@@ -1,16 +1,4 @@
-"""LIMIT-3: excess nesting gets error 1436, 1462 or 1235, and a panic fails only its statement.
-
-Trigger: an account with privileges on one database defines 120 functions, each of which calls the one
-before it below 19,000 unary operators. Both numbers are within the documented limits (300 and 20,000).
-It calls the last one in a SELECT, and then from a one-time event. Control: 10 operators in each function.
-Expected: a result or an error (MySQL gives 1436), and all nodes stay up.
-Actual: the SELECT ends its node with "fatal error: stack overflow". The event ends the leader, then each
-node that becomes leader, and again after every restart, so the cluster stays down.
-Cause (proven by the crash's stack): internal/sql/engine/function_placement.go:60 analyzes a called function from
-within ast.Walk of its caller, so the heights of all trees add up on one stack, beyond Go's 1 GB, which
-recover cannot catch. Evaluation nests in the same way (engine/program.go:134 counts only programs).
-internal/sql/events/scheduler.go:197 repeats a run that has not committed on every leader, without a bound.
-"""
+"""Nested stored functions with deep expressions crash no node, from a SELECT or from an event."""
 import contextlib
 import time
 

@@ -1,13 +1,4 @@
-"""CLIENT-3, CLIENT-2: a statement that is in flight during a leader change gets an answer or an error within 20 s.
-
-Trigger: a procedure repeats its transaction after a deadlock (a handler for 1213), and is waiting for a row lock on the leader
-when `member transfer-leader` runs.
-Control: no leader change.
-Expected: the CALL ends, with success or an error such as 1180.
-Actual: it keeps retrying on the former leader although the cluster is healthy and the row is free.
-Cause (proven): a CALL cannot leave its node, yet internal/sql/engine/transaction.go:160 turns "not the leader" into 1213 for each
-new transaction, and internal/sql/engine/condition.go:45 lets handlers catch that.
-"""
+"""A procedure that retries after 1213 ends when its node stops leading."""
 import contextlib
 import threading
 import time
