@@ -115,6 +115,10 @@ func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error
 	if err != nil || !IsOrdered(table) {
 		return text, err
 	}
+	return text + formatOrder(table, isReverse), nil
+}
+
+func formatOrder(table *catalog.Table, isReverse bool) string {
 	var order []string
 	for _, part := range table.Primary.Parts {
 		name := formatColumn(&table.Columns[part.Column])
@@ -123,18 +127,24 @@ func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error
 		}
 		order = append(order, name)
 	}
-	return text + " ORDER BY " + strings.Join(order, ", "), nil
+	return " ORDER BY " + strings.Join(order, ", ")
 }
 
 // formatComparison expands a tuple comparison, because MySQL derives no index range from one.
 func formatComparison(table *catalog.Table, bound Bound, isLower bool) (string, error) {
+	alternatives, err := formatAlternatives(table, bound, isLower)
+	return "(" + strings.Join(alternatives, " OR ") + ")", err
+}
+
+// formatAlternatives returns, for each part of bound, the condition for the keys whose comparison with bound that part decides.
+func formatAlternatives(table *catalog.Table, bound Bound, isLower bool) ([]string, error) {
 	var alternatives, equalities []string
 	for i, value := range bound {
 		part := table.Primary.Parts[i]
 		column := &table.Columns[part.Column]
 		literal, err := FormatLiteral(&column.Type, value)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		operator := " <"
 		if isLower != part.Descending {
@@ -147,7 +157,7 @@ func formatComparison(table *catalog.Table, bound Bound, isLower bool) (string, 
 		alternatives = append(alternatives, "("+strings.Join(terms, " AND ")+")")
 		equalities = append(equalities, formatColumn(column)+" = "+literal)
 	}
-	return "(" + strings.Join(alternatives, " OR ") + ")", nil
+	return alternatives, nil
 }
 
 func formatColumn(column *catalog.Column) string { return "t." + catalog.QuoteIdentifier(column.Name) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"strconv"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -88,7 +87,11 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit fun
 	table := p.Table
 	p.samplers = p.newSamplers()
 	decoder := newRowDecoder(table, conn.Dialect(), p.samplers)
-	clauses, err := formatClauses(table, p.Range, false)
+	wholeRange, err := formatClauses(table, p.Range, false)
+	indexRanges := []string{wholeRange}
+	if conn.Capabilities().MayEndScansEarly {
+		indexRanges, err = formatIndexRanges(table, p.Range)
+	}
 	if err != nil {
 		return err
 	}
@@ -125,21 +128,37 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit fun
 		}
 		return visit(key, row)
 	}
-	// The extra row is the first of the remainder.
-	query := p.newQuery(decoder.selectList + clauses + " LIMIT " + strconv.Itoa(p.rowLimit+1))
-	query.BeforeLargeRow = p.outlier.reserve
-	if p.readDuration, err = p.snapshot.Read(ctx, conn, query, visitCells); source.IsQueryTimeout(err) {
-		// The snapshot returns the same rows again, so the source can skip those that have arrived.
-		query.HasTimeLimit = false
-		query.Text = fmt.Sprintf("%s%s LIMIT %d OFFSET %d", decoder.selectList, clauses, int64(p.rowLimit)+1-p.rowCount, p.rowCount)
-		var duration time.Duration
-		duration, err = p.snapshot.Read(ctx, conn, query, visitCells)
-		p.readDuration += duration
-	}
-	if err != nil {
-		return err
+	for _, clauses := range indexRanges {
+		if err := p.readIndexRange(ctx, conn, decoder.selectList, clauses, visitCells); err != nil {
+			return err
+		}
 	}
 	return p.visitDeferredRows(ctx, conn, deferredRows, visit)
+}
+
+// readIndexRange passes the rows that clauses select to visitCells, until that sets the remainder.
+func (p *RangeQuery) readIndexRange(ctx context.Context, conn *source.Conn, selectList, clauses string, visitCells func(cells [][]byte) error) error {
+	initialRowCount, query := p.rowCount, p.newQuery("")
+	query.BeforeLargeRow = p.outlier.reserve
+	for p.remainder == nil {
+		// The extra row is the first of the remainder. A repeated query has the same rows, so the source can skip those that have arrived.
+		query.Text = fmt.Sprintf("%s%s LIMIT %d OFFSET %d", selectList, clauses, int64(p.rowLimit)+1-p.rowCount, p.rowCount-initialRowCount)
+		duration, err := p.snapshot.Read(ctx, conn, query, visitCells)
+		if p.readDuration += duration; source.IsQueryTimeout(err) && query.HasTimeLimit {
+			if query.HasTimeLimit = false; p.remainder == nil {
+				continue
+			}
+		} else if err != nil {
+			return err
+		}
+		if isTruncated, err := p.isTruncated(ctx, conn, clauses, 0, p.rowCount-initialRowCount); err != nil || !isTruncated {
+			return err
+		}
+		if p.Table.Partitioning != nil {
+			return errTruncatedScan // The missing rows lie between visited ones.
+		}
+	}
+	return nil
 }
 
 func (p *RangeQuery) countRow(cells [][]byte) (rowBytes int64) {

@@ -23,9 +23,6 @@ const (
 // lacked, so a second scan selects all rows whose documents have the size of such a row.
 func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
 	table, from := p.Table, formatFrom(p.Table)
-	if p.SkippedRowCount > 0 {
-		from += fmt.Sprintf(" LIMIT %d OFFSET %d", math.MaxInt64-p.SkippedRowCount, p.SkippedRowCount)
-	}
 	scanTable := func(text string, visitCells func(cells [][]byte) error) error {
 		query := p.newQuery(text)
 		query.BeforeLargeRow, query.AfterRow = p.outlier.reserve, p.throttleLargeTable
@@ -36,6 +33,19 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		})
 		p.readDuration += duration
 		return err
+	}
+	scanAllRows := func(selectList string, visitCells func(cells [][]byte) error) error {
+		text, initialRowCount := selectList+from, p.rowCount
+		if p.SkippedRowCount > 0 {
+			text += fmt.Sprintf(" LIMIT %d OFFSET %d", math.MaxInt64-p.SkippedRowCount, p.SkippedRowCount)
+		}
+		if err := scanTable(text, visitCells); err != nil {
+			return err
+		}
+		if isTruncated, err := p.isTruncated(ctx, conn, from, p.SkippedRowCount, p.rowCount-initialRowCount); err != nil || !isTruncated {
+			return err
+		}
+		return errTruncatedScan
 	}
 	var key []byte
 	visitRow := func(row rowcodec.Row) error {
@@ -67,7 +77,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	if samplers != nil {
 		selectList += "," + sizeExpression
 	}
-	err := scanTable(selectList+from, func(cells [][]byte) error {
+	err := scanAllRows(selectList, func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
 		if err == nil && decoder.isExact {
 			return visitRow(row)
@@ -85,7 +95,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		from += " WHERE" + sizeExpression + " IN (" + strings.Join(slices.Collect(maps.Keys(inexactSizes)), ", ") + ")"
 	}
 	exactDecoder := newRowDecoder(table, conn.Dialect(), nil)
-	return scanTable(selectList+", "+exactDecoder.selectList+from, func(cells [][]byte) error {
+	return scanAllRows(selectList+", "+exactDecoder.selectList, func(cells [][]byte) error {
 		// The paths have not changed, so the same rows are exact as in the first scan.
 		if _, err := decoder.decode(cells); err != nil || decoder.isExact {
 			return err

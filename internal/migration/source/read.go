@@ -76,6 +76,10 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 		conn.Close()
 		err = visitError
 	}
+	if err == nil && conn.Capabilities().MayEndScansEarly {
+		// A second row clears the end-of-range flag that the query may have left for the next user of its table handle.
+		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+" LIMIT 2")
+	}
 	return time.Since(startTime), err
 }
 

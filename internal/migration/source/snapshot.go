@@ -47,6 +47,8 @@ type Snapshot struct {
 	stopBaseline func()
 	lockedCopy   lockedCopy
 	lockWaiters  lockWaiterCache
+	// incompleteTableIDs is a comma-separated list; see startAndListRebuilds.
+	incompleteTableIDs string
 }
 
 // OpenSnapshot makes one attempt to open a snapshot. Writes on the source may wait for a few
@@ -140,7 +142,8 @@ func (s *Snapshot) startReaders(ctx context.Context, connector *connector) error
 		}
 	}
 	starter := &snapshotStarter{Snapshot: s, connector: connector, locker: locker}
-	if err := s.startWithLockedCopy(ctx, s.options.NeedsLockedCopy, starter.start); err != nil {
+	err = s.startAndListRebuilds(ctx, func() error { return s.startWithLockedCopy(ctx, s.options.NeedsLockedCopy, starter.start) })
+	if err != nil {
 		return err
 	}
 	return s.executeOnReaders(ctx, "SAVEPOINT snapshot")

@@ -193,6 +193,9 @@ func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Ta
 }
 
 func (s *Snapshot) confirmUnchangedAt(ctx context.Context, table *catalog.Table, executed gtid.Set) error {
+	if err := s.refuseIncompleteTable(ctx, table); err != nil {
+		return err
+	}
 	return s.watcher.check(ctx, executed, "table "+table.QualifiedName(), func(history *ddlHistory) bool {
 		return history.hasChangedTable(table, executed)
 	})

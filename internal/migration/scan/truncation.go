@@ -1,0 +1,78 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// A source that MayEndScansEarly sets a flag in its table handle when its prefetch skips invisible rows at the end of an index
+// range. The flag can outlive that range. The next range on the handle, also in another session's statement, then ends after its
+// first fetch, without an error, and that clears the flag. So each query reads one index range, and a result that may
+// be truncated is checked. See journal/bug-mysql57-load-loses-rows.md.
+
+// maximumFirstFetchRowCount is one row and InnoDB's prefetch cache.
+const maximumFirstFetchRowCount = 9
+
+var errTruncatedScan = fmt.Errorf("the source ended a scan early (MySQL bug 33384537): %w", source.ErrRetry)
+
+// formatIndexRanges is formatClauses for a source that MayEndScansEarly. It returns one text for each index range of r, in key order.
+func formatIndexRanges(table *catalog.Table, r Range) ([]string, error) {
+	lower, err := formatAlternatives(table, r.Lower, true)
+	if err != nil {
+		return nil, err
+	}
+	upper, err := formatAlternatives(table, r.Upper, false)
+	if err != nil {
+		return nil, err
+	}
+	for length := 1; len(lower) > 0 && len(upper) > 0; length++ {
+		if !bytes.Equal(Range{Lower: r.Lower[:length], Upper: r.Upper[:length]}.EncodeKeys(table)) {
+			break
+		}
+		if lower, upper = lower[1:], upper[1:]; len(upper) == 0 {
+			return nil, nil
+		}
+	}
+	// The first part in which the bounds differ has a range that both restrict.
+	middle := []string{"TRUE"}
+	if len(lower) > 0 {
+		middle, lower = append(middle, lower[0]), lower[1:]
+	}
+	if len(upper) > 0 {
+		middle, upper = append(middle, upper[0]), upper[1:]
+	}
+	slices.Reverse(lower)
+	texts := slices.Concat(lower, []string{strings.Join(middle, " AND ")}, upper)
+	for i, condition := range texts {
+		texts[i] = formatFrom(table) + " WHERE " + condition + formatOrder(table, false)
+	}
+	return texts, nil
+}
+
+// isTruncated reports whether clauses, which read one index range, select more rows below the end of p.Range than were skipped and received.
+func (p *RangeQuery) isTruncated(ctx context.Context, conn *source.Conn, clauses string, skippedRowCount, rowCount int64) (isTruncated bool, err error) {
+	// A partition is scanned like a range of its own.
+	if !conn.Capabilities().MayEndScansEarly || (rowCount > maximumFirstFetchRowCount && p.Table.Partitioning == nil) {
+		return false, nil
+	}
+	isInRange := "TRUE"
+	if p.Range.Upper != nil {
+		if isInRange, err = formatComparison(p.Table, p.Range.Upper, false); err != nil {
+			return false, err
+		}
+	}
+	// The subquery depends on the outer row, so it runs twice on one handle, and the first run clears the flag.
+	query := p.newQuery(fmt.Sprintf("(SELECT %s AND %s >= 0%s LIMIT 1 OFFSET %d) FROM %s AS runs",
+		isInRange, source.SequenceColumn, clauses, skippedRowCount+rowCount, source.FormatSequence(2)))
+	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
+		isTruncated = isTruncated || string(cells[0]) == "1"
+		return nil
+	})
+	return isTruncated, err
+}
