@@ -249,8 +249,8 @@ func (t *term) stopSourceWrites(ctx context.Context, session controlSession, cur
 		return err
 	}
 	failpoint.Trigger("cutover-after-fence")
-	if !areAllDrained {
-		return session.endUndrainedSessions(ctx, current.Source.User, drainedNodes)
+	if current.HasUsedProxy || !areAllDrained {
+		return session.endUndrainedSessions(ctx, current.Source.User, drainedNodes, areAllDrained)
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (r *record) getProxyRoute() *proxy.Route {
 	}
 	route.SourceTLS, _ = r.Source.NewTLSConfig() // source.ParseURL has validated it.
 	if r.Proxy != nil {
-		route.IsEnabled, route.DrainTimeout = true, r.Proxy.DrainTimeout
+		route.IsEnabled, route.DrainTimeout, route.Inspector = true, r.Proxy.DrainTimeout, sessionInspector{r.Source}
 		route.IsHeld = r.isCuttingOver() || r.Phase == PhaseRollingBack || r.Phase == PhaseRestoringSource
 	}
 	return route

@@ -49,13 +49,11 @@ SELECT 'table', t.PROCESSLIST_ID, '', '', '', ''
     ON m.THREAD_ID = t.THREAD_ID AND m.EVENT_NAME = IF(g.EVENT_NAME = 'memory/memory/HP_SHARE', g.EVENT_NAME, 'memory/sql/dd::objects')
   WHERE g.EVENT_NAME IN ('memory/memory/HP_SHARE', 'memory/blackhole/blackhole_share') AND g.CURRENT_COUNT_USED > 1 AND m.CURRENT_COUNT_USED <> 0`
 
-// InspectSourceSessions implements proxy.Migration.
-func (m *Manager) InspectSourceSessions(ctx context.Context) (map[uint32]proxy.Inventory, error) {
-	current, err := readRecord(m.config.Machine.State())
-	if err != nil {
-		return nil, err
-	}
-	conn, err := source.Connect(ctx, current.Source)
+// sessionInspector implements proxy.SessionInspector.
+type sessionInspector struct{ config source.Config }
+
+func (i sessionInspector) InspectSourceSessions(ctx context.Context) (map[uint32]proxy.Inventory, error) {
+	conn, err := source.Connect(ctx, i.config)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +82,8 @@ func inspectSessions(ctx context.Context, conn *source.Conn) (map[uint32]proxy.I
 			}
 		}
 		switch kind, name, text := row[0], row[2], row[3]; {
+		case kind == "variable" && strings.Contains(name, "?"): // It may stand for a character outside utf8mb3.
+			inventory.Obstacle = proxy.ObstacleVariableName
 		case kind == "variable":
 			inventory.UserVariables = append(inventory.UserVariables, name)
 		case kind == "lock":

@@ -41,11 +41,12 @@ func queryClients(ctx context.Context, conn *source.Conn, query, ownUser string)
 	return clients, err
 }
 
-// endUndrainedSessions keeps the nodes that may not know of the cutover from reading the fenced source after it.
-func (s controlSession) endUndrainedSessions(ctx context.Context, ownUser string, drainedNodes map[string]proxy.Response) error {
+// endUndrainedSessions keeps the nodes that may not know of the cutover from reading the fenced source after it. Those
+// include removed members, so it is needed even if areAllDrained.
+func (s controlSession) endUndrainedSessions(ctx context.Context, ownUser string, drainedNodes map[string]proxy.Response, areAllDrained bool) error {
 	clients, err := newSourceServer(s.Conn).listClients(ctx, ownUser, func() map[string]proxy.Response { return drainedNodes })
 	for _, client := range clients {
-		if _, isDrained := drainedNodes[client.node]; isDrained || !client.mayBeProxied {
+		if _, isDrained := drainedNodes[client.node]; isDrained || !client.mayBeProxied || client.node == "" && areAllDrained {
 			continue
 		}
 		if err := killSession(ctx, s.Conn, client.connectionID); err != nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -113,7 +115,8 @@ func (transloadServer) listUnfenceStatements(unfenceScope) []string {
 	return []string{"SET PERSIST super_read_only = OFF"}
 }
 
-// listClients has no connection attributes. So it recognizes only the nodes that respond, and every session of ownUser counts as the migration's.
+// listClients counts every unproxied session of ownUser as the migration's. On a release without proxy.ProxiedSessionsQuery, it
+// recognizes only the nodes that respond.
 func (s transloadServer) listClients(ctx context.Context, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error) {
 	nodeByID := map[uint64]string{}
 	for node, response := range getResponses() {
@@ -125,7 +128,20 @@ func (s transloadServer) listClients(ctx context.Context, ownUser string, getRes
 	for index := range clients {
 		clients[index].node, clients[index].mayBeProxied = nodeByID[clients[index].connectionID], true
 	}
-	return clients, err
+	if err != nil {
+		return nil, err
+	}
+	proxied, err := queryClients(ctx, s.conn, proxy.ProxiedSessionsQuery, ownUser)
+	if source.GetErrorNumber(err) == sqlerror.ParseError {
+		return clients, nil
+	}
+	clients = slices.DeleteFunc(clients, func(client sourceClient) bool {
+		return slices.ContainsFunc(proxied, func(other sourceClient) bool { return other.connectionID == client.connectionID })
+	})
+	for index := range clients {
+		clients[index].mayBeProxied = false
+	}
+	return append(clients, proxied...), err
 }
 
 func (s transloadServer) checkSessionInspection(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -60,6 +61,17 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 		return err
 	}
 	defer release()
+	if set, err := s.server.getAccounts(); err != nil {
+		return err
+	} else if account := set.Lookup(s.process.Account); account != nil && s.server.isProxiedAccount(account) {
+		// The gate passes account statements, but those of a proxied client belong on the side that accepts writes.
+		ctx = commit.WithPrecondition(ctx, func() error {
+			if mode := epoch.State().Gate.Mode; mode.AcceptsUpstream() {
+				return statemachine.GateError{Mode: mode}
+			}
+			return nil
+		})
+	}
 	accountSession := s.getAccountSession()
 	accountSession.Time, accountSession.PasswordDefaults = time.Now().UTC(), s.server.config.Engine.GetPasswordDefaults()
 	for {

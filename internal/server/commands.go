@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -114,8 +115,8 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	c.session.engine.SetReadConfirmed(c.pendingRead.TakeConfirmation() && isRead)
 	result, forwarded, err := c.route(ctx, parsed)
 	c.session.engine.SetReadConfirmed(false)
-	if c.proxied != nil && err == nil && c.encoder.Started && !parsed.keyword.Is("CALL") {
-		err = c.proxied.CheckClusterRead()
+	if c.proxied != nil && !isFatal(err) && !engine.IsInterruption(err) && !sqlerror.HasNumber(err, sqlerror.OptionPrevents) {
+		err = cmp.Or(c.proxied.CheckClusterRead(ctx, forwarded), err)
 	}
 	if fileErr := c.finishLocalFile(); fileErr != nil {
 		err = fileErr

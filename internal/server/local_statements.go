@@ -19,6 +19,8 @@ func (s *session) parseLocalStatement(cursor lexer.Cursor) (parsed localStatemen
 	switch {
 	case cursor.Accept(adminKeyword, "SESSION", "STATE"):
 		parsed = s.showSessionState
+	case cursor.Accept(adminKeyword, "PROXIED", "SESSIONS"):
+		parsed = s.showProxiedSessions
 	case cursor.Accept(adminKeyword):
 		parsed, err = s.parseAdmin(&cursor)
 	case cursor.Accept("KILL"):

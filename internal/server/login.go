@@ -17,6 +17,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/sysvar"
 )
@@ -118,7 +119,7 @@ func (c *connection) logIn(login wire.Login) error {
 	if c.unconfirmedAccount = account; isCurrent {
 		c.unconfirmedAccount = nil
 	}
-	c.process = &process{client: c, identity: identity{
+	c.process = &process{client: c, proxyNode: login.GetAttribute(proxy.NodeAttribute), identity: identity{
 		ConnectionID: c.id, Account: account.Name, User: login.User, Host: c.address.String(), Capabilities: uint32(login.Capabilities),
 	}}
 	if c.tls != nil {

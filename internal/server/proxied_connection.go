@@ -154,6 +154,24 @@ func (c *proxiedConnection) RunCommand(ctx context.Context, payload []byte, outp
 	return c.runCommand(ctx, payload)
 }
 
+func (c *proxiedConnection) RunInternalCommand(ctx context.Context, payload []byte, output *wire.Writer) error {
+	session, lastInsertID := c.session.engine, int64(0)
+	err := session.RunInternalStatement(func() error {
+		defer func() { lastInsertID = session.Counters().LastInsertID }()
+		return c.RunCommand(ctx, payload, output)
+	})
+	counters := session.Counters()
+	counters.LastInsertID = lastInsertID
+	session.SetCounters(counters)
+	return err
+}
+
+func (c *proxiedConnection) SetRowCounts(counts proxy.RowCounts) {
+	counters := c.session.engine.Counters()
+	counters.RowCount, counters.FoundRows = counts.RowCount, counts.FoundRows
+	c.session.engine.SetCounters(counters)
+}
+
 func (c *proxiedConnection) SetLastStatementID(id uint32) { c.prepared.lastID = id }
 
 func (c *proxiedConnection) GetStatusFlags() uint16 { return c.getStatusFlags() }

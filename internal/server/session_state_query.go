@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/proxy"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
 )
 
@@ -32,4 +34,16 @@ func (s *session) showSessionState(_ context.Context, writer engine.ResultWriter
 		return err
 	}
 	return writeTable(writer, []column{{name: "state", valueType: wire.TypeBlob}}, []string{string(encoded)})
+}
+
+// showProxiedSessions executes proxy.ProxiedSessionsQuery. As in the process list, other users' sessions need PROCESS.
+func (s *session) showProxiedSessions(_ context.Context, writer engine.ResultWriter) error {
+	seesAllUsers := s.checkGlobalPrivilege(accounts.Process) == nil
+	var rows [][]string
+	for _, p := range s.server.processes.list() {
+		if p.proxyNode != "" && (seesAllUsers || p.Account.User == s.process.Account.User) {
+			rows = append(rows, []string{strconv.FormatUint(uint64(p.ConnectionID), 10), p.User, p.Host, p.proxyNode, ""})
+		}
+	}
+	return writeTable(writer, []column{newTextColumn("id"), newTextColumn("user"), newTextColumn("host"), newTextColumn("node"), newTextColumn("library")}, rows...)
 }

@@ -204,7 +204,7 @@ func (c *Cursor) readRow() (row []byte, err error) {
 // Share lets other goroutines read the remaining entries of a snapshot read. It returns nil if the cursor locks rows, or merges
 // changes of the transaction. The caller closes view, and stops using iterator before it closes the cursor.
 func (c *Cursor) Share() (iterator storage.Iterator, view *statemachine.View) {
-	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil {
+	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil || c.transaction.streamedView != nil {
 		return nil, nil
 	}
 	return c.iterator, c.transaction.snapshot.Clone()

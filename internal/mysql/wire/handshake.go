@@ -28,6 +28,8 @@ const (
 	nonceSize        = 20
 	defaultCollation = 255 // utf8mb4_0900_ai_ci
 	tlsRequestSize   = 32
+	// maxAttributesSize bounds the connection attributes that a Login keeps.
+	maxAttributesSize = 1024
 )
 
 // NewNonce returns a random authentication challenge. It is printable because some clients treat it as a C string.
@@ -62,6 +64,18 @@ type Login struct {
 	Database     string
 	Plugin       string
 	Response     []byte
+	// attributes are the encoded connection attributes of a handshake response.
+	attributes string
+}
+
+// GetAttribute returns the value of a connection attribute, or "".
+func (l Login) GetAttribute(name string) string {
+	for decoder := NewDecoder([]byte(l.attributes)); decoder.Err() == nil; {
+		if key, value := decoder.ReadString(), decoder.ReadString(); string(key) == name {
+			return string(value)
+		}
+	}
+	return ""
 }
 
 // IsTLSRequest reports whether the client's first packet asks to start TLS.
@@ -93,6 +107,11 @@ func DecodeLogin(payload []byte) (Login, error) {
 	}
 	if decoder.Err() != nil {
 		return login, sqlerror.New(1043, "Bad handshake")
+	}
+	if login.Capabilities.Has(mysql.CLIENT_CONNECT_ATTRS) {
+		if attributes := decoder.ReadString(); len(attributes) <= maxAttributesSize {
+			login.attributes = string(attributes)
+		}
 	}
 	return login, nil
 }

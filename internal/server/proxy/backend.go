@@ -21,6 +21,9 @@ type Connection interface {
 
 	// RunCommand executes a command on the cluster, and writes its response, except for an error, to output.
 	RunCommand(ctx context.Context, payload []byte, output *wire.Writer) error
+	// RunInternalCommand is RunCommand, except that it keeps the session's RowCounts and warnings.
+	RunInternalCommand(ctx context.Context, payload []byte, output *wire.Writer) error
+	SetRowCounts(counts RowCounts)
 	// SetLastStatementID makes the next COM_STMT_PREPARE assign the ID after id.
 	SetLastStatementID(id uint32)
 	GetStatusFlags() uint16
@@ -46,7 +49,7 @@ type clusterBackend struct {
 func (b clusterBackend) exchange(ctx context.Context, payload []byte, visit packetVisitor) error {
 	var response bytes.Buffer
 	output := wire.NewWriter(&response)
-	if err := b.connection.RunCommand(ctx, payload, output); err != nil || !hasResponse(payload[0]) {
+	if err := b.connection.RunInternalCommand(ctx, payload, output); err != nil || !hasResponse(payload[0]) {
 		return err
 	}
 	_ = output.Flush() // A bytes.Buffer accepts every write.

@@ -34,25 +34,38 @@ type effects struct {
 	tableLocks, otherLocks, instanceLock change
 	// nextTransaction stands for SET TRANSACTION without a scope.
 	nextTransaction change
+	// savepoint is cleared by the end of the transaction.
+	savepoint change
 	// namedLockDelta applies after releasesAllLocks.
-	namedLockDelta   int
-	releasesAllLocks bool
-	setsRole         bool
-	preparesByName   bool
+	namedLockDelta           int
+	releasesAllLocks         bool
+	setsRole, setsRandomSeed bool
+	preparesByName           bool
 	// executesByName stands for EXECUTE, and callsProcedure for CALL. Their text does not show what they execute.
 	executesByName, callsProcedure bool
 	// changesParsing says that the database, sql_mode or a character set may change.
 	changesParsing bool
 	// readsDiagnostics says that the command only reports on the previous one.
 	readsDiagnostics bool
-	isKill, isAdmin  bool
+	// readsRowCount and readsFoundRows stand for calls that report on an earlier command, and hasSelect for a statement that replaces the latter.
+	readsRowCount, readsFoundRows, hasSelect bool
+	isKill, isAdmin                          bool
+	// mayReadUngated requires CheckClusterRead. needsConfirmedRoute is for statements that can have effects or send results before that.
+	mayReadUngated, needsConfirmedRoute bool
+	control                             transactionControl
+	hasSeveralStatements                bool
 }
 
 func analyzeText(text string, mode lexer.Mode) (found effects) {
 	found.text = text
 	cursor := lexer.NewCursor(text, mode)
 	found.isKill, found.isAdmin, found.readsDiagnostics = cursor.Token.Is("KILL"), cursor.Token.Is("TRANSLOAD"), isDiagnosticsQuery(cursor)
-	for found.isRehearsed = true; cursor.Token.Kind != lexer.End; {
+	found.control, found.isRehearsed = classifyControl(cursor), true
+	for isFirst := true; cursor.Token.Kind != lexer.End; isFirst = false {
+		if !isFirst {
+			found.hasSeveralStatements, found.control, found.isAdmin = true, controlOpaque, false
+		}
+		found.analyzePlacement(cursor)
 		found.isRehearsed = found.isRehearsed && (cursor.IsAt("SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "(", "TABLE", "VALUES", "CALL", "DO", "XA", "HANDLER") ||
 			cursor.Token.Is("SET") && !slices.ContainsFunc([]string{"PASSWORD", "ROLE", "DEFAULT"}, cursor.Peek().Is))
 		isSet := cursor.Token.Is("SET")
@@ -67,33 +80,29 @@ func analyzeText(text string, mode lexer.Mode) (found effects) {
 // IsRehearsed reports whether a rehearsal covers the statements of text.
 func IsRehearsed(text string, mode lexer.Mode) bool { return analyzeText(text, mode).isRehearsed }
 
-func isDiagnosticsQuery(cursor lexer.Cursor) bool {
+// analyzePlacement decides how the route is confirmed for a statement on the cluster. The gate covers the writes of rows.
+func (e *effects) analyzePlacement(cursor lexer.Cursor) {
 	switch {
-	case cursor.Accept("SHOW"):
-		if !cursor.IsAt("WARNINGS", "ERRORS", "COUNT") {
-			return false
-		}
-		fallthrough
-	case cursor.Accept("GET"):
-		for cursor.Token.Kind != lexer.End && !cursor.Token.Is(";") {
-			cursor.Advance()
-		}
-	case cursor.Accept("SELECT") && cursor.AcceptAny("FOUND_ROWS", "ROW_COUNT") != "" && cursor.Accept("(", ")"):
-		if cursor.Accept("AS"); !cursor.Token.Is(";") {
-			cursor.Advance()
-		}
+	case cursor.IsAt("INSERT", "UPDATE", "DELETE", "REPLACE", "LOAD", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "START", "UNLOCK", "DEALLOCATE", ";"):
+	case cursor.IsAt("SELECT", "WITH", "(", "TABLE", "VALUES", "DO", "SHOW", "EXPLAIN", "DESCRIBE", "DESC", "USE"),
+		cursor.Token.Is("SET") && !cursor.Peek().Is("PASSWORD") && !cursor.Peek().Is("DEFAULT"):
+		e.mayReadUngated = true
 	default:
-		return false
+		e.needsConfirmedRoute = true
 	}
-	cursor.Accept(";")
-	return cursor.Token.Kind == lexer.End
 }
 
 func (e *effects) analyzeKeywords(cursor lexer.Cursor, mode lexer.Mode) {
 	switch {
-	case cursor.IsAt("INSERT", "UPDATE", "DELETE", "REPLACE", "COMMIT", "ROLLBACK"):
+	case cursor.Accept("ROLLBACK", "TO"), cursor.Accept("ROLLBACK", "WORK", "TO"):
+	case cursor.IsAt("COMMIT", "ROLLBACK"):
+		e.nextTransaction, e.savepoint = cleared, cleared
+	case cursor.IsAt("INSERT", "UPDATE", "DELETE", "REPLACE"):
 		e.nextTransaction = cleared
-	case cursor.IsAt("SELECT"):
+	case cursor.IsAt("SELECT", "WITH", "("):
+		e.hasSelect = true
+	case cursor.IsAt("SAVEPOINT"):
+		e.savepoint = set
 	case cursor.Accept("SET", "TRANSACTION"):
 		e.nextTransaction = set
 	case cursor.Accept("SET", "ROLE"):
@@ -155,6 +164,10 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.namedLockDelta--
 	case next.Text == "(" && token.Is("RELEASE_ALL_LOCKS"):
 		e.releasesAllLocks, e.namedLockDelta = true, 0
+	case next.Text == "(" && token.Is("ROW_COUNT"):
+		e.readsRowCount = e.readsRowCount || !e.hasSeveralStatements
+	case next.Text == "(" && token.Is("FOUND_ROWS"):
+		e.readsFoundRows = e.readsFoundRows || !e.hasSeveralStatements || !e.hasSelect
 	case token.Is("FROM"):
 		e.nextTransaction = cleared
 	case isSet:
@@ -162,6 +175,7 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		if name == "names" || name == "sql_mode" || strings.HasPrefix(name, "char") || strings.HasPrefix(name, "collation_") {
 			e.changesParsing = true
 		}
+		e.setsRandomSeed = e.setsRandomSeed || name == "rand_seed1" || name == "rand_seed2"
 		if (next.Text == "=" || next.Text == ":=") && sysvar.Lookup(name) != nil {
 			e.systemVariables = append(e.systemVariables, strings.Clone(name))
 		}

@@ -16,6 +16,8 @@ const (
 	ObstacleTemporaryTable  = "a temporary table"
 	ObstacleNamedStatement  = "a PREPARE statement whose text or settings are unknown"
 	ObstacleUnknownState    = "state that the source does not report, because instruments or session tracking are disabled"
+	ObstacleVariableName    = "a user variable whose name the source does not report exactly"
+	obstacleRandomSeed      = "a seed of RAND()"
 	obstacleDroppedDatabase = "no database, which cannot be restored"
 	ObstacleTableLock       = "a table lock or HANDLER"
 	obstacleTransaction     = "a transaction that is older than the drain timeout"
@@ -35,8 +37,6 @@ type Inventory struct {
 
 // inspector lets the sessions of a node share one inspection of the source.
 type inspector struct {
-	migration Migration
-
 	mutex       sync.Mutex
 	startTime   time.Time
 	failureTime time.Time
@@ -45,7 +45,7 @@ type inspector struct {
 }
 
 // getInventory returns the result of an inspection that began after minimumTime.
-func (i *inspector) getInventory(connectionID uint32, minimumTime time.Time) (Inventory, error) {
+func (i *inspector) getInventory(source SessionInspector, connectionID uint32, minimumTime time.Time) (Inventory, error) {
 	const retryDelay = 100 * time.Millisecond
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -53,7 +53,7 @@ func (i *inspector) getInventory(connectionID uint32, minimumTime time.Time) (In
 		ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
 		defer cancel()
 		i.startTime = time.Now()
-		if i.inventories, i.err = i.migration.InspectSourceSessions(ctx); i.err != nil {
+		if i.inventories, i.err = source.InspectSourceSessions(ctx); i.err != nil {
 			i.failureTime = time.Now()
 		}
 	}

@@ -47,6 +47,9 @@ func newObstacleError(obstacle string) error { return errors.New("it has " + obs
 
 // checkSourceRoute ends a session on a source that the proxy no longer serves.
 func (s *Session) checkSourceRoute(route *Route) error {
+	if route.IsEnabled {
+		s.inspector = route.Inspector
+	}
 	switch {
 	case route.Side != Source:
 	case !route.IsEnabled:
@@ -58,8 +61,8 @@ func (s *Session) checkSourceRoute(route *Route) error {
 }
 
 // followRoute waits for the end of an attempt and moves the session, unless it is in a transaction that may still commit.
-func (s *Session) followRoute(ctx context.Context) error {
-	for !s.isDetached {
+func (s *Session) followRoute(ctx context.Context, found *effects) error {
+	for isConfirmed := false; !s.isDetached; {
 		inTransaction := s.inTransaction()
 		if !inTransaction {
 			s.activityStart.Store(new(time.Now()))
@@ -84,6 +87,11 @@ func (s *Session) followRoute(ctx context.Context) error {
 			}
 		case !route.IsEnabled:
 			s.detach()
+		case !isConfirmed && s.requiresConfirmedRoute(route, found):
+			if err := s.proxy.confirmRoute(ctx); err != nil {
+				return s.failConfirmation(err)
+			}
+			isConfirmed = true
 		default:
 			return nil
 		}
@@ -91,13 +99,12 @@ func (s *Session) followRoute(ctx context.Context) error {
 	return nil
 }
 
-// CheckClusterRead follows a read on the cluster. A node that has missed the start of a rollback learns of it during the read,
-// whose result may then lack writes that the source has acknowledged. It runs within RunCommand.
-func (s *Session) CheckClusterRead() error {
-	if s.isRelaying && !s.isDetached && s.proxy.getRoute().Side == Source {
-		return errors.Join(sqlerror.New(errorAbortedConnection, "The migration has moved to the source during this read; the connection is closed"), ErrSessionEnded)
+// failConfirmation ends a transaction on the source, which must not stay open after a refused COMMIT or ROLLBACK.
+func (s *Session) failConfirmation(cause error) error {
+	if s.side == Source && s.inTransaction() {
+		return s.endSession("This node lost its quorum during a cutover, so it cannot tell whether the source is current")
 	}
-	return nil
+	return cause
 }
 
 // leaveFormerSide keeps an idle session from holding locks on the side that is no longer authoritative, and from
@@ -163,7 +170,7 @@ func (s *Session) readInventory() (inventory Inventory, err error) {
 
 func (s *Session) inspectSource() (Inventory, error) {
 	if !s.source.isTransload {
-		return s.proxy.inspector.getInventory(s.source.id, s.source.lastCommandTime)
+		return s.proxy.inspector.getInventory(s.inspector, s.source.id, s.source.lastCommandTime)
 	}
 	state, err := s.source.readSessionState(s.ctx)
 	return state.BuildInventory(s.source.initialVariables), err
@@ -180,6 +187,10 @@ func (s *Session) exportState() error {
 	ctx, cancel := context.WithTimeout(s.ctx, moveTimeout)
 	defer cancel()
 	if s.side == Source {
+		if s.exportedCounts, err = readRowCounts(ctx, s.source); err != nil {
+			return err
+		}
+		s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = true, true
 		// An EOF packet has no room for state changes, so the source reports them in its next OK packet.
 		if !s.source.capabilities.Has(mysql.CLIENT_DEPRECATE_EOF) {
 			if err := executeStatements(ctx, s.source, "DO 0"); err != nil {
@@ -225,16 +236,38 @@ func (s *Session) moveTo(destination Side) error {
 		}
 		s.namedStatements[destination] = s.namedStatements[destination][1:]
 	}
-	if err := executeStatements(ctx, target, s.exported...); err != nil {
+	if err := s.importState(ctx, target); err != nil {
 		return err
 	}
 	if s.side, s.exported = destination, nil; destination == Source {
 		s.source.lastCommandTime = time.Now()
+	} else {
+		s.connection.SetRowCounts(s.exportedCounts)
+	}
+	s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = destination == Source, destination == Source
+	if s.prepareDiagnosticsQueries(ctx); s.failure != nil {
+		return s.failure
 	}
 	if s.option == nil {
 		return nil
 	}
 	return target.exchange(ctx, s.option, discardPacket)
+}
+
+func (s *Session) importState(ctx context.Context, target backend) error {
+	for _, statement := range s.exported {
+		// Procedures leave statements on tables that they have dropped, which neither side can execute.
+		if err := executeStatements(ctx, target, statement); err != nil && !sqlerror.HasNumber(err, sqlerror.NoSuchTable) {
+			return err
+		}
+	}
+	if !s.chain.isAtBoundary {
+		return nil
+	}
+	if s.side == Cluster || s.source != nil {
+		_ = executeStatements(ctx, s.getBackend(s.side), "ROLLBACK AND NO CHAIN") // A failure also ends the empty transaction.
+	}
+	return executeStatements(ctx, target, s.chain.listOpeningStatements()...)
 }
 
 // ensureSource replaces a connection that the source has closed while the session was on the cluster.

@@ -109,6 +109,15 @@ func (s *Session) saveParsingSettings(ctx context.Context) (err error) {
 	return nil
 }
 
+// prepareDiagnosticsQueries follows a move. A later preparation would replace the diagnostics that such a statement reads.
+func (s *Session) prepareDiagnosticsQueries(ctx context.Context) {
+	for id, statement := range s.statements.byID {
+		if found := &statement.effects; s.failure == nil && (found.readsDiagnostics || found.readsRowCount || found.readsFoundRows) {
+			_ = s.ensurePrepared(ctx, id, statement) // The statement's next execution reports a refusal.
+		}
+	}
+}
+
 func (s *Session) ensurePrepared(ctx context.Context, id uint32, statement *preparedStatement) (err error) {
 	if statement.handles[s.side] != 0 {
 		return nil

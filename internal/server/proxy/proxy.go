@@ -53,6 +53,8 @@ type Route struct {
 	SourceTLS *tls.Config
 	// ExemptUsers are those as which the source connects to the cluster.
 	ExemptUsers []string
+	// Inspector is nil unless IsEnabled.
+	Inspector SessionInspector
 }
 
 // Migration is the proxy's view of the migration on its node.
@@ -60,6 +62,10 @@ type Migration interface {
 	// GetProxyRoute returns the same pointer until the route changes.
 	GetProxyRoute() *Route
 	WaitForProxyRouteChange(ctx context.Context, previous *Route) error
+}
+
+// SessionInspector reads the state of the sessions on the source.
+type SessionInspector interface {
 	// InspectSourceSessions returns the inventories by connection ID.
 	InspectSourceSessions(ctx context.Context) (map[uint32]Inventory, error)
 }
@@ -93,7 +99,7 @@ type Proxy struct {
 
 // New returns a Proxy without sessions.
 func New(config Config) *Proxy {
-	return &Proxy{config: config, inspector: inspector{migration: config.Migration}, sessions: map[*Session]struct{}{}, changed: make(chan struct{})}
+	return &Proxy{config: config, sessions: map[*Session]struct{}{}, changed: make(chan struct{})}
 }
 
 // AcceptsUser reports whether a new session of user is proxied. p may be nil.
@@ -195,8 +201,8 @@ type DrainRequest struct {
 }
 
 // drain makes new transactions wait for the end of the attempt, and returns once each open one has ended or is older than
-// Route.DrainTimeout. A session records its activity before it reads the hold, and drain sets the hold before it reads the
-// activities, so one of them sees the other.
+// Route.DrainTimeout, and after that time at the latest. A session records its activity before it reads the hold, and drain
+// sets the hold before it reads the activities, so one of them sees the other.
 func (p *Proxy) drain(ctx context.Context, request DrainRequest) error {
 	route := p.getRoute()
 	for ; request.IsCommitted && route.AttemptNumber < request.AttemptNumber; route = p.getRoute() {
@@ -211,8 +217,9 @@ func (p *Proxy) drain(ctx context.Context, request DrainRequest) error {
 			p.notifyWaiters()
 		})
 	}
+	deadline := time.Now().Add(route.DrainTimeout)
 	for _, session := range p.listSessions() {
-		for age := session.getActivityAge(); age > 0 && age < route.DrainTimeout; age = session.getActivityAge() {
+		for age := session.getActivityAge(); age > 0 && age < route.DrainTimeout && time.Now().Before(deadline); age = session.getActivityAge() {
 			if err := poll.Sleep(ctx, drainPollInterval); err != nil {
 				return err
 			}

@@ -60,8 +60,13 @@ type Session struct {
 	// option is the last COM_SET_OPTION, or nil.
 	option  []byte
 	tracked trackedState
+	chain   transactionChain
+	// inspector is that of the last enabled route. It outlasts `migrate finish` until the session has left the source.
+	inspector SessionInspector
 	// exported is the state of the session, if that has been read after its last command.
 	exported snapshot
+	// exportedCounts belong to an export from the source.
+	exportedCounts RowCounts
 	// namedStatements lists the PREPARE statements that the session has left on each side.
 	namedStatements [2][]string
 	statements      preparedStatements
@@ -69,13 +74,17 @@ type Session struct {
 	failure error
 	// isDetached says that the session stays on the cluster, because the proxy has been disabled.
 	isDetached bool
-	// isRelaying is true while the cluster executes a command of the client that may read data.
-	isRelaying bool
+	// relayed describes the command of the client that the cluster is executing, or is nil.
+	relayed *effects
 }
 
 // Open returns a session on the authoritative side. On the cluster's side, the caller selects the database.
 func (p *Proxy) Open(ctx context.Context, connection Connection, login Login) (*Session, error) {
-	s := &Session{proxy: p, connection: connection, ctx: ctx, login: login, database: login.Database, side: p.getRoute().Side}
+	route := p.getRoute()
+	if !route.IsEnabled && route.Side == Source {
+		return nil, newSessionEndedError("The proxy to the source of the migration has been disabled")
+	}
+	s := &Session{proxy: p, connection: connection, ctx: ctx, login: login, database: login.Database, side: route.Side, inspector: route.Inspector}
 	var err error
 	if s.side == Source {
 		if s.source, err = p.connectToSource(ctx, &login); err != nil {
@@ -107,7 +116,7 @@ func (s *Session) Close() {
 }
 
 func (s *Session) detach() {
-	s.isDetached = true
+	s.isDetached, s.inspector = true, nil
 	s.closeSource()
 	s.activityStart.Store(nil)
 	s.proxy.removeSession(s)
@@ -161,7 +170,12 @@ func (s *Session) getMode() lexer.Mode {
 
 // inTransaction also covers what a client sends ahead of a transaction or statement, and LOCK TABLES.
 func (s *Session) inTransaction() bool {
-	return s.getStatusFlags()&mysql.SERVER_STATUS_IN_TRANS != 0 || s.tracked.hasNextTransaction || s.tracked.hasTableLocks || s.statements.longDataCount > 0
+	return s.hasOpenTransaction() && !s.chain.isAtBoundary || s.tracked.hasNextTransaction || s.tracked.hasEarlySavepoint || s.tracked.hasTableLocks ||
+		s.statements.longDataCount > 0
+}
+
+func (s *Session) hasOpenTransaction() bool {
+	return s.getStatusFlags()&mysql.SERVER_STATUS_IN_TRANS != 0
 }
 
 func (s *Session) publishSummary() {
@@ -193,6 +207,10 @@ func (s *Session) RunCommand(ctx context.Context, payload []byte) error {
 		return nil
 	}
 	defer s.endCommand()
+	return s.dispatchCommand(ctx, payload)
+}
+
+func (s *Session) dispatchCommand(ctx context.Context, payload []byte) error {
 	var found effects
 	switch payload[0] {
 	case mysql.COM_QUERY:
@@ -216,9 +234,11 @@ func (s *Session) RunCommand(ctx context.Context, payload []byte) error {
 	default:
 		return s.runOnCluster(ctx, payload)
 	}
-	// A client knows the node's connection ID from the handshake, and the source's from CONNECTION_ID().
-	if found.isAdmin || found.isKill {
-		if err := s.runOnCluster(ctx, payload); found.isAdmin || s.side == Cluster || !sqlerror.HasNumber(err, sqlerror.NoSuchThread) {
+	if found.isAdmin {
+		return s.runOnCluster(ctx, payload)
+	}
+	if found.isKill {
+		if isDone, err := s.runKill(ctx, payload, found.text); isDone {
 			return err
 		}
 	}
@@ -239,8 +259,9 @@ func (s *Session) RunCommand(ctx context.Context, payload []byte) error {
 	return err
 }
 
+// resetState follows COM_RESET_CONNECTION, which keeps the roles.
 func (s *Session) resetState(ctx context.Context) error {
-	s.tracked, s.statements = trackedState{}, preparedStatements{lastID: s.statements.lastID}
+	s.tracked, s.statements = trackedState{hasRole: s.tracked.hasRole, mayHaveRole: s.tracked.mayHaveRole}, preparedStatements{lastID: s.statements.lastID}
 	if s.sourceNeedsReset, s.namedStatements = s.side == Cluster, [2][]string{}; s.sourceNeedsReset {
 		return nil
 	}
@@ -251,10 +272,13 @@ func (s *Session) resetState(ctx context.Context) error {
 
 // beginCommand returns when the session is on the side that must execute the command.
 func (s *Session) beginCommand(ctx context.Context, found *effects) error {
-	if !s.isDetached && (!found.readsDiagnostics || s.exported != nil) {
-		if err := s.followRoute(ctx); err != nil {
+	if !s.isDetached && (!found.readsDiagnostics || s.side == Source && s.exported != nil) {
+		if err := s.followRoute(ctx, found); err != nil {
 			return err
 		}
+	}
+	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
+		return s.failMove(s.side, newObstacleError(obstacleRowCounts))
 	}
 	if s.exported = nil; found.changesParsing || found.executesByName {
 		return s.saveParsingSettings(ctx)
@@ -283,12 +307,16 @@ func (s *Session) runOnCluster(ctx context.Context, payload []byte) error {
 // relayCommand executes the client's command on the session's side. LOAD DATA LOCAL overwrites payload.
 func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effects) (err error) {
 	command, firstSequence := payload[0], s.connection.GetWriter().Sequence
+	wasOpen, acquisitionTime := s.hasOpenTransaction(), s.tracked.acquisitionTime
+	// A session that keeps asking for locks must not postpone its own hold.
+	route := s.proxy.getRoute()
+	keepsAcquisitionTime := s.proxy.isHeld(route) && s.tracked.hasRecentAcquisition(route.DrainTimeout)
 	if s.side == Cluster {
-		s.isRelaying = !found.readsDiagnostics
+		s.relayed = found
 		err = s.runOnCluster(ctx, payload)
-		s.isRelaying = false
+		s.relayed = nil
 	} else {
-		err = s.runOnSource(ctx, payload, s.relayPacket)
+		err = convertFenceError(s.runOnSource(ctx, payload, s.relayPacket), found)
 	}
 	if err == nil || command == mysql.COM_QUERY && s.connection.GetWriter().Sequence != firstSequence {
 		s.tracked.applyEffects(found, err != nil)
@@ -297,9 +325,14 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	if s.side == Source {
 		s.applySourceReports(found)
 	}
-	if s.getStatusFlags()&mysql.SERVER_STATUS_IN_TRANS != 0 {
-		s.tracked.hasNextTransaction = false
+	if keepsAcquisitionTime {
+		s.tracked.acquisitionTime = acquisitionTime
 	}
+	isOpen := s.hasOpenTransaction()
+	s.tracked.hasNextTransaction = s.tracked.hasNextTransaction && !isOpen
+	s.tracked.hasEarlySavepoint = s.tracked.hasEarlySavepoint && !isOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT == 0
+	s.tracked.hasLostRowCount = false
+	s.chain.applyCommand(found, err != nil, wasOpen, isOpen, s.tracked.hasNextTransaction)
 	return err
 }
 

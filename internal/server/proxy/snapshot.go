@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
@@ -106,7 +107,7 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		if settings.Database != "" {
 			statements, request.requiresDatabase = append(statements, "USE "+catalog.QuoteIdentifier(settings.Database)), true
 		}
-		statements = append(statements, formatPrepare(name, request.namedStatements[name], settings.SQLMode))
+		statements = append(statements, formatPrepare(name, request.namedStatements[name], settings.SQLMode)...)
 	}
 	if database != nil {
 		statements = append(statements, "USE "+catalog.QuoteIdentifier(string(database)))
@@ -119,14 +120,24 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	statements = append(statements, "SET "+strings.Join(assignments, ", "))
 	for _, name := range slices.Sorted(maps.Keys(request.namedStatements)) {
 		if _, hasSettings := request.namedSettings[name]; !hasSettings {
-			statements = append(statements, formatPrepare(name, request.namedStatements[name], sqlMode))
+			statements = append(statements, formatPrepare(name, request.namedStatements[name], sqlMode)...)
 		}
 	}
 	return statements, nil
 }
 
-func formatPrepare(name, text, sqlMode string) string {
-	return "PREPARE " + catalog.QuoteIdentifier(name) + " FROM " + quoteString(text, lexer.ParseMode(sqlMode))
+// formatPrepare uses a variable for a text with supplementary characters, because MySQL converts a literal there to utf8mb3.
+func formatPrepare(name, text, sqlMode string) []string {
+	const variable = "@transload_prepare_text"
+	prefix, literal := "PREPARE "+catalog.QuoteIdentifier(name)+" FROM ", quoteString(text, lexer.ParseMode(sqlMode))
+	if !hasSupplementaryCharacter(text) {
+		return []string{prefix + literal}
+	}
+	return []string{"SET " + variable + " = " + literal, prefix + variable, "SET " + variable + " = NULL"}
+}
+
+func hasSupplementaryCharacter(text string) bool {
+	return strings.ContainsFunc(text, func(character rune) bool { return utf8.RuneLen(character) == utf8.UTFMax })
 }
 
 func quoteString(text string, mode lexer.Mode) string {

@@ -61,8 +61,8 @@ func (p *Proxy) getStatus() (status Status) {
 		} else {
 			status.ClusterConnectionCount++
 		}
-		if published.obstacle == "" && published.needsInspection {
-			inventory, _ := p.inspector.getInventory(published.sourceID, minimumTime) // The stream's status shows an unreachable source.
+		if published.obstacle == "" && published.needsInspection && route.IsEnabled {
+			inventory, _ := p.inspector.getInventory(route.Inspector, published.sourceID, minimumTime) // The stream's status shows an unreachable source.
 			published.obstacle = inventory.Obstacle
 		}
 		if published.obstacle == "" && session.getActivityAge() > route.DrainTimeout {

@@ -18,6 +18,14 @@ type trackedState struct {
 	userVariables, systemVariables, temporaryTables nameSet
 	hasTableLocks, hasOtherLocks, hasInstanceLock   bool
 	hasNextTransaction                              bool
+	// hasEarlySavepoint stands for a SAVEPOINT without autocommit, in a transaction that MySQL does not report as open yet.
+	hasEarlySavepoint bool
+	// hasRandomSeed says that rand_seed1 or rand_seed2 was set. Neither can be read back.
+	hasRandomSeed bool
+	// mayHaveDroppedTables says that CALL or EXECUTE has run since the last of temporaryTables was created.
+	mayHaveDroppedTables bool
+	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.
+	hasLostRowCount, hasLostFoundRows bool
 	// namedLockCount is an upper bound, because GET_LOCK can time out.
 	namedLockCount int
 	// acquisitionTime is when the session last took a named lock or created a temporary table.
@@ -39,10 +47,14 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 	t.mayHaveRole = t.mayHaveRole || t.hasRole || found.callsProcedure || found.executesByName
 	t.hasNamedStatements = t.hasNamedStatements || found.preparesByName
 	t.hasStaleNamedStatements = t.hasStaleNamedStatements || t.hasNamedStatements && found.changesParsing
+	t.hasRandomSeed = t.hasRandomSeed || found.setsRandomSeed
+	t.hasEarlySavepoint = found.savepoint.applyTo(t.hasEarlySavepoint)
+	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.callsProcedure || found.executesByName
+	t.hasLostFoundRows = t.hasLostFoundRows && !found.hasSelect && !found.callsProcedure && !found.executesByName
 	for name, applied := range found.temporaryTables {
 		if applied == set {
 			t.temporaryTables.add(name)
-			t.acquisitionTime = time.Now()
+			t.acquisitionTime, t.mayHaveDroppedTables = time.Now(), false
 		} else if !isPartial {
 			delete(t.temporaryTables, name)
 		}
@@ -68,8 +80,10 @@ func (t *trackedState) findObstacle(isInspected bool) string {
 	switch {
 	case t.hasTableLocks || t.hasOtherLocks || t.hasInstanceLock:
 		return ObstacleTableLock
-	case len(t.temporaryTables) > 0:
+	case len(t.temporaryTables) > 0 && !t.mayHaveDroppedTables:
 		return ObstacleTemporaryTable
+	case t.hasRandomSeed:
+		return obstacleRandomSeed
 	case !isInspected && t.namedLockCount > 0:
 		return ObstacleNamedLock
 	}

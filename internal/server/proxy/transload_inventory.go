@@ -14,6 +14,9 @@ import (
 // SessionStateQuery returns the encoded SessionState of its own session on a Transload server, which has no performance_schema.
 const SessionStateQuery = "TRANSLOAD SESSION STATE"
 
+// ProxiedSessionsQuery lists the sessions on a Transload server that have NodeAttribute.
+const ProxiedSessionsQuery = "TRANSLOAD PROXIED SESSIONS"
+
 // SessionState describes a session on a Transload server, including what stored programs have created.
 type SessionState struct {
 	UserVariables []string

@@ -41,7 +41,7 @@ func (i *interpreter) handle(ctx *expression.Context, err error, warnings []cond
 	s := i.session
 	_, isWriterError := errors.AsType[writerError](err)
 	// A trigger or function cannot continue once the transaction of its statement has been rolled back.
-	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) && !s.requiresStatementRetry(err) && !isInterruption(err) {
+	if !isWriterError && ctx.Err() == nil && (!s.statement.hasBegun || s.transaction.IsActive()) && !s.requiresStatementRetry(err) && !IsInterruption(err) {
 		// MySQL would have run a refused statement, so a handler that caught the refusal would give another answer.
 		raised := convertError(ctx, err)
 		if handler, declaring := i.findHandler(raised, "Error"); handler != nil && raised.Number != sqlerror.NotSupportedYet {

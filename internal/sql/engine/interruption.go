@@ -15,8 +15,8 @@ type signalError struct{ error }
 
 func (e signalError) Unwrap() error { return e.error }
 
-// isInterruption reports whether err comes from the state of the cluster, such as its leader, quorum or gate, instead of from SQL.
-func isInterruption(err error) bool {
+// IsInterruption reports whether err comes from the state of the cluster, such as its leader, quorum or gate, instead of from SQL.
+func IsInterruption(err error) bool {
 	if _, isSignal := errors.AsType[signalError](err); isSignal || err == nil || errors.Is(err, txn.ErrDeadlock) {
 		return false
 	}
@@ -33,7 +33,7 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	}
 	s.hasCompletedEffects, s.hasCommitted = false, false
 	err := execute()
-	if !isInterruption(err) {
+	if !IsInterruption(err) {
 		return err
 	}
 	// No handler of a procedure has seen err, so none has rolled back.
