@@ -64,6 +64,9 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
 	printField("Unchecked tables", strings.Join(status.UncheckedTables, ", "))
+	if status.ComparedRows > 0 {
+		printField("Compared so far", humanize.Comma(status.ComparedRows)+" rows")
+	}
 	printField("Differences", strings.Join(status.Differences, "; "))
 	for _, table := range status.InvalidTables {
 		printField("Invalid table", fmt.Sprintf("%s.%s (%s): %s", table.Database, table.Name, table.State, table.Cause))

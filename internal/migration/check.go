@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 )
 
@@ -22,12 +24,14 @@ const (
 	maxCheckRoundCount = 3
 )
 
-// checkState is what a term keeps about the comparisons after DDL.
+// checkState is what a term keeps about the comparisons.
 type checkState struct {
 	checkTask task
 	// checkLock admits one round of comparisons at a time.
 	checkLock           *semaphore.Weighted
 	reverseViewRequests chan func(context.Context, controlSession) error
+	// verificationCount is the number of running verifications of the source. Their results replace the background scans.
+	verificationCount atomic.Int32
 }
 
 func (s *checkState) initializeChecks() {
@@ -49,7 +53,7 @@ func (t *term) runBackgroundChecks(ctx context.Context, current record) error {
 		revisions := map[string]bool{}
 		_, err := t.runCheckRound(ctx, current, checkRound{options: t.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
 			revisions[check.rowsRevision] = true
-			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze())
+			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze() && t.verificationCount.Load() == 0)
 		}})
 		if err != nil && !errors.Is(err, errRoundOutdated) {
 			return err
@@ -116,16 +120,19 @@ func (t *term) checkTablesInFreeze(ctx context.Context, current record) error {
 	if _, err := t.runCheckRound(ctx, current, checkRound{options: options, isSelected: func(tableCheck) bool { return true }}); err != nil {
 		return t.describeUnfinishedChecks(current, err)
 	}
+	if len(getCheckStatus(t.machine.State(), &current).UncheckedTables) > 0 {
+		return t.describeUnfinishedChecks(current, source.ErrRetry)
+	}
 	return t.refuseDifferences(current)
 }
 
 func (t *term) describeUnfinishedChecks(current record, cause error) error {
-	names := getCheckStatus(t.machine.State(), &current).UncheckedTables
-	if len(names) == 0 {
+	status := getCheckStatus(t.machine.State(), &current)
+	if len(status.UncheckedTables) == 0 {
 		return cause
 	}
-	return fmt.Errorf("the comparison of %.*s with the source has not finished; repeat the command with a longer --timeout, or once "+
-		"`transload migrate status` lists no unchecked tables: %w", maxDifferenceLength, strings.Join(names, ", "), cause)
+	return fmt.Errorf("the comparison of %.*s with the source has not finished, and continues after %d rows; repeat the command with a longer --timeout, or once "+
+		"`transload migrate status` lists no unchecked tables: %w", maxDifferenceLength, strings.Join(status.UncheckedTables, ", "), status.ComparedRows, cause)
 }
 
 func (t *term) refuseDifferences(current record) error {

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-var errRoundOutdated = errors.New("DDL has outdated every comparison of rows in this round")
+var errRoundOutdated = errors.New("DDL or a verification has superseded every comparison of rows in this round")
 
 // checkRound is one comparison of the pending tables that isSelected accepts.
 type checkRound struct {
@@ -51,14 +52,24 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 		}
 		state := t.machine.State()
 		transaction.Records = listObsoleteCheckRecords(state)
+		if len(scanned) > 0 {
+			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
+		}
 		for _, check := range checks {
 			latest := readLatestCheck(state, check, &current)
 			if latest.table == nil {
 				continue
 			}
+			last, err := readCheckRecord(state, getCheckRecordName(check.table))
+			if err != nil {
+				return err
+			}
 			inRows, isScanned := rowDifferences[check.table.ID]
-			result := checkRecord{Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID], inRows)}
-			if !check.includesRows || (isScanned && len(inRows) == 0) {
+			areRowsEqual := isScanned && len(inRows) == 0
+			result := checkRecord{
+				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID], inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
+			}
+			if !check.includesRows || areRowsEqual {
 				result.EqualRowsRevision = check.rowsRevision
 			}
 			if len(result.Differences) > 0 && latest.revision == check.revision {
@@ -123,14 +134,16 @@ func (t *term) compareRows(ctx context.Context, current record, round checkRound
 	if len(checks) == 0 {
 		return nil, nil
 	}
-	round.options.TableIDs = map[uint32]bool{}
+	round.options.TableIDs, round.options.Revisions = map[uint32]bool{}, map[uint32]string{}
 	for _, check := range checks {
-		round.options.TableIDs[check.table.ID] = true
+		round.options.TableIDs[check.table.ID], round.options.Revisions[check.table.ID] = true, check.rowsRevision
 	}
+	round.options.Progress = t.machine.State().Record(checkProgressRecordName)
+	round.options.SaveProgress = func(progress []byte) { t.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
 	ctx, cancel := cancelWhen(ctx, errRoundOutdated, func() bool {
-		return round.endsWhenOutdated && !slices.ContainsFunc(checks, func(check tableCheck) bool {
+		return round.endsWhenOutdated && (t.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
 			return readLatestCheck(t.machine.State(), check, &current).rowsRevision == check.rowsRevision
-		})
+		}))
 	})
 	defer cancel()
 	report, err := verify.Run(ctx, round.options)
@@ -143,6 +156,6 @@ func (t *term) compareRows(ctx context.Context, current record, round checkRound
 	for _, table := range report.Tables {
 		differences[table.ID] = table.ListDifferences()
 	}
-	t.logger.Info("rows compared after DDL", "table_count", len(checks), "rows", report.ComparedRows, "seconds", report.Seconds)
+	t.logger.Info("rows compared", "table_count", len(checks), "rows", report.ComparedRows, "seconds", report.Seconds)
 	return differences, nil
 }

@@ -12,17 +12,20 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// Each side executes DDL separately, so a table counts as equal only after a comparison. No writer of DDL
+// A copy can be wrong, and each side executes DDL separately, so a table counts as equal only after a comparison. No writer
 // maintains the pending set: a table is pending while its revision, which derives from the replicated catalog,
 // differs from the one in its check record. A result for an outdated revision therefore has no effect.
 
 const (
 	// checkRecordPrefix is followed by a catalog.Table.ID.
 	checkRecordPrefix = recordPrefix + "check/"
+	// checkProgressRecordName has the verify.Options.Progress of an unfinished round.
+	checkProgressRecordName = recordPrefix + "check_progress"
 	// verifyRecordName exists from a verification that found differences until one that finds none.
 	verifyRecordName   = recordPrefix + "verify"
 	checkRecordVersion = 1
@@ -33,8 +36,10 @@ const (
 
 // CheckStatus lists what a cutover or rollback waits for, and what makes it refuse.
 type CheckStatus struct {
-	// UncheckedTables have not been compared with the source since their last DDL.
+	// UncheckedTables have not been compared with the source since their copy or their last DDL.
 	UncheckedTables []string `json:"unchecked_tables,omitempty"`
+	// ComparedRows is the number of their rows that an unfinished comparison has covered.
+	ComparedRows int64 `json:"compared_rows,omitempty"`
 	// Differences were found by such a comparison, or by the last verification.
 	Differences []string `json:"differences,omitempty"`
 
@@ -49,6 +54,8 @@ type checkRecord struct {
 	Differences []string `json:"differences,omitempty"`
 	// EqualRowsRevision is the tableCheck.rowsRevision at which a table's rows are known to be equal, or empty.
 	EqualRowsRevision string `json:"equal_rows_revision,omitempty"`
+	// IsCopyCompared means that a scan has found the table's rows equal since they were copied. A recopy gives the table a new ID.
+	IsCopyCompared bool `json:"is_copy_compared,omitempty"`
 	// Tables and HasDifferingRoutine say what a verification found different.
 	Tables              source.TableNames `json:"tables,omitempty"`
 	HasDifferingRoutine bool              `json:"has_differing_routine,omitempty"`
@@ -81,8 +88,10 @@ type tableCheck struct {
 	table *catalog.Table
 	// rowsRevision is like revision, but stays the same when only secondary indexes change.
 	revision, rowsRevision string
-	// includesRows is false for a table whose rows have only been copied or streamed since they were equal.
+	// includesRows is false for a table whose rows have only been streamed since they were equal.
 	includesRows bool
+	// isOnlyForCopy means that the only reason for includesRows is that the rows have never been compared.
+	isOnlyForCopy bool
 }
 
 // needsFreeze reports whether the source has no consistent snapshots of the rows.
@@ -92,8 +101,19 @@ func (c tableCheck) needsFreeze() bool {
 
 // subtract returns what remains of c after the comparison last, which is the zero value if there was none.
 func (c tableCheck) subtract(last checkRecord) (remaining tableCheck, isPending bool) {
-	c.includesRows = (c.includesRows || last.Version != 0) && !strings.HasPrefix(last.EqualRowsRevision, c.rowsRevision)
-	return c, !strings.HasPrefix(last.Revision, c.revision)
+	areRowsOutdated := !strings.HasPrefix(last.EqualRowsRevision, c.rowsRevision) && (c.includesRows || last.Version != 0)
+	c.isOnlyForCopy = c.isOnlyForCopy && !last.IsCopyCompared && !areRowsOutdated
+	c.includesRows = areRowsOutdated || c.isOnlyForCopy
+	return c, !strings.HasPrefix(last.Revision, c.revision) || (c.includesRows && len(last.Differences) == 0)
+}
+
+// listRowsRevisions returns verify.Options.Revisions.
+func listRowsRevisions(state *statemachine.State, current *record) map[uint32]string {
+	revisions := map[uint32]string{}
+	for _, table := range state.Catalog.AllTables() {
+		revisions[table.ID] = readTableCheck(state, table, current).rowsRevision
+	}
+	return revisions
 }
 
 func readTableCheck(state *statemachine.State, table *catalog.Table, current *record) tableCheck {
@@ -128,6 +148,8 @@ func newTableCheck(schema *catalog.Catalog, table *catalog.Table, skippedStateme
 		table: table, revision: formatRevision(func(table *catalog.Table) uint32 { return table.Version }),
 		rowsRevision: formatRevision((*catalog.Table).GetRowsVersion),
 		includesRows: skippedStatement != nil || isAltered(table) || slices.ContainsFunc(ancestors, isAltered),
+		// The copy of a table with another engine counts as altered.
+		isOnlyForCopy: !isReverse && table.HasTransactionalEngine(),
 	}
 }
 
@@ -188,7 +210,7 @@ func (s *checkSummary) refuseDifferences(remedy string) error {
 	case len(s.verifyDifferences) > 0:
 		return fmt.Errorf("the last `transload migrate verify` found differences: %s. %s", strings.Join(s.verifyDifferences, "; "), remedy)
 	case len(s.tableDifferences) > 0:
-		return fmt.Errorf("the source and the cluster differ after DDL or a write in statement format: %s. %s", strings.Join(s.tableDifferences, "; "), remedy)
+		return fmt.Errorf("the source and the cluster differ: %s. %s", strings.Join(s.tableDifferences, "; "), remedy)
 	default:
 		return nil
 	}
@@ -245,6 +267,9 @@ func getCheckStatus(state *statemachine.State, current *record) (status CheckSta
 	}
 	for _, check := range summary.pending {
 		status.UncheckedTables = append(status.UncheckedTables, check.table.QualifiedName())
+	}
+	if len(summary.pending) > 0 {
+		status.ComparedRows = verify.CountComparedRows(state.Record(checkProgressRecordName))
 	}
 	status.differingTables = summary.listDifferingNames()
 	status.Differences = slices.Compact(slices.Sorted(slices.Values(append(summary.tableDifferences, summary.verifyDifferences...))))

@@ -49,12 +49,16 @@ func TestOnlyIndexDDLKeepsTheComparisonOfRows(t *testing.T) {
 		earlier := newTableCheck(initial, initial.Table("shop", test.table), nil, false)
 		schema := applyDDL(t, initial, test.statements...)
 		check := newTableCheck(schema, schema.Table("shop", test.table), nil, false)
-		for _, last := range []checkRecord{{}, {Version: checkRecordVersion, Revision: earlier.revision, EqualRowsRevision: earlier.rowsRevision}} {
-			remaining, isPending := check.subtract(last)
-			require.True(t, isPending, test.statements)
-			require.Equal(t, test.expectedIncludesRows, remaining.includesRows, test.statements)
+		last := checkRecord{Version: checkRecordVersion, Revision: earlier.revision, EqualRowsRevision: earlier.rowsRevision}
+		for _, withoutScan := range []checkRecord{{}, last} {
+			remaining, isPending := earlier.subtract(withoutScan)
+			require.Equal(t, test.table != "unversioned", isPending && remaining.includesRows, "the copy of %s needs a scan", test.table)
 		}
-		remaining, _ := check.subtract(checkRecord{Version: checkRecordVersion, Revision: earlier.revision, Differences: []string{"a row differs"}})
+		last.IsCopyCompared = true
+		remaining, isPending := check.subtract(last)
+		require.True(t, isPending, test.statements)
+		require.Equal(t, test.expectedIncludesRows, remaining.includesRows, test.statements)
+		remaining, _ = check.subtract(checkRecord{Version: checkRecordVersion, Revision: earlier.revision, Differences: []string{"a row differs"}})
 		require.True(t, remaining.includesRows, "%s must not hide an earlier difference", test.statements)
 	}
 }

@@ -114,7 +114,7 @@ func (t *term) checkTablesForPromotion(current *record) error {
 		findings = append(findings, "stored programs are missing after "+string(cause))
 	}
 	for _, check := range summary.pending {
-		if check.includesRows {
+		if check.includesRows && !check.isOnlyForCopy {
 			findings = append(findings, check.table.QualifiedName()+" is unchecked")
 		}
 	}

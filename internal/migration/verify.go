@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,30 +41,36 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 			replica = current.Replica.String()
 		} else {
 			current.Replica = nil
+			t.verificationCount.Add(1)
+			defer t.verificationCount.Add(-1)
 		}
 		if progress.Replica != replica {
 			progress.Replica, progress.Comparison = replica, nil
 		}
-		if result, err = t.runResumableVerification(ctx, current, &progress); err != nil {
+		revisions := listRowsRevisions(t.machine.State(), &current)
+		if result, err = t.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 			return err
 		}
 		result.Replica = replica
 		if current.Reverse == nil {
 			result.RecopyCommand = m.formatRecopyCommand(result.DifferingTables)
 		}
-		return t.recordVerification(progress.InitialResult, result)
+		return t.recordVerification(progress.InitialResult, revisions, result)
 	})
 	return result, err
 }
 
-// recordVerification records the report of a verification at whose start verifyRecordName was initialResult.
-func (t *term) recordVerification(initialResult []byte, report *verify.Report) error {
+// recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
+func (t *term) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		state := t.machine.State()
 		if current.Phase == PhaseNone || current.Phase == PhaseLoading {
 			return errNoChange // The compared data has been discarded.
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName})
+		if err := recordEqualRows(transaction, state, revisions, report); err != nil {
+			return err
+		}
 		if !report.IsEqual {
 			transaction.Records = append(transaction.Records, checkRecord{
 				Revision: strconv.FormatUint(state.AppliedIndex, 10), Differences: report.ListDifferences(),
@@ -74,6 +81,7 @@ func (t *term) recordVerification(initialResult []byte, report *verify.Report) e
 		if report.Replica != "" {
 			return nil
 		}
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
 		// A difference that was recorded in the meantime may be newer than the report.
 		if bytes.Equal(state.Record(verifyRecordName), initialResult) {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyRecordName})
@@ -84,6 +92,26 @@ func (t *term) recordVerification(initialResult []byte, report *verify.Report) e
 		}
 		return err
 	})
+}
+
+// recordEqualRows counts the equal tables of report as scanned at revisions. It omits those with a recorded difference,
+// which may be newer than the report, and those that only a freeze can compare.
+func recordEqualRows(transaction *logentry.Transaction, state *statemachine.State, revisions map[uint32]string, report *verify.Report) error {
+	for _, result := range report.Tables {
+		table := state.Catalog.TableByID(result.ID)
+		if report.Replica != "" || result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() {
+			continue
+		}
+		last, err := readCheckRecord(state, getCheckRecordName(table))
+		if err != nil {
+			return err
+		}
+		if revision := revisions[table.ID]; revision != "" && len(last.Differences) == 0 && (!last.IsCopyCompared || !strings.HasPrefix(last.EqualRowsRevision, revision)) {
+			last.EqualRowsRevision, last.IsCopyCompared = revision, true
+			transaction.Records = append(transaction.Records, last.encode(getCheckRecordName(table)))
+		}
+	}
+	return nil
 }
 
 func (t *term) newVerifyOptions(current record) verify.Options {

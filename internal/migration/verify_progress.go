@@ -46,24 +46,28 @@ func readVerifyProgress(state *statemachine.State, request VerifyRequest) (progr
 	return progress
 }
 
-func (t *term) runResumableVerification(ctx context.Context, current record, progress *verifyProgress) (*verify.Report, error) {
+func (t *term) runResumableVerification(ctx context.Context, current record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
 	options := t.newVerifyOptions(current)
 	if current.Replica != nil {
 		redirectToReplica(&options, *current.Replica)
 	}
-	options.Progress = progress.Comparison
+	options.Progress, options.Revisions = progress.Comparison, revisions
 	options.SaveProgress = func(comparison []byte) {
 		progress.Comparison = comparison
-		// A failure only means that a repeated request compares more rows.
-		_ = t.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
-			if !updated.hasSecondCopy() {
-				return errNoChange
-			}
-			encoded, err := json.Marshal(progress)
-			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName, Value: encoded})
-			return err
-		})
+		t.saveComparisonProgress(verifyProgressRecordName, progress)
 		failpoint.Trigger("verify-after-save")
 	}
 	return verify.Run(ctx, options)
+}
+
+// saveComparisonProgress stores progress as JSON in the record name. A failure only means that more rows are compared again.
+func (t *term) saveComparisonProgress(name string, progress any) {
+	_ = t.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
+		if !updated.hasSecondCopy() {
+			return errNoChange
+		}
+		encoded, err := json.Marshal(progress)
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name, Value: encoded})
+		return err
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
@@ -148,6 +149,7 @@ func (k *takeover) followDivergedParent() {
 	k.execute("CREATE TABLE parent (id INT PRIMARY KEY, code INT UNIQUE)", "INSERT INTO parent VALUES (1, 10), (2, 20)",
 		"CREATE TABLE child (code INT PRIMARY KEY, FOREIGN KEY (code) REFERENCES parent (code) ON DELETE CASCADE)", "INSERT INTO child VALUES (10), (20)")
 	k.follow()
+	k.RunCLI("migrate", "verify")
 	k.executeUnlogged("UPDATE parent SET id = id + 1 ORDER BY id DESC")
 }
 
@@ -208,6 +210,7 @@ func TestCutoverAndRollbackCompleteUnderContinualIndexDDL(t *testing.T) {
 	k.execute("CREATE TABLE events (id INT PRIMARY KEY, size INT, padding TEXT)", "SET cte_max_recursion_depth = 3000",
 		"INSERT INTO events WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) SELECT i, i, REPEAT('p', 1000) FROM n")
 	k.follow()
+	k.RunCLI("migrate", "verify")
 	k.RunCLI("migrate", "throttle", "--max-rate", "10KB")
 	for _, step := range []struct {
 		command string
@@ -234,4 +237,41 @@ func TestIndexDDLHidesNoDifference(t *testing.T) {
 	k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
 	k.execute("DROP INDEX by_note ON totals")
 	k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+}
+
+func TestCutoverComparesLoadedAndRecopiedTables(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	for _, entryCount := range []string{"7", "8"} {
+		// The pause keeps the background comparison from preceding the difference.
+		k.RunCLI("migrate", "pause")
+		k.executeUnlogged("UPDATE totals SET entry_count = " + entryCount)
+		k.RunCLI("migrate", "resume")
+		k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+		require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal must precede the freeze")
+		k.RunCLI("migrate", "recopy", "--tables", "shop.totals")
+		k.RunCLI("migrate", "wait")
+	}
+	k.RunCLI("migrate", "cutover")
+	k.requireSameData()
+}
+
+func TestComparisonKeepsItsProgressAcrossTimeoutAndFailover(t *testing.T) {
+	k := newMySQLTakeover(t, 3)
+	k.execute("CREATE TABLE large (id INT PRIMARY KEY, padding TEXT)", "SET cte_max_recursion_depth = 40000",
+		"INSERT INTO large WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40000) SELECT i, REPEAT('p', 1000) FROM n")
+	k.follow()
+	k.RunCLI("migrate", "throttle", "--max-rate", "1MB")
+	k.requireRefusal("has not finished", "migrate", "cutover", "--timeout", "5s")
+	require.Empty(t, k.Status().Migration.CutoverFailure, "the comparison must precede the freeze")
+	k.waitForStatus(func(status migration.Status) bool { return status.ComparedRows > 10000 })
+	savedRowCount := k.Status().Migration.ComparedRows
+	k.KillLeader()
+	k.waitForStatus(func(status migration.Status) bool {
+		require.GreaterOrEqual(t, status.ComparedRows, savedRowCount)
+		return status.ComparedRows > savedRowCount+3000
+	})
+	k.RunCLI("migrate", "throttle", "--max-rate", "0")
+	k.RunCLI("migrate", "cutover")
 }

@@ -29,6 +29,8 @@ type savedProgress struct {
 // tableProgress is what remains valid of a table's comparison at a later snapshot.
 type tableProgress struct {
 	findings
+	// Revision is the table's value in Options.Revisions.
+	Revision string `json:"revision,omitempty"`
 	// Segments divide the compared keys into parts of about segmentBytes, whose index entries a later view sums in parallel.
 	Segments []scan.RangeSet `json:"segments,omitempty"`
 	// CheckedVersion is the catalog.Table.Version at which the indexes were checked, or zero. That check found DifferingIndexes.
@@ -48,6 +50,16 @@ func (v *verifier) restoreProgress() {
 			v.comparisons = append(v.comparisons, comparison)
 		}
 	}
+}
+
+// CountComparedRows returns the number of the source's rows that progress, a value of Options.Progress, covers.
+func CountComparedRows(progress []byte) (rowCount int64) {
+	v := &verifier{options: Options{Progress: progress}}
+	v.restoreProgress()
+	for _, comparison := range v.comparisons {
+		rowCount += comparison.Result.SourceRows
+	}
+	return rowCount
 }
 
 func (v *verifier) encodeProgress() (_ []byte, err error) {

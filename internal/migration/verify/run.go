@@ -165,10 +165,11 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 		if table == nil || summary.IsView || v.unreadableTableIDs[table.ID] || (v.options.TableIDs != nil && !v.options.TableIDs[table.ID]) {
 			continue
 		}
-		if comparisonByIndexID[table.Primary.ID] == nil {
-			comparisonByIndexID[table.Primary.ID] = &tableComparison{indexID: table.Primary.ID}
+		comparison, revision := comparisonByIndexID[table.Primary.ID], v.options.Revisions[table.ID]
+		if comparison == nil || comparison.Revision != revision {
+			comparison = &tableComparison{indexID: table.Primary.ID, tableProgress: tableProgress{Revision: revision}}
+			comparisonByIndexID[table.Primary.ID] = comparison
 		}
-		comparison := comparisonByIndexID[table.Primary.ID]
 		comparison.beginSnapshot(view, table)
 		v.comparisons = append(v.comparisons, comparison)
 		if isOrdered := scan.IsOrdered(table); !comparison.compared.IsComplete() {

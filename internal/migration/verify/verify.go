@@ -46,6 +46,8 @@ type Options struct {
 	// SaveProgress, if set, periodically receives JSON. A Run with that as its Progress compares only the remaining key ranges.
 	SaveProgress func(progress []byte)
 	Progress     []byte
+	// Revisions identifies the rows of each table, by ID. The Progress of a table is discarded if it was saved under another value.
+	Revisions map[uint32]string
 }
 
 // DifferenceKind says how a row or an index differs.
