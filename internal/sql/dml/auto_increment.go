@@ -2,6 +2,7 @@ package dml
 
 import (
 	"math"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -13,6 +14,8 @@ import (
 
 const maxReservedValues = 65535
 
+var errSequenceExhausted = sqlerror.New(1467, "Failed to read auto-increment value from storage engine")
+
 // sequence hands out the AUTO_INCREMENT values of one statement. As InnoDB does, it reserves consecutive values for all rows of
 // a VALUES list, and 1, 2, 4... values at a time when the number of rows is unknown.
 type sequence struct {
@@ -20,9 +23,12 @@ type sequence struct {
 	position int
 	// last is the largest value that the statement has used, and limit the largest that it has reserved.
 	last, limit uint64
-	// nextCount is the size of the next reservation.
-	nextCount        uint64
-	reservationCount int
+	// first begins the latest reservation.
+	first uint64
+	// pending is the value generated for the current row while no stored row has it, or 0.
+	pending uint64
+	// rowCount is that of the VALUES list, or 0. remainingCount is rowCount less the rows since the first reservation.
+	rowCount, remainingCount, reservationCount int
 }
 
 // getNextValue returns the first value above last of the series offset + N * increment.
@@ -59,26 +65,60 @@ func (s *sequence) recordExplicitValue(row rowcodec.Row) {
 func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcodec.Row) (generated uint64, err error) {
 	columnType := &s.table.Columns[s.position].Type
 	if generated = w.getNextValue(s.last); generated > s.limit {
+		count := min(uint64(1)<<min(s.reservationCount, 16), maxReservedValues)
+		if s.reservationCount == 0 {
+			s.remainingCount = s.rowCount
+		}
+		if s.remainingCount > 0 {
+			count = uint64(s.remainingCount)
+		}
 		s.limit, err = w.Transaction.UpdateAutoIncrement(ctx, s.table, func(last uint64) (uint64, error) {
 			generated = w.getNextValue(max(last, s.last))
-			return addSaturated(generated, (s.nextCount-1)*w.AutoIncrementIncrement), nil
+			return addSaturated(generated, (count-1)*w.AutoIncrementIncrement), nil
 		})
 		if err != nil {
 			return 0, err
 		}
 		s.reservationCount++
-		s.nextCount = min(uint64(1)<<min(s.reservationCount, 16), maxReservedValues)
+		s.first = generated
 	}
 	if generated == math.MaxUint64 {
-		return 0, sqlerror.New(1467, "Failed to read auto-increment value from storage engine")
+		return 0, errSequenceExhausted
 	}
 	if s.last = generated; columnType.Kind.IsInteger() {
 		// An exhausted column repeats its largest value, which gives a duplicate key error.
 		_, maximum := rowcodec.GetIntegerRange(columnType)
+		if generated > maximum && generated != s.first {
+			return 0, errSequenceExhausted
+		}
 		generated = min(generated, maximum)
 	}
+	s.pending = s.last
 	row[s.position], err = w.store(ctx, s.table, s.position, generated, sqlvalue.TypeUnsigned)
 	return generated, err
+}
+
+// recordUpdatedValue notes the row that ON DUPLICATE KEY UPDATE stores instead of the current one. No later row may get its value.
+func (s *sequence) recordUpdatedValue(updated rowcodec.Row, assigned []int) error {
+	if s.pending == 0 || !slices.Contains(assigned, s.position) {
+		return nil
+	}
+	switch value := commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, updated[s.position]); {
+	case value == s.pending:
+		s.pending = 0
+	case value >= s.first && value <= s.limit:
+		return sqlerror.New(1869, "Auto-increment value in UPDATE conflicts with internally generated values")
+	}
+	return nil
+}
+
+// finishRow passes a generated value that no row has stored on to the next row.
+func (s *sequence) finishRow(isInserted bool) {
+	if !isInserted && s.pending != 0 {
+		s.last = s.pending - 1
+	}
+	s.pending = 0
+	s.remainingCount--
 }
 
 func isZero(cell rowcodec.Value) bool {

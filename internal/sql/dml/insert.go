@@ -39,6 +39,7 @@ type Insert struct {
 	Replaces, Ignores bool
 	hidesGeneratedID  bool
 	upsert            *upsert
+	feedback          feedback
 }
 
 // upsert is ON DUPLICATE KEY UPDATE.
@@ -60,6 +61,9 @@ type insertion struct {
 	isAssigned []bool
 	// inputs is the current row of the source.
 	inputs []Input
+	// lastRow is the last row that the statement tried to store.
+	lastRow      rowcodec.Row
+	hasStoredRow bool
 	// isLenient is whether NULL for a NOT NULL column is a warning. A BEFORE trigger may still replace it.
 	isLenient, hasBeforeTrigger bool
 }
@@ -71,13 +75,19 @@ func (i *Insert) IgnoresErrors() bool { return i.Ignores }
 func (i *Insert) Execute(ctx *expression.Context, writer *Writer) (_ Outcome, err error) {
 	writer.ignoresErrors, writer.defaultsAssignedNull = i.Ignores, i.Ignores && i.Source.GetRowCount() == 0
 	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
-	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), nextCount: uint64(max(i.Source.GetRowCount(), 1))}
+	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), rowCount: i.Source.GetRowCount()}
 	run.isLenient = !writer.RejectsNull && (i.Ignores || i.Source.GetRowCount() != 1)
 	run.hasBeforeTrigger = writer.hasTrigger(i.Table, "BEFORE", "INSERT")
 	if run.rules, err = writer.Host.GetRules(ctx, i.Table); err != nil {
 		return Outcome{}, err
 	}
-	err = i.Source.VisitRows(ctx, func(inputs []Input) error {
+	writer.runsPrograms = i.feedback.runsPrograms(writer.Catalog, i.Table)
+	source := i.Source
+	if query, isQuery := source.(querySource); isQuery {
+		query.feedback, query.schema = &i.feedback, writer.Catalog
+		source = query
+	}
+	err = source.VisitRows(ctx, func(inputs []Input) error {
 		writer.rowNumber++
 		run.inputs = inputs
 		isWritten, err := writer.writeRow(ctx, func() error { return run.insertRow(ctx) })
@@ -86,7 +96,7 @@ func (i *Insert) Execute(ctx *expression.Context, writer *Writer) (_ Outcome, er
 		}
 		return err
 	})
-	if i.Source.GetRowCount() != 1 {
+	if run.setLastID(); i.Source.GetRowCount() != 1 {
 		run.outcome.Info = fmt.Sprintf("Records: %d  Duplicates: %d", writer.rowNumber, run.duplicateCount)
 	}
 	if i.hidesGeneratedID && run.outcome.GeneratedID != 0 {
@@ -111,6 +121,7 @@ func (r *insertion) insertRow(ctx *expression.Context) error {
 			return err
 		}
 	}
+	r.lastRow = row
 	isInserted := false
 	if err = r.writer.checkPartition(ctx, r.rules, row); err == nil {
 		isInserted, err = r.storeRow(ctx, row, needsValue)
@@ -120,10 +131,8 @@ func (r *insertion) insertRow(ctx *expression.Context) error {
 	}
 	if isInserted && r.outcome.GeneratedID == 0 {
 		r.outcome.GeneratedID = generated
-	} else if !isInserted && generated != 0 {
-		// The next row gets the value that this one did not use.
-		r.sequence.last = generated - 1
 	}
+	r.sequence.finishRow(isInserted)
 	return err
 }
 
@@ -167,12 +176,13 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 			return false, w.undoOnError(mark, err)
 		}
 	}
-	r.countRows(1, row)
+	r.outcome.AffectedRows++
+	r.hasStoredRow = true
 	return true, w.fireTriggers(ctx, r.Table, "AFTER", "INSERT", nil, row)
 }
 
-func (r *insertion) countRows(count uint64, row rowcodec.Row) {
-	if r.outcome.AffectedRows += count; r.sequence.position >= 0 && row[r.sequence.position] != nil {
+func (r *insertion) setLastID() {
+	if row := r.lastRow; r.hasStoredRow && r.sequence.position >= 0 && row[r.sequence.position] != nil {
 		valueType, value := &r.Table.Columns[r.sequence.position].Type, row[r.sequence.position]
 		if r.outcome.LastID = commit.GetAutoIncrementValue(valueType, value); valueType.Kind.IsInteger() && !valueType.Unsigned {
 			r.outcome.LastID = uint64(rowcodec.DecodeInt(valueType, value)) // A negative value is sent in two's complement.
@@ -205,13 +215,18 @@ func (r *insertion) updateDuplicate(ctx *expression.Context, primaryKey []byte, 
 	if position := r.sequence.position; position >= 0 && updated[position] == nil {
 		updated[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
 	}
+	if err := r.sequence.recordUpdatedValue(updated, assigned); err != nil {
+		return err
+	}
+	r.lastRow = updated
 	// A change that a trigger undoes counts as one row.
 	isCounted := r.writer.CountsFoundRows || r.writer.hasTrigger(r.Table, "BEFORE", "UPDATE") && r.writer.hasAssignedChange(r.Table, existing, updated)
 	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned, r.isLenient && (r.Ignores || r.Source.GetRowCount() > 1))
 	if isChanged && err == nil {
 		r.duplicateCount++
-		r.countRows(2, updated)
-	} else if isCounted && err == nil {
+		r.outcome.AffectedRows += 2
+		r.hasStoredRow = true
+	} else if isCounted && (err == nil || r.writer.CountsFoundRows) {
 		r.outcome.AffectedRows++
 	}
 	return err

@@ -27,11 +27,8 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 			}
 		}
 	}
-	if position := r.sequence.position; position >= 0 && row[position] == nil && !ctx.Mode.NoAutoValueOnZero {
-		row[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
-	}
 	if err == nil {
-		err = r.writer.fireTriggers(ctx, r.Table, "BEFORE", "INSERT", nil, row)
+		err = r.fireBeforeTriggers(ctx, row)
 	}
 	for position := 0; position < len(row) && err == nil; position++ {
 		if !r.isAssigned[position] {
@@ -41,11 +38,28 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 	return row, err
 }
 
+// fireBeforeTriggers shows the triggers zero for a missing AUTO_INCREMENT value, which stays missing unless they assign it.
+func (r *insertion) fireBeforeTriggers(ctx *expression.Context, row rowcodec.Row) error {
+	if position := r.sequence.position; position >= 0 && row[position] == nil && r.hasBeforeTrigger {
+		zero := rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
+		row[position] = zero
+		defer func() {
+			if row[position] != nil && &row[position][0] == &zero[0] {
+				row[position] = nil
+			}
+		}()
+	}
+	return r.writer.fireTriggers(ctx, r.Table, "BEFORE", "INSERT", nil, row)
+}
+
 // assignInput stores the input with the given index in row. It leaves a DEFAULT that is not an expression unassigned.
 func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index int) (err error) {
 	input, position := r.inputs[index], r.Columns[index]
 	column := &r.Table.Columns[position]
 	if input.Type == nil && input.computed == nil {
+		if _, isList := r.Source.(*valuesSource); isList && column.AutoIncrement {
+			row[position], r.isAssigned[position] = rowcodec.AppendZero(nil, &column.Type), true
+		}
 		if input.computed = r.rules.columns[position]; input.computed == nil || column.Generated != nil {
 			return nil
 		}

@@ -5,31 +5,49 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
 func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
-	change := &rowChange{ignoresErrors: bound.Ignores}
+	change, isSorted := &rowChange{ignoresErrors: bound.Ignores}, false
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
-		change.mayRepeat = change.mayRepeat || isJoin
+		_, isSort := node.(*plan.Sort)
+		change.mayRepeat, isSorted = change.mayRepeat || isJoin, isSorted || isSort
 	})
 	input := &plan.Project{Input: bound.Input, Items: p.extractEarlyValues(bound)}
-	expressions := plan.ListTreeExpressions(input)
+	var expressions []plan.Expression
 	for _, table := range bound.Targets {
 		assignments, read := p.buildAssignments(table.Assignments, table.Scan.Output)
-		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments})
+		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments, newRowBinding(table.Scan.Table, table.Scan.Output, read)})
 		change.saved = change.saved.Union(read).Union(expression.NewColumnSet(table.Scan.StoredRow))
 		for _, a := range assignments {
 			expressions = append(expressions, a.value)
 		}
 	}
+	change.feedback = newFeedback(bound.Targets[0].Scan.Table, input, expressions)
+	expressions = append(expressions, plan.ListTreeExpressions(input)...)
 	change.input = p.buildRows(input, change.saved)
+	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
+	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
+	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
+	change.feedback.isBuffered = change.mayRepeat || readsTargetTwice || isUpdate && (isSorted || change.assignsSearchedKey())
 	if !change.mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table
 	}
 	return change
+}
+
+func (c *rowChange) assignsSearchedKey() bool {
+	return slices.ContainsFunc(c.searchedIndexes, func(index *catalog.Index) bool {
+		return index.HasComputedKey() || slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			column := &c.feedback.target.Columns[part.Column]
+			return column.Generated != nil || column.OnUpdateCurrentTimestamp ||
+				slices.ContainsFunc(c.targets[0].assignments, func(a assignment) bool { return a.position == part.Column })
+		})
+	})
 }
 
 // extractEarlyValues replaces each assigned value with a subquery on a table of the UPDATE by a column, and returns the definitions of

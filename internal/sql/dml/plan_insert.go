@@ -2,6 +2,7 @@ package dml
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -9,9 +10,17 @@ import (
 
 func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	insert := &Insert{Table: bound.Table, Columns: bound.Positions, Replaces: bound.Replaces, Ignores: bound.Ignores, hidesGeneratedID: bound.HidesGeneratedID}
+	values := slices.Concat(bound.Rows...)
+	if bound.Upsert != nil {
+		for _, a := range bound.Upsert.Assignments {
+			values = append(values, a.Value)
+		}
+	}
+	insert.feedback = newFeedback(bound.Table, cmp.Or[plan.Node](bound.Query, plan.NewSingleRow()), values)
+	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
 		columns := bound.Query.Columns()
-		insert.Source = &querySource{p.buildRows(bound.Query, expression.NewColumnSet(columns...)), columns}
+		insert.Source = querySource{query: p.buildRows(bound.Query, expression.NewColumnSet(columns...)), columns: columns}
 	} else {
 		insert.Source = p.planValues(bound)
 	}

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -48,13 +49,16 @@ func (s *valuesSource) VisitRows(ctx *expression.Context, visit func(row []Input
 type querySource struct {
 	query   executor.Operator
 	columns []*plan.Column
+	// feedback and schema are set in the copy that one execution uses.
+	feedback *feedback
+	schema   *catalog.Catalog
 }
 
-func (*querySource) GetRowCount() int { return 0 }
+func (querySource) GetRowCount() int { return 0 }
 
-func (s *querySource) VisitRows(ctx *expression.Context, visit func(row []Input) error) error {
+func (s querySource) VisitRows(ctx *expression.Context, visit func(row []Input) error) error {
 	inputs := make([]Input, len(s.columns))
-	return executor.RunBuffered(ctx, s.query, expression.NewColumnSet(s.columns...), func() error {
+	return s.feedback.run(ctx, s.schema, s.query, expression.NewColumnSet(s.columns...), func() error {
 		for i, column := range s.columns {
 			inputs[i] = Input{Value: ctx.Registers[column.ID], Type: column.ValueType}
 		}

@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -51,7 +50,11 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 			}
 		}
 		if err == nil && i < len(assignments)-1 {
-			ctx.Registers[a.register], err = ctx.Decode(&column.Type, after[a.position])
+			cell := after[a.position]
+			if cell == nil && !column.Nullable && !w.hasTrigger(table, "BEFORE", "UPDATE") {
+				cell = newNullReplacement(column)
+			}
+			ctx.Registers[a.register], err = ctx.Decode(&column.Type, cell)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -64,6 +67,8 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 type target struct {
 	storedRow   expression.ColumnID
 	assignments []assignment
+	// operands are the columns of the table that the assignments read.
+	operands rowBinding
 }
 
 // rowChange is UPDATE, or DELETE if its targets have no assignments.
@@ -76,6 +81,9 @@ type rowChange struct {
 	mayRepeat bool
 	// pureTarget is the statement's only table if its expressions have no side effect, else nil.
 	pureTarget *catalog.Table
+	feedback   feedback
+	// searchedIndexes includes the primary index of the first target.
+	searchedIndexes []*catalog.Index
 }
 
 // IgnoresErrors implements Statement.
@@ -92,81 +100,4 @@ func (c *rowChange) Execute(ctx *expression.Context, writer *Writer) (Outcome, e
 		})
 	}
 	return outcome, err
-}
-
-func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome, error) {
-	writer.ignoresErrors = c.ignoresErrors
-	var matchedCount, changedCount uint64
-	// visited holds the targets that have written each row. UPDATE writes a row once for each alias of its table.
-	var visited map[string]targetSet
-	if c.mayRepeat {
-		visited = map[string]targetSet{}
-	}
-	err := executor.RunBuffered(ctx, c.input, c.saved, func() error {
-		writer.rowNumber++
-		for index, current := range c.targets {
-			row, _ := ctx.Registers[current.storedRow].(*executor.StoredRow)
-			if row == nil {
-				continue
-			}
-			earlier := visited[string(row.PrimaryKey)]
-			if earlier.contains(index) || earlier != 0 && current.assignments == nil {
-				continue
-			}
-			if visited != nil {
-				visited[string(row.PrimaryKey)] = earlier | 1<<index
-			}
-			var isChanged bool
-			isWritten, err := writer.writeRow(ctx, func() (err error) {
-				isChanged, err = c.changeRow(ctx, writer, &current, earlier, row)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			if matchedCount++; isWritten && isChanged {
-				changedCount++
-			}
-		}
-		return nil
-	})
-	outcome := Outcome{AffectedRows: changedCount}
-	if c.targets[0].assignments != nil {
-		if outcome.Info = fmt.Sprintf("Rows matched: %d  Changed: %d", matchedCount, changedCount); writer.CountsFoundRows {
-			outcome.AffectedRows = matchedCount
-		}
-	}
-	return outcome, err
-}
-
-func (c *rowChange) changeRow(ctx *expression.Context, w *Writer, current *target, earlier targetSet, row *executor.StoredRow) (isChanged bool, err error) {
-	before := row.Cells
-	// Another target, or a cascade from an earlier row, may have changed or deleted this one.
-	if earlier != 0 || len(row.Table.ForeignKeys) > 0 && w.hasCascaded {
-		if before, err = w.rereadRow(ctx, row.Table, row.PrimaryKey); before == nil || err != nil {
-			return false, err
-		}
-		if err := w.Host.ComputeVirtualColumns(ctx, row.Table, before); err != nil {
-			return false, err
-		}
-	}
-	if current.assignments == nil {
-		return true, w.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, before)
-	}
-	rules, err := w.Host.GetRules(ctx, row.Table)
-	if err != nil {
-		return false, err
-	}
-	// The assignments of one table of a join do not see those of another.
-	if len(c.targets) > 1 {
-		defer ctx.RestoreRegisters(c.saved, ctx.AppendRegisters(nil, c.saved))
-	}
-	after, assigned, err := w.applyAssignments(ctx, rules, current.assignments, before)
-	if err == nil {
-		err = c.checkOverwrite(row.Table, earlier, before, after)
-	}
-	if err != nil {
-		return false, err
-	}
-	return w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned, !w.RejectsNull)
 }

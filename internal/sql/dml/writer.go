@@ -51,6 +51,8 @@ type Writer struct {
 
 	ignoresErrors, hasCascaded bool
 	rowNumber                  int
+	// runsPrograms is true if a trigger or stored function, whose statements have their own Writer, may have cascaded.
+	runsPrograms bool
 	// checkOption is nil unless the statement writes through a view with that clause.
 	checkOption *checkedWrite
 	// partitionCheck is nil unless the statement names partitions of its target.
@@ -148,10 +150,18 @@ func replaceNulls(ctx *expression.Context, table *catalog.Table, row rowcodec.Ro
 				return problem
 			}
 			expression.Warn(ctx, problem)
-			row[i] = rowcodec.AppendZero(nil, &column.Type)
+			row[i] = newNullReplacement(column)
 		}
 	}
 	return nil
+}
+
+// newNullReplacement returns what a NOT NULL column stores for NULL. For an ENUM that is the error value, not its default.
+func newNullReplacement(column *catalog.Column) rowcodec.Value {
+	if column.Type.Kind == catalog.KindEnum {
+		return rowcodec.AppendUint(nil, &column.Type, 0)
+	}
+	return rowcodec.AppendZero(nil, &column.Type)
 }
 
 func newNullError(column *catalog.Column) *sqlerror.Error {
@@ -201,7 +211,7 @@ func (w *Writer) modifyRow(ctx *expression.Context, rules *Rules, primaryKey []b
 		}
 		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {
 			mark := w.Transaction.Mark()
-			if err := w.undoOnError(mark, w.updateRow(ctx, table, primaryKey, before, after, nil)); err != nil {
+			if err := w.undoOnError(mark, w.updateCurrentRow(ctx, rules, primaryKey, before, after)); err != nil {
 				return false, err
 			}
 		}
@@ -215,7 +225,7 @@ func (w *Writer) hasAssignedChange(table *catalog.Table, before, after rowcodec.
 	for i := range after {
 		if column := &table.Columns[i]; after[i] == nil && !column.Nullable && column.Generated == nil && !w.hasTrigger(table, "BEFORE", "UPDATE") {
 			after = slices.Clone(after)
-			after[i] = rowcodec.AppendZero(nil, &column.Type)
+			after[i] = newNullReplacement(column)
 		}
 	}
 	return !rowcodec.EqualRows(table, before, after)
@@ -233,7 +243,11 @@ func (w *Writer) deleteRowWithTriggers(ctx *expression.Context, table *catalog.T
 		return err
 	}
 	mark := w.Transaction.Mark()
-	if err := w.undoOnError(mark, w.deleteRow(ctx, table, primaryKey, row, nil)); err != nil {
+	current, err := w.refreshRow(ctx, table, primaryKey, row)
+	if current != nil && err == nil {
+		err = w.undoOnError(mark, w.deleteRow(ctx, table, primaryKey, current, nil))
+	}
+	if err != nil {
 		return err
 	}
 	return w.fireTriggers(ctx, table, "AFTER", "DELETE", row, nil)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -123,4 +124,17 @@ func ScansWholeTarget(operator Operator) bool {
 		return operator.Source.StoredRow != nil && operator.Passes[0].Condition.IsEmpty()
 	}
 	return slices.ContainsFunc(describe(operator).inputs, func(input *Operator) bool { return ScansWholeTarget(*input) })
+}
+
+// ListTargetIndexes returns the indexes through which the plan of an UPDATE or DELETE reads the tables that it changes.
+func ListTargetIndexes(operator Operator) (indexes []*catalog.Index) {
+	if scan, isScan := operator.(*Scan); isScan && scan.Source.StoredRow != nil {
+		for _, pass := range scan.Passes {
+			indexes = append(indexes, pass.Index)
+		}
+	}
+	for _, input := range describe(operator).inputs {
+		indexes = append(indexes, ListTargetIndexes(*input)...)
+	}
+	return indexes
 }

@@ -59,3 +59,22 @@ func RunBuffered(ctx *expression.Context, input Operator, saved expression.Colum
 	}
 	return rows.emitRows(ctx, emit)
 }
+
+// RunInPasses is RunBuffered that emits all rows once for each of passCount passes.
+func RunInPasses(ctx *expression.Context, input Operator, saved expression.ColumnSet, passCount int, emit func(passIndex int) error) error {
+	rows, rowCount, emittedCount := rowSorter{saved: saved, limit: noSortLimit}, 0, 0
+	defer rows.close(ctx)
+	if err := input.Run(ctx, func() (err error) {
+		rowCount++
+		for passIndex := 0; passIndex < passCount && err == nil; passIndex++ {
+			err = rows.add(ctx, []byte{byte(passIndex)})
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return rows.emitRows(ctx, func() error {
+		emittedCount++
+		return emit((emittedCount - 1) / rowCount)
+	})
+}

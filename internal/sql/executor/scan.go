@@ -163,6 +163,8 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 			if encoded, err = s.state.Transaction.Get(ctx, table, spans[0].Lower, s.options); encoded != nil && err == nil {
 				_, err = s.visitRow(ctx, spans[0].Lower, encoded)
 			}
+		case s.Source.StoredRow != nil && !s.Source.Options.IsUpdated && isNulledByOwnTable(table, s.pass.Index):
+			err = s.readChangingSpan(ctx, spans[0])
 		default:
 			hasSampled, err = s.readSpan(ctx, &spans[0])
 		}

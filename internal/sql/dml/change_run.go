@@ -1,0 +1,126 @@
+package dml
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+// changeRun is the state of one execution of a rowChange.
+type changeRun struct {
+	*rowChange
+	writer *Writer
+	// vanishedCount counts the matched rows that a referential action deleted first.
+	matchedCount, changedCount, vanishedCount uint64
+	// visited holds the targets that have written each row that the input can yield again. UPDATE writes a row once for each alias
+	// of its table.
+	visited       map[string]targetSet
+	isInterleaved bool
+}
+
+func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome, error) {
+	writer.ignoresErrors = c.ignoresErrors
+	writer.runsPrograms = slices.ContainsFunc(c.targets, func(t target) bool { return c.feedback.runsPrograms(writer.Catalog, t.operands.table) })
+	run := changeRun{rowChange: c, writer: writer, isInterleaved: c.feedback.isInterleaved(writer.Catalog)}
+	if c.mayRepeat || run.isInterleaved {
+		run.visited = map[string]targetSet{}
+	}
+	err := run.visitRows(ctx)
+	outcome := Outcome{AffectedRows: run.changedCount}
+	if matchedCount := run.matchedCount - run.vanishedCount; c.targets[0].assignments != nil {
+		if outcome.Info = fmt.Sprintf("Rows matched: %d  Changed: %d", matchedCount, run.changedCount); writer.CountsFoundRows {
+			outcome.AffectedRows = matchedCount
+		}
+	}
+	return outcome, err
+}
+
+func (r *changeRun) visitRows(ctx *expression.Context) error {
+	// As in MySQL, the tables are written one after the other.
+	if len(r.targets) > 1 {
+		return executor.RunInPasses(ctx, r.input, r.saved, len(r.targets), func(index int) error { return r.visitRow(ctx, index) })
+	}
+	return r.feedback.run(ctx, r.writer.Catalog, r.input, r.saved, func() error { return r.visitRow(ctx, 0) })
+}
+
+// visitRow writes the current row of the target with the given index.
+func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
+	r.writer.rowNumber++
+	row, _ := ctx.Registers[r.targets[index].storedRow].(*executor.StoredRow)
+	if row == nil {
+		return nil
+	}
+	earlier := r.visited[string(row.PrimaryKey)]
+	if earlier.contains(index) || earlier != 0 && r.targets[index].assignments == nil {
+		return nil
+	}
+	if r.mayRepeat {
+		r.visited[string(row.PrimaryKey)] = earlier | 1<<index
+	}
+	var isChanged bool
+	isWritten, err := r.writer.writeRow(ctx, func() (err error) {
+		isChanged, err = r.changeRow(ctx, &r.targets[index], earlier, row)
+		return err
+	})
+	if r.matchedCount++; isWritten && isChanged {
+		r.changedCount++
+	}
+	return err
+}
+
+func (r *changeRun) changeRow(ctx *expression.Context, current *target, earlier targetSet, row *executor.StoredRow) (isChanged bool, err error) {
+	w := r.writer
+	var before rowcodec.Row
+	if earlier != 0 {
+		before, err = w.rereadCompleteRow(ctx, row.Table, row.PrimaryKey)
+	} else {
+		before, err = w.refreshRow(ctx, row.Table, row.PrimaryKey, row.Cells)
+	}
+	if before == nil || err != nil {
+		r.vanishedCount++
+		return false, err
+	}
+	if current.assignments == nil {
+		return true, w.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, before)
+	}
+	rules, err := w.Host.GetRules(ctx, row.Table)
+	if len(r.targets) > 1 { // The assignments of one table of a join do not see those of another.
+		defer ctx.RestoreRegisters(r.saved, ctx.AppendRegisters(nil, r.saved))
+	} else if err == nil && !rowcodec.EqualRows(row.Table, before, row.Cells) {
+		err = current.operands.load(ctx, before)
+	}
+	if err != nil {
+		return false, err
+	}
+	after, assigned, err := w.applyAssignments(ctx, rules, current.assignments, before)
+	if err == nil {
+		err = r.checkOverwrite(row.Table, earlier, before, after)
+	}
+	if err != nil {
+		return false, err
+	}
+	isChanged, err = w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned, !w.RejectsNull)
+	if isChanged && err == nil && r.isInterleaved {
+		r.recordMovedRow(row, after)
+	}
+	return isChanged, err
+}
+
+// recordMovedRow keeps a later range of the scan from updating a row again whose key a trigger has changed.
+func (r *changeRun) recordMovedRow(row *executor.StoredRow, after rowcodec.Row) {
+	if slices.ContainsFunc(r.searchedIndexes, func(index *catalog.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			return !rowcodec.Equal(&row.Table.Columns[part.Column].Type, row.Cells[part.Column], after[part.Column])
+		})
+	}) {
+		primaryKey := row.PrimaryKey
+		if !row.Table.HasRowID() {
+			primaryKey = rowcodec.AppendPrimaryKey(nil, row.Table, after)
+		}
+		r.visited[string(primaryKey)] = 1
+	}
+}
