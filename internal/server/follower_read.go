@@ -43,6 +43,10 @@ func (c *connection) canReadSharedSnapshot(ctx context.Context, parsed *statemen
 	if shared == nil || parsed.engine == nil || !parsed.engine.IsPlainRead() || c.remote.link.ctx.Err() != nil {
 		return false
 	}
+	// The read is checked against this node's accounts.
+	if !c.session.engine.ReadsLocally() && !c.server.refreshAccounts(ctx) {
+		return false
+	}
 	if shared.Index == 0 {
 		return true
 	}

@@ -28,6 +28,8 @@ type killRequest struct {
 	// User may kill its own connections, and any other if AnyUser is set.
 	User    string `json:"user"`
 	AnyUser bool   `json:"any_user"`
+	// LacksSystemUser protects the connections of accounts with SYSTEM_USER. SUPER, which can remove whole nodes, counts as that privilege.
+	LacksSystemUser bool `json:"lacks_system_user,omitempty"`
 }
 
 type killOutcome string
@@ -51,9 +53,11 @@ func (s *session) parseKill(cursor *lexer.Cursor) (localStatement, error) {
 func (s *session) kill(ctx context.Context, connectionID uint64, queryOnly bool) error {
 	outcome := killNotFound
 	if connectionID <= maxConnectionID {
+		s.server.refreshAccounts(ctx)
 		request := killRequest{
 			ConnectionID: uint32(connectionID), QueryOnly: queryOnly, User: s.process.Account.User,
-			AnyUser: s.checkGlobalPrivilege(accounts.Super, "CONNECTION_ADMIN") == nil,
+			AnyUser:         s.checkGlobalPrivilege(accounts.Super, "CONNECTION_ADMIN") == nil,
+			LacksSystemUser: s.checkGlobalPrivilege(accounts.Super, "SYSTEM_USER") != nil,
 		}
 		if outcome = s.server.killLocal(request); outcome == killNotFound {
 			outcome = s.server.killOnPeers(ctx, request)
@@ -76,7 +80,7 @@ func (s *Server) killLocal(request killRequest) killOutcome {
 	switch {
 	case target == nil:
 		return killNotFound
-	case !request.AnyUser && target.Account.User != request.User:
+	case target.Account.User != request.User && (!request.AnyUser || request.LacksSystemUser && s.isSystemUser(target.Account)):
 		return killDenied
 	case target.cancelEvent != nil:
 		target.cancelEvent()
@@ -86,6 +90,11 @@ func (s *Server) killLocal(request killRequest) killOutcome {
 		target.client.close()
 	}
 	return killDone
+}
+
+func (s *Server) isSystemUser(name accounts.Name) bool {
+	set, err := s.getAccounts()
+	return err != nil || set.GetAccess(name).HasGlobal(0, "SYSTEM_USER")
 }
 
 func (s *Server) killOnPeers(ctx context.Context, request killRequest) killOutcome {

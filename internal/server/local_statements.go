@@ -59,6 +59,10 @@ func (s *session) parseAdmin(cursor *lexer.Cursor) (localStatement, error) {
 		return nil, newSyntaxError("TRANSLOAD ADMIN <operation> <request in hexadecimal>")
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
+		// The status for root must not wait for a quorum.
+		if operation != "status" || s.process.Account.User != accounts.Root.User {
+			s.server.refreshAccounts(ctx)
+		}
 		if err := s.checkGlobalPrivilege(accounts.Super); err != nil {
 			return err
 		}

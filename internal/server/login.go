@@ -311,6 +311,8 @@ func (c *connection) confirmLogin(ctx context.Context, isAdmin bool) error {
 	}
 	if isCurrent {
 		c.unconfirmedAccount = nil
+	} else if !isAdmin && used.User != accounts.Root.User && c.session.engine.ReadsLocally() {
+		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
 	}
 	return nil
 }

@@ -211,6 +211,7 @@ func (s *session) newProcessListQuery(maxTextSize int) localStatement {
 		newTextColumn("Command"), {name: "Time", valueType: wire.TypeInt32}, newTextColumn("State"), {name: "Info", valueType: wire.TypeVarChar, isEmptyNull: true},
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
+		s.server.refreshAccounts(ctx)
 		var rows [][]string
 		for _, p := range s.listVisibleProcesses(ctx) {
 			rows = append(rows, []string{

@@ -42,6 +42,7 @@ func (c *connection) dumpBinlog(ctx context.Context, command []byte) error {
 	if err := c.checkLoginRestrictions(ctx, &statement{}); err != nil {
 		return err
 	}
+	c.server.refreshAccounts(ctx)
 	if err := c.session.checkGlobalPrivilege(accounts.ReplicationSlave); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func TestPrograms(t *testing.T) { runOnLeaderAndFollower(t, programTests) }
 
 // The same tests pass on MySQL, so what they expect is MySQL's behavior.
 func TestExpectationsHoldOnMySQL(t *testing.T) {
-	server := mysqltest.Start(t, "--mysql-native-password=ON", "--local-infile=ON")
+	server := mysqltest.Start(t, "--mysql-native-password=ON", "--local-infile=ON", "--log-bin-trust-function-creators=ON")
 	runTests(t, "mysql", server.Endpoint, slices.Concat(protocolTests, programTests))
 }
 

@@ -34,6 +34,9 @@ var protocolTests = []clientTest{
 	{"view_accounts", testViewAccounts}, {"temporary_load", testLoadIntoTemporaryTable}, {"definition_privileges", testDefinitionPrivileges},
 	{"merged_table_privileges", testMergedTablePrivileges},
 	{"shared_plan_privileges", testSharedPlanPrivileges},
+	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},
+	{"trigger_definer", testTriggerDefinerPrivileges}, {"routine_grants", testRoutineGrants}, {"wider_accounts", testGrantsOfWiderAccounts},
+	{"statement_privileges", testStatementPrivileges},
 }
 
 func runOnLeaderAndFollower(t *testing.T, tests []clientTest) {

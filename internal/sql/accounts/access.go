@@ -16,6 +16,8 @@ type Access struct {
 	global  Privilege
 	roles   []Name
 	holders []*Account
+	// widerAccounts, in the order of matching, supply the privileges on a database for which the account has no grant.
+	widerAccounts []*Account
 }
 
 // GetAccess returns the privileges of name. An account that does not exist has none.
@@ -104,19 +106,27 @@ func (a *Access) getDatabasePrivileges(database string) Privilege {
 	if strings.EqualFold(database, "information_schema") {
 		return Select
 	}
+	var granted Privilege
 	for _, holder := range a.holders {
-		bestRank, best := -1, Privilege(0)
-		for _, grant := range holder.Grants {
-			if grant.Level != DatabaseLevel || grant.Database != database && !matchesPattern(grant.Database, database) {
-				continue
-			}
-			if rank := rankPattern(grant.Database); rank > bestRank {
-				bestRank, best = rank, grant.Privileges
-			}
-		}
-		privileges |= best
+		granted |= holder.getDatabaseGrant(database)
 	}
-	return privileges
+	for _, wider := range a.widerAccounts {
+		granted = cmp.Or(granted, wider.getDatabaseGrant(database))
+	}
+	return privileges | granted
+}
+
+func (a *Account) getDatabaseGrant(database string) (best Privilege) {
+	bestRank := -1
+	for _, grant := range a.Grants {
+		if grant.Level != DatabaseLevel || grant.Database != database && !matchesPattern(grant.Database, database) {
+			continue
+		}
+		if rank := rankPattern(grant.Database); rank > bestRank {
+			bestRank, best = rank, grant.Privileges
+		}
+	}
+	return best
 }
 
 // getObjectPrivileges returns the privileges on a table, column or routine, with those of the levels above it.
@@ -209,9 +219,17 @@ func (a *Access) CheckColumns(required Privilege, database, table string, column
 		return err
 	}
 	for _, column := range columns {
-		if required&^a.GetColumnPrivileges(database, table, column) != 0 {
-			return sqlerror.New(1143, "%s command denied to user %s for column '%s' in table '%s'", required, a.name, column, table)
+		if err := a.CheckColumn(required, database, table, column); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// CheckColumn requires the one privilege required on a column (error 1143).
+func (a *Access) CheckColumn(required Privilege, database, table, column string) error {
+	if required&^a.GetColumnPrivileges(database, table, column) != 0 {
+		return sqlerror.New(1143, "%s command denied to user %s for column '%s' in table '%s'", required, a.name, column, table)
 	}
 	return nil
 }

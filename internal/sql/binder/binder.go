@@ -65,6 +65,8 @@ type Reference struct {
 	IsTarget, IsDestination bool
 	// DeletesRows is true for the target of DELETE and the destination of REPLACE.
 	DeletesRows bool
+	// IsListedTarget is true for a target of the multiple-table form of DELETE, which also needs SELECT.
+	IsListedTarget bool
 	// IsLockedForUpdate is true under FOR UPDATE.
 	IsLockedForUpdate bool
 

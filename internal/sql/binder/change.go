@@ -138,6 +138,7 @@ func (s scope) bindDelete(deletion *ast.Delete) *plan.Change {
 	for _, written := range targets {
 		written.requireWritable(writeDelete)
 		c.addTarget(written, written.listBaseTables()[0])
+		written.reference.IsListedTarget = len(deletion.Targets) > 0
 	}
 	return c.finish(&deletion.RowSelection, deletion.Ignores)
 }

@@ -78,7 +78,9 @@ func (i *insertion) selectUpsertOperands(source *block) (addedCount int) {
 func (s *scope) bindInsertedValue(name *ast.ColumnName) plan.Expression {
 	for level := s; level != nil; level = level.outer {
 		if upsert := level.block.upsert; upsert != nil {
-			return upsert.getRejectedColumn(newNamespace(upsert.destination).requireColumn(name, s.clause).findStoredColumn())
+			named := newNamespace(upsert.destination).requireColumn(name, s.clause)
+			named.read()
+			return upsert.getRejectedColumn(named.findStoredColumn())
 		}
 		if matches := level.visible.listMatches(name); len(matches) > 0 {
 			refuseIf(len(matches) > 1, "VALUES() of a column that several tables of a subquery have")

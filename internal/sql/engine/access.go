@@ -2,17 +2,30 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
 // privileges caches the privileges of the accounts under which the session has run, while the set of accounts is unchanged.
 type privileges struct {
 	set *accounts.Set
-	// roles identifies what selects the active roles of the session and of definers.
+	// roles identifies what selects the active roles of the session and of definers, and the accounts that its address matches.
 	roles     string
-	byAccount map[accounts.Name]*accounts.Access
+	byAccount map[accessKey]*accounts.Access
+	// isInDefinerView excludes the session's roles and address, even if the view's definer is the session's account.
+	isInDefinerView bool
+}
+
+type accessKey struct {
+	account accounts.Name
+	isLogin bool
+}
+
+func (s *Session) getAccessKey() accessKey {
+	return accessKey{s.account, s.account == s.options.Account && !s.privileges.isInDefinerView}
 }
 
 // getAccess returns the privileges of the current account, or nil if the engine has no accounts.
@@ -25,18 +38,23 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 		return nil, err
 	}
 	if set != s.privileges.set {
-		s.privileges = privileges{set: set, roles: s.describeRoles(), byAccount: map[accounts.Name]*accounts.Access{}}
+		s.privileges.set, s.privileges.roles, s.privileges.byAccount = set, s.describeRoles(set), map[accessKey]*accounts.Access{}
 	}
-	access := s.privileges.byAccount[s.account]
+	key := s.getAccessKey()
+	access := s.privileges.byAccount[key]
 	if access == nil {
-		access = set.GetAccessWithRoles(s.account, choose(s.account == s.options.Account, s.roles, s.engine.listInitialRoles(s.account)))
-		s.privileges.byAccount[s.account] = access
+		if key.isLogin {
+			access = set.GetClientAccess(s.account, s.roles, s.options.Client.Address)
+		} else {
+			access = set.GetClientAccess(s.account, s.engine.listInitialRoles(s.account), s.account.Host)
+		}
+		s.privileges.byAccount[key] = access
 	}
 	return access, nil
 }
 
-func (s *Session) describeRoles() string {
-	return fmt.Sprintf("%#v %d", s.roles, s.engine.GetGlobalNumber("activate_all_roles_on_login"))
+func (s *Session) describeRoles(set *accounts.Set) string {
+	return fmt.Sprintf("%#v %d %#v", s.roles, s.engine.GetGlobalNumber("activate_all_roles_on_login"), set.ListWiderAccounts(s.options.Account, s.options.Client.Address))
 }
 
 // Roles returns the result of SET ROLE, or nil while the default roles are active.
@@ -64,15 +82,14 @@ func (s *Session) checkTableAccess(required accounts.Privilege, databaseName, ta
 	return s.checkAccess(func(access *accounts.Access) error { return access.CheckTable(required, databaseName, table) })
 }
 
-func getDefiner(object *catalog.Object) accounts.Name {
-	return accounts.Name{User: object.DefinerUser, Host: object.DefinerHost}
-}
-
 // runInViews calls body as the innermost definer among views, or else as the current account.
 func (s *Session) runInViews(views []*catalog.Object, body func() error) error {
-	defer func(account accounts.Name) { s.account = account }(s.account)
+	defer func(account accounts.Name, isInView bool) {
+		s.account, s.privileges.isInDefinerView = account, isInView
+	}(s.account, s.privileges.isInDefinerView)
 	for _, view := range views {
 		if !view.SecurityInvoker {
+			s.privileges.isInDefinerView = true
 			if err := s.switchToDefiner(view); err != nil {
 				return err
 			}
@@ -83,9 +100,41 @@ func (s *Session) runInViews(views []*catalog.Object, body func() error) error {
 
 // switchToDefiner makes the definer of a view or stored program the current account.
 func (s *Session) switchToDefiner(object *catalog.Object) error {
-	s.account = getDefiner(object)
+	s.account = accounts.GetDefiner(object)
 	return s.checkAccess(func(*accounts.Access) (err error) {
 		s.account, err = s.privileges.set.ResolveDefiner(s.account)
 		return err
 	})
 }
+
+// checkProgramAccess requires that the definer, which is the current account, may still run the program of call.
+func (s *Session) checkProgramAccess(call *invocation) error {
+	return s.checkAccess(func(access *accounts.Access) error {
+		switch object := call.program.object; object.Kind {
+		case catalog.ObjectTrigger:
+			call.rowAccess = access
+			return access.CheckTable(accounts.Trigger, object.Database, object.Table)
+		case catalog.ObjectProcedure, catalog.ObjectFunction:
+			return access.CheckRoutine(accounts.Execute, accounts.GetRoutineLevel(object.Kind), object.Database, object.Name)
+		}
+		return nil
+	})
+}
+
+// restrictedVariables are those that change results and whose session value MySQL lets only an administrator set.
+var restrictedVariables = []string{"sql_require_primary_key", "sql_generate_invisible_primary_key", "pseudo_thread_id", "sql_log_bin", "sql_log_off"}
+
+func (s *Session) checkSessionVariableAccess(name string) error {
+	switch {
+	case name == "max_allowed_packet" || name == "max_user_connections" || name == "net_buffer_length":
+		return sqlerror.New(1621, "SESSION variable '%s' is read-only. Use SET GLOBAL to assign the value", name)
+	case slices.Contains(restrictedVariables, name):
+		return s.checkAccess(func(access *accounts.Access) error {
+			return access.CheckGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN")
+		})
+	}
+	return nil
+}
+
+// ReadsLocally reports whether transload_read_consistency is local.
+func (s *Session) ReadsLocally() bool { return s.settings.readsLocally }

@@ -69,7 +69,7 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	if s.isNextTransactionReadOnly() {
 		return Result{}, txn.ErrReadOnly
 	}
-	if err := s.checkAccess(func(access *accounts.Access) error { return checkDDLPrivileges(access, &classification) }); err != nil {
+	if err := s.checkAccess(func(access *accounts.Access) error { return s.checkDDLPrivileges(access, &classification) }); err != nil {
 		return Result{}, err
 	}
 	if statement.Program != nil {
@@ -108,6 +108,9 @@ func (s *Session) changeSchema(ctx *expression.Context, session ddl.Session, tex
 	request := schemachange.Request{
 		Session: session, SQL: text, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
+		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
+			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), accounts.AddRoutineGrants(transaction, state, s.account))
+		},
 		Validate: func(result *ddl.Result) error {
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
 				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.refuseRecursiveViews(ctx, epoch.State().Catalog, result.Change))
@@ -195,7 +198,9 @@ func (s *Session) bindDefinitionQuery(ctx *expression.Context, program *invocati
 func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change) error {
 	for _, view := range change.PutObjects {
 		// ALTER VIEW without DEFINER keeps the earlier one.
-		if err := s.checkAccess(func(access *accounts.Access) error { return checkDefiner(access, getDefiner(view)) }); err != nil {
+		if err := s.checkAccess(func(access *accounts.Access) error {
+			return s.privileges.set.CheckDefiner(access, accounts.GetDefiner(view))
+		}); err != nil {
 			return err
 		}
 		bound, err := s.bindDefinitionQuery(ctx, nil, view.Body)

@@ -1,15 +1,17 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
 // checkDDLPrivileges requires the privileges that MySQL requires for a schema change.
-func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
+func (s *Session) checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
 	if statement.HasDefiner {
-		if err := checkDefiner(access, accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}); err != nil {
+		if err := s.privileges.set.CheckDefiner(access, accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}); err != nil {
 			return err
 		}
 	}
@@ -24,7 +26,7 @@ func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) 
 		case statement.Object == catalog.ObjectTrigger:
 			required = accounts.Trigger
 		case statement.IsLike:
-			required = accounts.Select
+			return access.CheckColumns(accounts.Select, reference.Database, reference.Name)
 		}
 		if err := access.CheckTable(required, reference.Database, reference.Name); err != nil {
 			return err
@@ -33,12 +35,23 @@ func checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) 
 	return nil
 }
 
-// checkDefiner requires the privilege to write a definition that runs as definer.
-func checkDefiner(access *accounts.Access, definer accounts.Name) error {
-	if access.Name() == definer {
+// checkChangedObjects requires the privileges that depend on the definitions in schema which a planned statement alters or drops.
+func (s *Session) checkChangedObjects(statement *ddl.Classification, schema *catalog.Catalog) error {
+	if statement.Action != ddl.ActionDrop && (statement.Action != ddl.ActionAlter || statement.Object == catalog.ObjectView) {
 		return nil
 	}
-	return access.CheckGlobal(accounts.Super, "SET_ANY_DEFINER", "SET_USER_ID")
+	return s.checkAccess(func(access *accounts.Access) (err error) {
+		for _, target := range statement.Targets {
+			switch object := schema.Object(statement.Object, target.Database, target.Name); {
+			case object == nil:
+			case object.Kind == catalog.ObjectTrigger:
+				err = cmp.Or(err, access.CheckTable(accounts.Trigger, object.Database, object.Table))
+			case accounts.GetDefiner(object) != access.Name():
+				err = cmp.Or(err, s.privileges.set.CheckSystemUser(access, accounts.GetDefiner(object)))
+			}
+		}
+		return err
+	})
 }
 
 // checkDDLTarget checks one object. isSecond marks the new name of a rename.
@@ -53,14 +66,12 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 		return access.CheckDatabase(required, target.Database)
 	case object == catalog.ObjectEvent:
 		return access.CheckDatabase(accounts.Event, target.Database)
-	case object == catalog.ObjectTrigger && statement.Action == ddl.ActionCreate:
+	case object == catalog.ObjectTrigger: // Its table decides.
 		return nil
-	case object == catalog.ObjectTrigger:
-		return access.CheckDatabase(accounts.Trigger, target.Database)
 	case (object == catalog.ObjectProcedure || object == catalog.ObjectFunction) && statement.Action == ddl.ActionCreate:
 		return access.CheckDatabase(accounts.CreateRoutine, target.Database)
 	case object == catalog.ObjectProcedure || object == catalog.ObjectFunction:
-		return access.CheckRoutine(accounts.AlterRoutine, getRoutineLevel(object), target.Database, target.Name)
+		return access.CheckRoutine(accounts.AlterRoutine, accounts.GetRoutineLevel(object), target.Database, target.Name)
 	case object == ddl.ObjectIndex:
 		required = accounts.Index
 	case object == catalog.ObjectView && statement.Action != ddl.ActionDrop:
@@ -77,17 +88,10 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 	return access.CheckTable(required, target.Database, target.Name)
 }
 
-func getRoutineLevel(kind catalog.ObjectKind) accounts.Level {
-	if kind == catalog.ObjectFunction {
-		return accounts.FunctionLevel
-	}
-	return accounts.ProcedureLevel
-}
-
 // canReadDefinition reports whether the account may see the text of a view, trigger or routine.
 func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 	switch {
-	case access == nil || access.Name() == getDefiner(object):
+	case access == nil || access.Name() == accounts.GetDefiner(object):
 		return true
 	case object.Kind == catalog.ObjectView:
 		return access.CheckTable(accounts.ShowView|accounts.Select, object.Database, object.Name) == nil
@@ -98,5 +102,5 @@ func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 }
 
 func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
-	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(getRoutineLevel(routine.Kind), routine.Database, routine.Name)
+	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(accounts.GetRoutineLevel(routine.Kind), routine.Database, routine.Name)
 }

@@ -82,7 +82,7 @@ func (e *Engine) CompleteEvent(ctx context.Context, event *catalog.Object) error
 	if err != nil {
 		return err
 	}
-	s := e.NewSession(SessionOptions{Account: getDefiner(event)})
+	s := e.NewSession(SessionOptions{Account: accounts.GetDefiner(event)})
 	defer s.Close()
 	name := catalog.QuoteQualifiedName(event.Database, event.Name)
 	_, err = schemachange.Execute(ctx, epoch, schemachange.Request{

@@ -118,6 +118,7 @@ func accessLastInsertID(ctx *expression.Context, arguments []sqlvalue.Value) (an
 	s := getSession(ctx)
 	if len(arguments) == 1 {
 		s.counters.LastInsertID, s.undo.hasSetInsertID = int64(s.values.ToInteger(arguments[0]).Bits), true
+		s.statement.hasAssignedInsertID = true
 		if s.stateVersion++; arguments[0].IsNull() {
 			return nil, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
@@ -187,6 +188,11 @@ func describeColumns(l *listing, table *catalog.Table) {
 
 // describeViewColumns omits a view that does not bind, as MySQL does.
 func describeViewColumns(l *listing, view *catalog.Object) {
+	// The columns of a visible view need no privilege on its tables.
+	defer func(account accounts.Name) { l.account = account }(l.account)
+	if view.SecurityInvoker && l.switchToDefiner(view) != nil {
+		l.account = l.access.Name()
+	}
 	query, err := parser.ParseQuery("SELECT * FROM "+catalog.QuoteQualifiedName(view.Database, view.Name), parser.Mode{})
 	if err != nil {
 		return

@@ -23,7 +23,7 @@ func (s *Session) executeMaintenance(ctx *expression.Context, f *frame, command 
 	for _, name := range command.Tables {
 		name, err := s.qualify(name)
 		if err == nil {
-			_, err = s.findTables(ctx, accounts.Select, name)
+			_, err = s.findTables(ctx, choose(command.Operation == "check", accounts.Select, accounts.Select|accounts.Insert), name)
 		}
 		add := func(kind, text string) {
 			rows = append(rows, expression.Row{name.Database + "." + name.Name, command.Operation, kind, text})

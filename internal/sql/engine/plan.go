@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/dml"
@@ -71,7 +72,9 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sqlval
 	}
 	for i := 0; i < len(target.variables) && err == nil; i++ {
 		variable := f.program.findVariable(target.variables[i])
-		values[len(parameters)+i], err = s.values.Decode(&variable.column.Type, *variable.cell)
+		if err = variable.checkPrivilege(accounts.Select); err == nil {
+			values[len(parameters)+i], err = s.values.Decode(&variable.column.Type, *variable.cell)
+		}
 	}
 	s.values.Parameters = values
 	s.values.ClearCache()

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 	"strings"
@@ -46,6 +47,8 @@ type invocation struct {
 	// table, before and after are set in a trigger.
 	table         *catalog.Table
 	before, after rowcodec.Row
+	// rowAccess has the privileges of a trigger's definer. It is nil if the engine has no accounts.
+	rowAccess *accounts.Access
 	// isAssigned marks the cells of after that a BEFORE trigger has set.
 	isAssigned []bool
 	result     *variable
@@ -96,7 +99,7 @@ func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, 
 		return nil, sqlerror.New(1305, "%s %s.%s does not exist", kind, name.Database, name.Name)
 	}
 	if err := s.checkAccess(func(access *accounts.Access) error {
-		return access.CheckRoutine(accounts.Execute, getRoutineLevel(kind), name.Database, object.Name)
+		return access.CheckRoutine(accounts.Execute, accounts.GetRoutineLevel(kind), name.Database, object.Name)
 	}); err != nil {
 		return nil, err
 	}
@@ -146,7 +149,9 @@ func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer R
 	defer s.restoreConnectionSettings(s.enterCollation(object.Collation))
 	defer s.setStrictState(s.strict)
 	database, account, sqlMode, running, counters := s.database, s.account, s.settings.sqlMode, s.running, s.counters
+	hasAssignedInsertID := s.statement.hasAssignedInsertID
 	defer func() {
+		s.statement.hasAssignedInsertID = hasAssignedInsertID
 		s.database, s.account, s.running = database, account, running
 		if s.setSQLMode(sqlMode); object.Kind != catalog.ObjectProcedure {
 			s.counters.LastInsertID, s.counters.FoundRows = counters.LastInsertID, counters.FoundRows
@@ -154,7 +159,7 @@ func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer R
 	}()
 	s.database, s.running = object.Database, append(running, object)
 	if s.setSQLMode(object.SQLMode); !object.SecurityInvoker {
-		if err := s.switchToDefiner(object); err != nil {
+		if err := cmp.Or(s.switchToDefiner(object), s.checkProgramAccess(call)); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
@@ -18,11 +19,24 @@ type variable struct {
 	isReadOnly bool
 	// isAssigned, if not nil, is set by an assignment.
 	isAssigned *bool
+	// trigger is set for a column of NEW or OLD.
+	trigger *invocation
+}
+
+// checkPrivilege requires a privilege of the trigger's definer on a column of NEW or OLD.
+func (v *variable) checkPrivilege(required accounts.Privilege) error {
+	if v.trigger == nil || v.trigger.rowAccess == nil {
+		return nil
+	}
+	return v.trigger.rowAccess.CheckColumn(required, v.trigger.table.Database, v.trigger.table.Name, v.column.Name)
 }
 
 func (v *variable) assign(ctx *expression.Context, value sqlvalue.Value) error {
 	if v.isReadOnly {
 		return sqlerror.New(1362, "Updating of this row is not allowed in this trigger")
+	}
+	if err := v.checkPrivilege(accounts.Update); err != nil {
+		return err
 	}
 	s := getSession(ctx)
 	defer s.setStrictState(s.widenStrictScope(strictInQueries))
@@ -53,7 +67,7 @@ func (v *variable) setCell(cell rowcodec.Value) {
 
 // resetAfterError sets the variable to NULL, as a failed evaluation of its new value does in MySQL.
 func (v *variable) resetAfterError() {
-	if !v.isReadOnly {
+	if !v.isReadOnly && v.checkPrivilege(accounts.Update) == nil {
 		v.setCell(nil)
 	}
 }
@@ -87,7 +101,7 @@ func (i *invocation) findRowVariable(row rowcodec.Row, name string, isReadOnly b
 		return nil
 	}
 	column := &i.table.Columns[position]
-	found := &variable{column: column, valueType: sqlvalue.NewColumnType(&column.Type), cell: &row[position], isReadOnly: isReadOnly}
+	found := &variable{column: column, valueType: sqlvalue.NewColumnType(&column.Type), cell: &row[position], isReadOnly: isReadOnly, trigger: i}
 	if !isReadOnly {
 		found.isAssigned = &i.isAssigned[position]
 	}
@@ -126,7 +140,7 @@ func (s *Session) assignVariable(ctx *expression.Context, f *frame, target *vari
 
 // assignOutput assigns an OUT parameter to its argument. MySQL adjusts the value to a column of NEW without a warning.
 func (s *Session) assignOutput(ctx *expression.Context, f *frame, target ast.Variable, value sqlvalue.Value) error {
-	if found := f.program.findVariable(target); found != nil && found.isAssigned != nil {
+	if found := f.program.findVariable(target); found != nil && found.isAssigned != nil && found.checkPrivilege(accounts.Update) == nil {
 		found.setCell(storeAdjustedValue(ctx, found.column, value))
 		return nil
 	}

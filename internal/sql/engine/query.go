@@ -162,7 +162,7 @@ func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result,
 		return Result{}, err
 	}
 	s.undo.hasWrites = true
-	previousID := s.counters.LastInsertID
+	s.statement.hasAssignedInsertID = false
 	outcome, err := planned.write.Execute(ctx, &writer)
 	if planned.write.IgnoresErrors() && errors.Is(err, expression.ErrSeveralRows) {
 		err = sqlerror.NewUnsupported("IGNORE of a subquery that returns more than one row")
@@ -175,7 +175,7 @@ func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result,
 	}
 	result := Result{AffectedRows: outcome.AffectedRows, LastInsertID: outcome.LastID}
 	// LAST_INSERT_ID(expression) also sets the value in the OK packet.
-	if id := s.counters.LastInsertID; outcome.GeneratedID != 0 || id != previousID || planned.query.SetsInsertID && outcome.LastID == 0 {
+	if id := s.counters.LastInsertID; outcome.GeneratedID != 0 || s.statement.hasAssignedInsertID {
 		result.LastInsertID = uint64(id)
 	}
 	if outcome.Info != "" {

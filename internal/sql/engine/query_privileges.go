@@ -82,7 +82,7 @@ func checkReference(access *accounts.Access, reference *binder.Reference) error 
 	if len(reference.Updated) > 0 {
 		updateError = checkColumns(accounts.Update, reference.Updated)
 	}
-	if len(reference.Read) > 0 || !reference.IsTarget && !reference.IsDestination {
+	if len(reference.Read) > 0 || reference.IsListedTarget || !reference.IsTarget && !reference.IsDestination {
 		selectError = checkColumns(accounts.Select, reference.Read)
 	}
 	return cmp.Or(deleteError, insertError, updateError, selectError)

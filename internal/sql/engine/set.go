@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -79,7 +80,7 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	if isGlobal {
 		return func() error { return s.setGlobalVariable(ctx, definition, normalized) }, err
 	}
-	return func() error { return s.setSessionVariable(ctx, target, normalized) }, err
+	return func() error { return s.setSessionVariable(ctx, target, normalized) }, cmp.Or(s.checkSessionVariableAccess(target.Name), err)
 }
 
 func convertVariable(ctx *expression.Context, definition *sysvar.Definition, value sqlvalue.Value) (sqlvalue.Datum, error) {

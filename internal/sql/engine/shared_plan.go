@@ -18,8 +18,9 @@ type planKey struct {
 	query    *ast.Query
 	database string
 	// account differs from login in a stored program.
-	login, account accounts.Name
-	temporary      *catalog.Catalog
+	account   accessKey
+	login     accounts.Name
+	temporary *catalog.Catalog
 }
 
 // planSettings are the session variables that binding may build into a plan.
@@ -67,7 +68,7 @@ func (s *Session) getPlan(ctx *expression.Context, f *frame, query *ast.Query) (
 }
 
 func (s *Session) getPlanForParameters(ctx *expression.Context, f *frame, query *ast.Query, parameters []sqlvalue.Value) (*queryPlan, error) {
-	key := planKey{query, s.database, s.options.Account, s.account, s.locks.TemporaryCatalog()}
+	key := planKey{query, s.database, s.getAccessKey(), s.options.Account, s.locks.TemporaryCatalog()}
 	if f.reusesPlans {
 		for _, cached := range s.engine.plans.List(key) {
 			if isUsable, err := s.tryPlan(ctx, f, cached, parameters); isUsable || err != nil {

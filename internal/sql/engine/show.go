@@ -237,20 +237,21 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 		return "Table,Create Table", expression.Row{table.Name, s.adaptDefinition(ddl.FormatCreateTableIn(table, next, s.values.TimeZone))}, err
 	}
 	object := l.schema.Object(choose(isRelation, catalog.ObjectView, kind), name.Database, show.Object.Name)
+	isRoutine := accounts.GetRoutineLevel(kind) != ""
 	switch {
 	case object == nil && isRelation:
 		return "", nil, sqlerror.NewUnsupported("SHOW CREATE of a system table")
 	case object == nil && kind == catalog.ObjectTrigger:
 		return "", nil, sqlerror.New(1360, "Trigger does not exist")
-	case object == nil:
+	case object == nil, isRoutine && !canSeeRoutine(l.access, object):
 		return "", nil, sqlerror.New(1305, "%s %s does not exist", kind, show.Object.Name)
-	case !canReadDefinition(l.access, object):
+	case !isRoutine && !canReadDefinition(l.access, object):
 		return "", nil, sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need the SHOW VIEW, TRIGGER or SHOW_ROUTINE privilege for this operation")
 	case isRelation:
 		return "View,Create View,character_set_client,collation_connection", expression.Row{object.Name, object.SQL, "utf8mb4", object.Collation.Name()}, nil
 	}
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
-	row = expression.Row{object.Name, object.SQLMode, object.SQL, "utf8mb4", object.Collation.Name(), found.Collation.Name()}
+	row = expression.Row{object.Name, object.SQLMode, choose[any](canReadDefinition(l.access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), found.Collation.Name()}
 	if kind == catalog.ObjectTrigger {
 		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), definitionTime), nil
 	}

@@ -68,6 +68,11 @@ func (s *Session) executeTemporaryDDL(ctx *expression.Context, f *frame, session
 			return Result{}, binder.NewReopenError(name.Name)
 		}
 	}
+	if statement.Action == ddl.ActionAlter && len(statement.Targets) > 1 {
+		if err := s.checkTableAccess(accounts.Create|accounts.Insert, statement.Targets[1].Database, statement.Targets[1].Name); err != nil {
+			return Result{}, err
+		}
+	}
 	session.IsTemporary = true
 	switch {
 	case statement.Object == ddl.ObjectTable && statement.Action == ddl.ActionDrop:

@@ -47,6 +47,8 @@ type statementState struct {
 	isPlaced bool
 	// hasOutput is true once the client has received a part of the result.
 	hasOutput bool
+	// hasAssignedInsertID is true once the current write has itself evaluated LAST_INSERT_ID(expression).
+	hasAssignedInsertID bool
 }
 
 // InTransaction is SERVER_STATUS_IN_TRANS.

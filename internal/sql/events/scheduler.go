@@ -8,6 +8,7 @@ package events
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -237,7 +239,7 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 	}
 	err := s.executor.RunEvent(ctx, event, deleteRecord)
 	if err != nil {
-		s.logger.Warn("event failed", "event", describeEvent(event), "scheduled_time", time.Unix(current.Time, 0).UTC(), "error", err)
+		s.logger.Warn("event failed", "event", describeEvent(event), "scheduled_time", time.Unix(current.Time, 0).UTC(), "error", describeFailure(err))
 	}
 	// A handler of the body may have caught the refusal of a write.
 	if ctx.Err() != nil || isInterruption(err) || !isWritable(s.epoch.State(), event.Database) {
@@ -264,4 +266,12 @@ func (s *scheduler) completeEvent(ctx context.Context, event *catalog.Object) {
 		s.logger.Warn("an event without further times stays enabled", "event", describeEvent(event), "error", err)
 		_ = poll.Sleep(ctx, retryDelay)
 	}
+}
+
+// describeFailure omits the message of an SQL error, which may quote a literal or a value of a row.
+func describeFailure(err error) string {
+	if failure, isSQLError := sqlerror.As(err); isSQLError {
+		return fmt.Sprintf("%d (%s)", failure.Number, failure.SQLState)
+	}
+	return err.Error()
 }

@@ -1,11 +1,6 @@
-"""SEC-1: a statement on any node sees every account statement acknowledged before it.
+"""SEC-1: a transaction through a partitioned follower cannot read a table after its REVOKE.
 
-Trigger: a transaction is open through a follower; the follower is partitioned; REVOKE is
-acknowledged; the transaction then reads a table that it had not used. Control: no partition.
-Expected: an error (1142, or any error of a node without a quorum).
-Actual: the rows, at the default read consistency, until the follower gives up its link.
-Cause (proven): internal/server/follower_read.go:41-64 runs the read on the follower's own
-accounts without a read index or any other check that they are current.
+Control: no partition.
 """
 import pymysql
 

@@ -1,12 +1,6 @@
-"""SEC-1: a login on any node sees every acknowledged account change. docs/security.md excepts a node
-without a quorum, "so that `transload status` still works".
+"""SEC-1: a dropped account cannot read tables through a new connection to a partitioned follower.
 
-Trigger: a follower is partitioned, and DROP USER is acknowledged. The dropped account opens a new
-connection to that follower and selects local reads. Control: no partition.
-Expected: no rows, since the exception exists only for the status.
-Actual: it reads the tables for as long as the partition lasts.
-Cause (a lead): internal/server/login.go:118 accepts the node's own copy of the accounts, and a local read
-does not require that the login was confirmed since (line 270).
+Control: no partition.
 """
 import pymysql
 

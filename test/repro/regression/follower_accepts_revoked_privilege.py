@@ -1,11 +1,6 @@
-"""SEC-1: a statement on any node sees every account statement that was acknowledged before it, in open sessions too.
+"""SEC-1: admin requests, KILL and SHOW PROCESSLIST on a follower see an acknowledged REVOKE.
 
-Trigger: in a healthy cluster, REVOKE is acknowledged, and then an open session on a follower sends an admin request
-(as the transload commands do), KILL or SHOW PROCESSLIST. Control: the session is on the leader.
-Expected: each is denied, as a SELECT is.
-Actual: 10 to 28 percent succeed. The window is the follower's lag; no fault is needed.
-Cause (proven by reading): internal/server/session.go:84 (getAccess) reads the node's own copy of the accounts without a
-ReadIndex, for local_statements.go:60, kill.go:56 and process.go:191.
+Control: the session is on the leader.
 """
 import collections
 import contextlib

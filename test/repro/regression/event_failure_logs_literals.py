@@ -1,10 +1,6 @@
-"""SEC-5: logs hold no literals of statements.
+"""SEC-5: the log of a failed event has none of its literals.
 
-Trigger: the body of an event fails with an error that quotes a value, such as a duplicate key.
 Control: a client sends the same statement, with every statement logged as slow.
-Expected: the node's log does not have the literal. (MySQL logs it too, but makes no such promise.)
-Actual: "event failed" has the whole error message with the literal, or with a value from a row.
-Cause (proven): internal/sql/events/scheduler.go:240 logs the error's text.
 """
 import contextlib
 import time
