@@ -42,7 +42,12 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_INIT_DB:
 		return c.acknowledge(c.selectDatabase(ctx, string(arguments)))
 	case mysql.COM_RESET_CONNECTION:
-		c.resetConnection()
+		// As in MySQL, the active roles stay, and the server's character set replaces that of the handshake.
+		roles := c.session.engine.Roles()
+		if c.resetConnection(); roles != nil {
+			c.session.engine.SetRoles(*roles)
+		}
+		c.session.engine.SetNames(c.server.getDefaultClientCollation())
 		return c.writeOK()
 	case mysql.COM_CHANGE_USER:
 		return c.runLogin(func() (wire.Login, error) { return wire.DecodeChangeUser(arguments, c.login) })
@@ -72,9 +77,16 @@ func (c *connection) acknowledge(err error) error {
 	return c.writeOK()
 }
 
-func (c *connection) runQuery(ctx context.Context, encoded []byte) error {
-	text, err := c.decodeText(encoded)
-	for err == nil {
+func (c *connection) runQuery(ctx context.Context, encoded []byte) (err error) {
+	request, decoder := string(encoded), c.getTextDecoder()
+	decoded := decoder.decodeStatements(request)
+	for text := decoded; err == nil; {
+		// A statement can change how the rest of its request is read.
+		if current := c.getTextDecoder(); current != decoder {
+			request, decoder = decoder.skipStatements(request, decoded[:len(decoded)-len(text)]), current
+			decoded = decoder.decodeStatements(request)
+			text = decoded
+		}
 		var parsed statement
 		if parsed, text, err = c.parse(ctx, text, false); err != nil {
 			break
@@ -89,14 +101,11 @@ func (c *connection) runQuery(ctx context.Context, encoded []byte) error {
 	return err
 }
 
-// parse is session.parse after the checks and settings that the login left for the first statement.
+// parse is session.parse after the checks that the login left for the first statement.
 func (c *connection) parse(ctx context.Context, text string, isPrepared bool) (statement, string, error) {
 	parsed, remainder, err := c.session.parse(text, isPrepared)
 	if err == nil {
 		err = c.checkLoginRestrictions(ctx, &parsed)
-	}
-	if err == nil && c.isCollationPending && !parsed.keyword.Is(adminKeyword) {
-		err = c.applyLoginCollation(ctx)
 	}
 	return parsed, remainder, err
 }
@@ -175,11 +184,8 @@ func (c *connection) getTimeoutVariable(name string, fallback time.Duration) tim
 }
 
 func (c *connection) selectDatabase(ctx context.Context, name string) error {
-	name, err := c.decodeText([]byte(name))
-	if err == nil {
-		err = c.confirmLogin(ctx, false)
-	}
-	if err != nil {
+	name = c.getTextDecoder().decodeName(name)
+	if err := c.confirmLogin(ctx, false); err != nil {
 		return err
 	}
 	c.process.begin("Init DB", "")
@@ -209,10 +215,7 @@ func (c *connection) setOption(arguments []byte) error {
 // listFields serves the name completion of the mysql command-line client.
 func (c *connection) listFields(ctx context.Context, arguments []byte) error {
 	encoded, _, _ := bytes.Cut(arguments, []byte{0})
-	table, err := c.decodeText(encoded)
-	if err != nil {
-		return err
-	}
+	table := c.getTextDecoder().decodeName(string(encoded))
 	parsed, _, err := c.parse(ctx, "SELECT * FROM "+catalog.QuoteIdentifier(table), true)
 	if err != nil {
 		return err

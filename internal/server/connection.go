@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
@@ -51,8 +52,8 @@ type connection struct {
 	hasStatementLimits bool
 	// maxPacketSize is the global max_allowed_packet at login.
 	maxPacketSize int
-	// isCollationPending is true until the handshake's collation has been applied to the session.
-	isCollationPending bool
+	// loginCollation is that of a new session.
+	loginCollation catalog.Collation
 	// isBeginDeferred is true while the client has an open transaction of which the leader does not know yet.
 	isBeginDeferred bool
 	// remote is the session on the leader, or nil.
@@ -136,7 +137,7 @@ func (c *connection) beginCommand() context.Context {
 func (c *connection) openSession() {
 	c.session = c.server.newSession(c.process, c.openLocalFile)
 	c.session.holdsRemoteLocks = func() bool { return c.remote != nil && c.remote.holdsLocks }
-	c.isCollationPending = true
+	c.session.engine.SetNames(c.loginCollation)
 	c.maxPacketSize = c.server.config.Engine.GetGlobalNumber("max_allowed_packet")
 	c.refreshTimeouts()
 }

@@ -15,10 +15,12 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/sysvar"
 )
 
@@ -49,8 +51,12 @@ func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.
 
 // runHandshake exchanges the first packets and starts TLS if the client asks for it.
 func (c *connection) runHandshake() (wire.Login, error) {
+	settings := c.server.config.Engine
 	greeting := wire.Greeting{
 		ServerVersion: sysvar.ServerVersion, ConnectionID: c.id, Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
+		// Every collation above 255 is one of utf8mb4.
+		Collation: uint8(min(c.server.getDefaultClientCollation(), catalog.CollationDefault)),
+		Status:    getStatusFlags(settings.GetGlobalNumber("autocommit") != 0, false, lexer.ParseMode(settings.GetGlobalText("sql_mode"))),
 	}
 	payload, err := c.exchange(greeting.Encode())
 	if err == nil && wire.IsTLSRequest(payload) {
@@ -112,6 +118,9 @@ func (c *connection) logIn(login wire.Login) error {
 	if c.server.connectionCount.Load() > int64(c.server.config.MaxConnections) &&
 		!set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
 		return c.server.refuseConnection()
+	}
+	if c.loginCollation, err = c.server.getLoginCollation(catalog.Collation(login.Collation)); err != nil {
+		return err
 	}
 	c.closeSession()
 	c.login, c.passwordExpired = login, c.server.hasExpiredPassword(account)

@@ -30,17 +30,14 @@ type preparedStatements struct {
 	longDataSize int
 }
 
-func (c *connection) prepare(ctx context.Context, encoded []byte) error {
+func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 	server := c.server
 	if len(c.prepared.byID) >= maxPreparedPerConnection || server.preparedCount.Load() >= maxPreparedPerNode ||
 		server.preparedSize.Load()+int64(len(encoded)) > maxPreparedTextPerNode {
 		return sqlerror.New(1461, "Can't create more prepared statements: the limits are %d for a connection, and %d with %d MiB of text for a node",
 			maxPreparedPerConnection, maxPreparedPerNode, maxPreparedTextPerNode>>20)
 	}
-	text, err := c.decodeText(encoded)
-	if err != nil {
-		return err
-	}
+	text := c.getTextDecoder().decodeStatements(string(encoded))
 	prepared := &preparedStatement{}
 	if prepared.statement, _, err = c.parse(ctx, text, true); err != nil {
 		return err
@@ -78,7 +75,7 @@ func (c *connection) executePrepared(ctx context.Context, arguments []byte) erro
 	}
 	for index, value := range parsed.parameters {
 		if value.Type == wire.TypeVarChar {
-			if parsed.parameters[index], err = c.decodeParameter(value); err != nil {
+			if parsed.parameters[index], err = c.getTextDecoder().decodeParameter(value); err != nil {
 				return err
 			}
 		}

@@ -36,7 +36,7 @@ var protocolTests = []clientTest{
 	{"shared_plan_privileges", testSharedPlanPrivileges},
 	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},
 	{"trigger_definer", testTriggerDefinerPrivileges}, {"routine_grants", testRoutineGrants}, {"wider_accounts", testGrantsOfWiderAccounts},
-	{"statement_privileges", testStatementPrivileges},
+	{"statement_privileges", testStatementPrivileges}, {"client_bytes", testClientBytesAreKept}, {"request_charset", testCharacterSetWithinRequest},
 }
 
 func runOnLeaderAndFollower(t *testing.T, tests []clientTest) {

@@ -41,6 +41,9 @@ type Greeting struct {
 	ConnectionID  uint32
 	Nonce         []byte
 	Plugin        string
+	// Drivers encode and escape their first statement by Collation and Status.
+	Collation uint8
+	Status    uint16
 }
 
 // Encode returns the payload.
@@ -48,8 +51,8 @@ func (g Greeting) Encode() []byte {
 	payload := append(append([]byte{protocolVersion}, g.ServerVersion...), 0)
 	payload = binary.LittleEndian.AppendUint32(payload, g.ConnectionID)
 	payload = append(append(payload, g.Nonce[:8]...), 0)
-	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities&0xffff)), defaultCollation)
-	payload = binary.LittleEndian.AppendUint16(payload, mysql.SERVER_STATUS_AUTOCOMMIT)
+	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities&0xffff)), g.Collation)
+	payload = binary.LittleEndian.AppendUint16(payload, g.Status)
 	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities>>16)), nonceSize+1)
 	payload = append(payload, make([]byte, 10)...)
 	payload = append(append(payload, g.Nonce[8:]...), 0)

@@ -41,6 +41,8 @@ const (
 	TypeSet       Type = 2075
 	TypeGeometry  Type = 2077
 	TypeJSON      Type = 2078
+	// TypeConnectionText is a parameter in character_set_connection. One of TypeVarChar is in UTF-8.
+	TypeConnectionText Type = 6175
 )
 
 // IsSigned reports whether t is a signed integer type.

@@ -82,7 +82,7 @@ func parseLiteral(ctx *expression.Context, literal *ast.Literal, connection cata
 		return value, nil
 	case ast.LiteralString:
 		if literal.Collation == 0 {
-			text, _ = sqlvalue.Transcode(text, connection, catalog.CollationDefault)
+			text = sqlvalue.ConvertClientText(text, connection)
 		} else if sqlvalue.GetValidLength(text, literal.Collation) < len(text) {
 			return sqlvalue.Value{}, sqlerror.New(invalidCharacterString, "Invalid %s character string: '%.6X'", literal.Collation.CharsetName(), text)
 		}

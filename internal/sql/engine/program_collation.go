@@ -44,3 +44,16 @@ func (s *Session) restoreConnectionSettings(previous connectionSettings) {
 	}
 	s.values.Collation = previous.collation
 }
+
+// GetConnectionCollation returns collation_connection.
+func (s *Session) GetConnectionCollation() catalog.Collation { return s.values.Collation }
+
+// SetNames is SET NAMES with COLLATE.
+func (s *Session) SetNames(collation catalog.Collation) {
+	characterSet := collation.CharsetName()
+	if collation != s.values.Collation || characterSet != s.settings.clientCharacterSet || characterSet != s.getText("character_set_results") {
+		s.setConnectionVariables(characterSet, collation.Name())
+		s.variables["character_set_client"], s.variables["character_set_results"] = characterSet, characterSet
+		s.refreshSettings()
+	}
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -23,6 +24,14 @@ func (e *Engine) GetGlobalNumber(name string) int {
 		number, _ = expression.ToUnsigned(sysvar.Lookup(name).Default)
 	}
 	return int(number)
+}
+
+// GetGlobalText returns the global value of a text variable in this node's state.
+func (e *Engine) GetGlobalText(name string) string {
+	if stored := e.config.Pipeline.Machine().State().Record(SettingRecordPrefix + name); stored != nil {
+		return string(stored)
+	}
+	return fmt.Sprint(sysvar.Lookup(name).Default)
 }
 
 // GetPasswordDefaults returns the global password policy.

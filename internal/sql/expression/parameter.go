@@ -63,8 +63,10 @@ func ConvertParameter(ctx *Context, parameter wire.Value) (datum sqlvalue.Datum,
 		datum, t = number, decimalParameterTypes[min(-number.Exponent(), sqlvalue.MaxScale)]
 	case wireType.IsBinary(), wireType == wire.TypeBit, wireType == wire.TypeGeometry:
 		datum, t = strings.Clone(text), GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityLiteral)
+	case wireType == wire.TypeConnectionText:
+		datum, t = strings.Clone(text), GetTextType(state.Collation, sqlvalue.CoercibilityLiteral)
 	default:
-		converted, _ := sqlvalue.Transcode(strings.Clone(text), state.Collation, catalog.CollationDefault)
+		converted := sqlvalue.ConvertClientText(strings.Clone(text), state.Collation)
 		v := convertTemporalParameter(state, wireType, sqlvalue.Value{Type: GetTextType(state.Collation, sqlvalue.CoercibilityLiteral), Datum: converted})
 		datum, t = v.Datum, v.Type
 	}
@@ -100,6 +102,7 @@ func convertTemporalParameter(state *State, wireType wire.Type, text sqlvalue.Va
 }
 
 // ToParameter is the inverse of ConvertParameter. Any value other than a number or binary string becomes text.
+// A string that UTF-8 cannot represent keeps its own bytes.
 func ToParameter(ctx *Context, datum sqlvalue.Datum, t *sqlvalue.Type) (parameter wire.Value, err error) {
 	if datum == nil {
 		return wire.Value{}, nil
@@ -126,6 +129,10 @@ func ToParameter(ctx *Context, datum sqlvalue.Datum, t *sqlvalue.Type) (paramete
 	if wireType == wire.TypeFloat64 {
 		return wire.NewValue(wireType, state.AppendText(nil, v)), nil
 	}
-	parameter = wire.NewValue(wireType, sqlvalue.ViewBytes(state.ToUTF8(v)))
-	return parameter, state.TakeError()
+	text := state.ToUTF8(v)
+	if original, isString := v.Datum.(string); isString && v.Type.Class() == sqlvalue.ClassString && GetUserVariableCollation(t) == v.Type.Collation &&
+		sqlvalue.ConvertClientText(text, v.Type.Collation) != original {
+		wireType, text = wire.TypeConnectionText, original
+	}
+	return wire.NewValue(wireType, sqlvalue.ViewBytes(text)), state.TakeError()
 }

@@ -127,8 +127,11 @@ func GetUserVariableCollation(t *sqlvalue.Type) catalog.Collation {
 // NewUserVariable returns the user variable that holds parameter. If collation is not 0, a string has that collation and, as in
 // MySQL, the coercibility of a column.
 func NewUserVariable(ctx *Context, parameter wire.Value, collation catalog.Collation) (sqlvalue.Value, error) {
+	if collation != 0 && parameter.Type == wire.TypeConnectionText {
+		return sqlvalue.Value{Datum: string(parameter.Text), Type: GetTextType(collation, sqlvalue.CoercibilityImplicit)}, nil
+	}
 	if collation != 0 && (parameter.Type == wire.TypeVarChar || parameter.Type == wire.TypeVarBinary) {
-		text, _ := sqlvalue.Transcode(string(parameter.Text), collation, catalog.CollationDefault)
+		text := sqlvalue.ConvertClientText(string(parameter.Text), collation)
 		return sqlvalue.Value{Datum: text, Type: GetTextType(collation, sqlvalue.CoercibilityImplicit)}, nil
 	}
 	datum, t, err := ConvertParameter(ctx, parameter)
@@ -146,6 +149,10 @@ func ConvertUserVariable(ctx *Context, variable sqlvalue.Value) (sqlvalue.Value,
 	parameter, err := ToParameter(ctx, variable.Datum, variable.Type)
 	if err != nil {
 		return sqlvalue.Value{}, err
+	}
+	if parameter.Type == wire.TypeConnectionText {
+		converted, _ := sqlvalue.Transcode(string(parameter.Text), ctx.Collation, variable.Type.Collation)
+		parameter.Text = []byte(converted)
 	}
 	return NewUserVariable(ctx, parameter, 0)
 }

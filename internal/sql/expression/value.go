@@ -103,6 +103,9 @@ func (s *State) AppendResultCell(dst []byte, t *catalog.Type, cell rowcodec.Valu
 		cell = sqlvalue.ViewBytes(s.Load(t, cell).(string))
 	}
 	dst, err := rowcodec.AppendText(dst, t, cell)
+	if err == nil && t.Kind == catalog.KindJSON {
+		return s.transcodeResult(dst, start, catalog.CollationDefault), nil
+	}
 	if err != nil || t.Collation == 0 {
 		return dst, err
 	}

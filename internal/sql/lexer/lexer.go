@@ -14,8 +14,16 @@ import (
 type Mode struct {
 	ANSIQuotes         bool
 	NoBackslashEscapes bool
+	// IsShiftJIS marks text in sjis or cp932, where a backslash or a backtick can be the second byte of a character.
+	IsShiftJIS bool
 	// Version is compared with the number of a /*!NNNNN comment. Zero means DefaultVersion.
 	Version int
+}
+
+// startsWithDoubleByte reports whether text begins with a two-byte character of Shift JIS.
+func (m Mode) startsWithDoubleByte(text string) bool {
+	return m.IsShiftJIS && len(text) > 1 && (text[0] >= 0x81 && text[0] <= 0x9f || text[0] >= 0xe0 && text[0] <= 0xfc) &&
+		text[1] >= 0x40 && text[1] <= 0xfc && text[1] != 0x7f
 }
 
 // DefaultVersion is the MySQL version whose version comments apply.
@@ -71,7 +79,10 @@ func (t Token) Unquote(mode Mode) string {
 	result := make([]byte, 0, len(content))
 	for i := 0; i < len(content); i++ {
 		character := content[i]
-		if character == quote {
+		if mode.startsWithDoubleByte(content[i:]) {
+			i++
+			result, character = append(result, character), content[i]
+		} else if character == quote {
 			i++
 		} else if character == '\\' && t.Kind == String && !mode.NoBackslashEscapes {
 			i++
@@ -176,6 +187,9 @@ func IsWordByte(character byte) bool {
 
 func (l *Lexer) skipWhile(matches func(byte) bool) {
 	for l.offset < len(l.text) && matches(l.text[l.offset]) {
+		if l.mode.IsShiftJIS && l.mode.startsWithDoubleByte(l.text[l.offset:]) {
+			l.offset++
+		}
 		l.offset++
 	}
 }
@@ -218,7 +232,8 @@ func (l *Lexer) scanQuoted(kind Kind, hasEscapes bool) Kind {
 	quote := l.text[l.offset]
 	for offset := l.offset + 1; offset < len(l.text); offset++ {
 		switch character := l.text[offset]; {
-		case character == '\\' && hasEscapes, character == quote && offset+1 < len(l.text) && l.text[offset+1] == quote:
+		case character == '\\' && hasEscapes, character == quote && offset+1 < len(l.text) && l.text[offset+1] == quote,
+			character >= 0x80 && l.mode.startsWithDoubleByte(l.text[offset:]):
 			offset++
 		case character == quote:
 			l.offset = offset + 1

@@ -50,6 +50,15 @@ func Transcode(text string, to, from catalog.Collation) (converted string, isExa
 	return string(result), isExact
 }
 
+// ConvertClientText converts a literal or parameter from UTF-8 to the character set of connection. It may be binary data, so every
+// byte stays if that is utf8mb3.
+func ConvertClientText(text string, connection catalog.Collation) string {
+	if connection != catalog.CollationDefault && connection.CharsetName() != "utf8mb3" {
+		text, _ = Transcode(text, connection, catalog.CollationDefault)
+	}
+	return text
+}
+
 // GetValidLength returns the size of the longest prefix of text that is well-formed in the collation's character set.
 func GetValidLength(text string, collation catalog.Collation) int {
 	characterSet, data := collation.Charset(), ViewBytes(text)

@@ -1,11 +1,6 @@
-"""SQL-1, CLIENT-5 (security): "Statement text and parameters are converted from character_set_client", or the client gets error 1235.
+"""SQL-1: a handshake with gbk gets MySQL's results or is refused.
 
-Trigger: a client selects gbk, big5, gb18030 or tis620 in the handshake, as `mysql --default-character-set` and PyMySQL's `charset` do.
 Control: gb2312, which is supported.
-Expected: MySQL's results, or a refusal like that of SET NAMES gbk.
-Actual: the login succeeds and the session silently uses utf8mb4. Text is refused with error 1366, or stored as other characters where its
-bytes happen to be valid UTF-8. A character whose second byte is 0x5C cancels the driver's escape of a quote, so a bound value runs as SQL.
-Cause (proven by reading): internal/server/charset.go:20 treats a collation that Transload does not support like one that MySQL does not know.
 """
 import pymysql
 

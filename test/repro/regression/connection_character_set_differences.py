@@ -1,12 +1,6 @@
-"""SQL-1, CLIENT-5: character sets, multiple statements and COM_RESET_CONNECTION act as in MySQL.
+"""SQL-1, CLIENT-5: character sets, multiple statements and COM_RESET_CONNECTION act as in MySQL after a latin1 handshake.
 
-Triggers, on a connection whose handshake has latin1. Control: utf8mb4, and no SET ROLE. Each cause is proven by reading.
-1. "SET NAMES utf8mb4; INSERT ..." in one request, as a script runner sends a file: the text is stored doubly encoded.
-   internal/server/commands.go:75 converts the whole request before its first statement.
-2. A reset restores the handshake's character set instead of the server's (internal/server/connection.go:139), so a client that had
-   switched to the server's utf8mb4 stores doubly encoded text. It also drops the roles of SET ROLE, which MySQL keeps.
-3. N'...' is converted, unlike other literals with an introducer (internal/server/charset.go:75).
-4. With character_set_client = binary, a latin1 byte becomes '?' (internal/sql/binder/literal.go:85).
+Control: utf8mb4, and no SET ROLE.
 """
 import pymysql
 from pymysql.constants import CLIENT
