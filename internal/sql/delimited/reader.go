@@ -46,10 +46,6 @@ type Reader struct {
 
 // NewReader requires a valid format.
 func NewReader(input io.Reader, format Format) *Reader {
-	if format.Escape == format.Enclosure {
-		// A doubled enclosure already stands for itself.
-		format.Escape = ""
-	}
 	reader := &Reader{format: format, input: bufio.NewReaderSize(input, 64<<10)}
 	for _, delimiter := range []string{format.FieldTerminator, format.LineTerminator, format.Enclosure, format.Escape} {
 		if delimiter != "" {
@@ -97,46 +93,69 @@ func (r *Reader) appendPlainText(field []byte) []byte {
 	return field
 }
 
-// ReadLine returns the fields of the next line, with nil for NULL, or io.EOF.
-func (r *Reader) ReadLine() (fields [][]byte, err error) {
+// SkipLine discards the rest of the line, and reports whether that was not empty. As in MySQL, it knows no enclosure or prefix.
+// It returns io.EOF if the file has ended.
+func (r *Reader) SkipLine() (hasContent bool, err error) {
+	for ; !r.accept(r.format.LineTerminator); hasContent = true {
+		if r.accept(r.format.Escape); r.isAtEnd() {
+			return hasContent, cmp.Or(r.err, io.EOF)
+		}
+		r.readByte()
+	}
+	return hasContent, nil
+}
+
+// ReadLine returns up to maxCount fields of the next line, with nil for NULL, or io.EOF. isTruncated is true if the line had more.
+func (r *Reader) ReadLine(maxCount int) (fields [][]byte, isTruncated bool, err error) {
 	for r.format.LinePrefix != "" && !r.isAtEnd() && !r.accept(r.format.LinePrefix) {
 		r.readByte()
 	}
 	if r.lineSize = 0; r.isAtEnd() {
-		return nil, cmp.Or(r.err, io.EOF)
+		return nil, false, cmp.Or(r.err, io.EOF)
 	}
-	for {
-		const fieldOverhead = 24
-		fields = append(fields, r.readField())
-		if r.lineSize += fieldOverhead; r.lineSize > MaxLineSize {
-			return nil, sqlerror.New(1153, "A line of the file exceeds %d bytes", MaxLineSize)
+	for len(fields) < maxCount && !r.isAtEnd() {
+		if fields = append(fields, r.readField()); r.lineSize > MaxLineSize {
+			return nil, false, sqlerror.New(1153, "A line of the file exceeds %d bytes", MaxLineSize)
 		}
 		if r.accept(r.format.LineTerminator) || !r.accept(r.format.FieldTerminator) {
-			return fields, r.err
+			return fields, false, r.err
 		}
 	}
+	isTruncated, _ = r.SkipLine() // r.err has any error other than the end of the file.
+	return fields, isTruncated, r.err
 }
 
 func (r *Reader) isAtFieldEnd() bool {
 	return r.isAtEnd() || r.isAt(r.format.FieldTerminator) || r.isAt(r.format.LineTerminator)
 }
 
+// acceptEscape consumes an escape character that has a successor. If it is also the enclosure, it escapes only itself.
+func (r *Reader) acceptEscape() bool {
+	next := r.peek(2)
+	return len(next) == 2 && (r.format.Escape != r.format.Enclosure || next[0] == next[1]) && r.accept(r.format.Escape)
+}
+
 func (r *Reader) readField() []byte {
-	field, hasNullEscape := []byte{}, false
+	field, hasNullEscape, isClosed := []byte{}, false, false
+	// An enclosure that is never closed belongs to the value.
 	isEnclosed := r.accept(r.format.Enclosure)
-	for !r.isAtEnd() && r.lineSize <= MaxLineSize && (isEnclosed || !r.isAtFieldEnd()) {
+	if isEnclosed {
+		field = append(field, r.format.Enclosure...)
+	}
+	for !isClosed && !r.isAtEnd() && r.lineSize <= MaxLineSize && (isEnclosed || !r.isAtFieldEnd()) {
 		switch {
-		case len(r.peek(2)) == 2 && r.accept(r.format.Escape):
+		case r.acceptEscape():
 			escaped := r.readByte()
 			if index := strings.IndexByte("0bnrtZ", escaped); index >= 0 {
 				escaped = "\x00\b\n\r\t\x1a"[index]
 			}
 			field, hasNullEscape = append(field, escaped), escaped == 'N'
 		case isEnclosed && r.accept(r.format.Enclosure):
-			if !r.accept(r.format.Enclosure) && r.isAtFieldEnd() {
-				return field
+			if isClosed = !r.accept(r.format.Enclosure) && r.isAtFieldEnd(); isClosed {
+				field = field[len(r.format.Enclosure):]
+			} else {
+				field, r.lineSize = append(field, r.format.Enclosure...), r.lineSize+1
 			}
-			field, r.lineSize = append(field, r.format.Enclosure...), r.lineSize+1
 		default:
 			field = r.appendPlainText(append(field, r.readByte()))
 		}

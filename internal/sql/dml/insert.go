@@ -22,6 +22,17 @@ type Input struct {
 	computed *RowExpression
 }
 
+// NewComputedInput returns the input that e computes from the earlier values of its row.
+func NewComputedInput(e *RowExpression) Input { return Input{computed: e} }
+
+// NewImplicitDefault returns the input that stores the zero value of column.
+func NewImplicitDefault(ctx *expression.Context, column *catalog.Column) Input {
+	if column.Type.Kind == catalog.KindJSON || column.Type.Kind == catalog.KindGeometry {
+		return Input{}
+	}
+	return Input{Value: ctx.Load(&column.Type, newNullReplacement(column)), Type: sqlvalue.NewColumnType(&column.Type)}
+}
+
 // Source produces the rows of an INSERT.
 type Source interface {
 	// VisitRows passes each row, whose first values are aligned with Insert.Columns. visit does not retain it.

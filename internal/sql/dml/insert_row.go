@@ -57,6 +57,7 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 	input, position := r.inputs[index], r.Columns[index]
 	column := &r.Table.Columns[position]
 	if input.Type == nil && input.computed == nil {
+		r.isAssigned[position] = false // LOAD DATA can assign a column twice.
 		if _, isList := r.Source.(*valuesSource); isList && column.AutoIncrement {
 			row[position], r.isAssigned[position] = rowcodec.AppendZero(nil, &column.Type), true
 		}

@@ -2,8 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -13,22 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/delimited"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/types/rowcodec"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
-
-// fileSource implements dml.Source for LOAD DATA LOCAL.
-type fileSource struct {
-	session *Session
-	path    string
-	format  delimited.Format
-	// collation identifies the file's character set.
-	collation    catalog.Collation
-	skippedLines int
-	// fields names the column or @variable of each field. assignments follow the columns in a row.
-	fields      []ast.Expression
-	assignments []*ast.Query
-}
 
 func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.Load) error {
 	if !tree.IsLocal {
@@ -49,38 +32,25 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 	if err != nil {
 		return err
 	}
-	var columns []string
-	for _, field := range source.fields {
-		if column, isColumn := field.(*ast.ColumnName); isColumn {
-			columns = append(columns, column.Name)
-		}
-	}
-	for _, assignment := range tree.Assignments {
-		if keyword, isDefault := assignment.Value.(*ast.Default); !isDefault || keyword.Column != nil {
-			columns, source.assignments = append(columns, assignment.Column.Name), append(source.assignments, ast.NewExpressionQuery(assignment.Value))
-		}
-	}
-	positions, ok := table.FindColumns(columns)
-	if !ok {
-		return sqlerror.New(sqlerror.UnknownColumn, "Unknown column in 'field list' %s", catalog.JoinIdentifiers(columns, ", "))
+	positions, err := source.bindColumns(tree)
+	if err != nil {
+		return err
 	}
 	// The server cannot stop the client's transfer, so LOCAL implies IGNORE.
 	built.write = &dml.Insert{Table: table, Columns: positions, Source: source, Replaces: tree.Replaces, Ignores: !tree.Replaces}
-	built.targets = []*catalog.Table{table}
+	built.targets, built.tables = []*catalog.Table{table}, []*catalog.Table{table}
 	return nil
 }
 
 func (s *Session) newFileSource(tree *ast.Load, table *catalog.Table) (*fileSource, error) {
-	source := &fileSource{session: s, path: tree.Path, format: delimited.Format(tree.Format), skippedLines: tree.SkippedLineCount, fields: tree.Fields}
-	for i := 0; i < len(table.Columns) && len(tree.Fields) == 0; i++ {
-		if !table.Columns[i].Invisible {
-			source.fields = append(source.fields, &ast.ColumnName{Name: table.Columns[i].Name})
-		}
-	}
+	source := &fileSource{session: s, path: tree.Path, format: delimited.Format(tree.Format), skippedLines: tree.SkippedLineCount, table: table}
 	characterSet := cmp.Or(tree.CharacterSet, s.readDatabaseVariable("character_set_database"))
 	var ok bool
 	if source.collation, ok = catalog.LookupDefaultCollation(characterSet); !ok {
 		return nil, sqlerror.New(1115, "Unknown character set: '%s'", characterSet)
+	}
+	if tree.CharacterSet == "" {
+		source.collation, _ = catalog.LookupCollation(s.readDatabaseVariable("collation_database"))
 	}
 	// In other character sets, a byte of a multi-byte character can equal a delimiter.
 	if source.collation.MaxBytesPerCharacter() > 1 && !strings.HasPrefix(characterSet, "utf8") {
@@ -89,65 +59,36 @@ func (s *Session) newFileSource(tree *ast.Load, table *catalog.Table) (*fileSour
 	return source, source.format.Validate()
 }
 
-func (*fileSource) GetRowCount() int { return 0 }
-
-func (f *fileSource) VisitRows(ctx *expression.Context, visit func(row []dml.Input) error) (err error) {
-	// The file can be read only once, so the statement must not be planned again.
-	f.session.statement.hasOutput = true
-	file, err := f.session.options.OpenLocalFile(f.path)
-	if err != nil {
-		return err
+// bindColumns sets the fields and assignments, and returns the position of each value of a row.
+func (f *fileSource) bindColumns(tree *ast.Load) (positions []int, err error) {
+	findColumn := func(name string) int {
+		position := f.table.FindColumn(name)
+		if position < 0 {
+			err = cmp.Or[error](err, sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in 'field list'", name))
+		}
+		return max(position, 0)
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	reader := delimited.NewReader(file, f.format)
-	var row []dml.Input
-	for lineNumber := 1 - f.skippedLines; ; lineNumber++ {
-		fields, err := reader.ReadLine()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil && lineNumber > 0 {
-			if row, err = f.buildRow(ctx, row[:0], fields, lineNumber); err == nil {
-				err = visit(row)
-			}
-		}
-		if err != nil {
-			return err
+	addColumn := func(position int) {
+		if column := &f.table.Columns[position]; column.Generated != nil {
+			f.fields = append(f.fields, fileField{})
+		} else {
+			f.fields, positions = append(f.fields, fileField{column: column}), append(positions, position)
 		}
 	}
-}
-
-func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [][]byte, lineNumber int) ([]dml.Input, error) {
-	if len(fields) > len(f.fields) {
-		expression.Warn(ctx, sqlerror.New(1262, "Row %d was truncated; it contained more data than there were input columns", lineNumber))
-	}
-	for i, field := range f.fields {
-		input := dml.Input{Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityImplicit)}
-		switch {
-		case i >= len(fields):
-			expression.Warn(ctx, sqlerror.New(1261, "Row %d doesn't contain data for all columns", lineNumber))
-			input.Type = nil
-		case fields[i] == nil:
-		case f.collation == catalog.CollationBinary:
-			input = dml.Input{Value: string(fields[i]), Type: expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit)}
-		case f.collation.MaxBytesPerCharacter() > 1:
-			input.Value = string(fields[i])
-		default:
-			text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, f.collation, fields[i])
-			input.Value = string(text)
-		}
-		if variable, isVariable := field.(*ast.Variable); !isVariable {
-			row = append(row, input)
-		} else if err := f.session.SetUserVariable(ctx, variable.Name, sqlvalue.Value{Datum: input.Value, Type: cmp.Or(input.Type, sqlvalue.TypeNull)}); err != nil {
-			return nil, err
+	for position := 0; position < len(f.table.Columns) && len(tree.Fields) == 0; position++ {
+		if !f.table.Columns[position].Invisible {
+			addColumn(position)
 		}
 	}
-	for _, assignment := range f.assignments {
-		value, err := f.session.evaluate(ctx, &frame{reusesPlans: true}, assignment)
-		if err != nil {
-			return nil, err
+	for _, field := range tree.Fields {
+		if variable, isVariable := field.(*ast.Variable); isVariable {
+			f.fields = append(f.fields, fileField{variable: variable})
+		} else {
+			addColumn(findColumn(field.(*ast.ColumnName).Name))
 		}
-		row = append(row, dml.Input{Value: value.Datum, Type: value.Type})
 	}
-	return row, nil
+	for _, assignment := range tree.Assignments {
+		positions, f.assignments = append(positions, findColumn(assignment.Column.Name)), append(f.assignments, newFileAssignment(assignment.Value))
+	}
+	return positions, err
 }

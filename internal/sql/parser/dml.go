@@ -190,6 +190,9 @@ func (c *cursor) parseLoad() *ast.Load {
 
 func (c *cursor) parseFileFormat() ast.FileFormat {
 	format := ast.FileFormat{FieldTerminator: "\t", Escape: `\`, LineTerminator: "\n"}
+	if c.mode.NoBackslashEscapes {
+		format.Escape = ""
+	}
 	if c.AcceptAny("fields", "columns") != "" {
 		c.parseDelimiters(map[string]*string{
 			"terminated": &format.FieldTerminator, "enclosed": &format.Enclosure, "optionally": &format.Enclosure, "escaped": &format.Escape,

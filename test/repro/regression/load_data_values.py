@@ -1,10 +1,4 @@
-r"""SQL-1: LOAD DATA LOCAL stores MySQL's values, or gets error 1235.
-
-Triggers, under NO_BACKSLASH_ESCAPES in a database with utf8mb4_general_ci. The control states each setting in the statement.
-1. No ESCAPED BY clause. MySQL then has no escape character. Here a backslash still is one, so C:\new gets a line feed, and a value
-   that ends in a backslash absorbs the next row. Cause (proven by reading): internal/sql/engine/load.go:74 takes the parser's default.
-2. A field is read into a user variable. In MySQL it has the database's collation; here always utf8mb4_0900_ai_ci, so comparisons differ,
-   and one with a column of that database gets error 1267. Cause (proven by reading): internal/sql/engine/load.go:125.
+"""SQL-1: LOAD DATA LOCAL stores MySQL's values for NULLs, missing fields, quotes, SET and generated columns.
 """
 import pymysql
 
@@ -13,8 +7,13 @@ from harness import DIRECTORY, IS_CONTROL, Cluster, MySQL, Server, expect, query
 CSV = """FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' """
 # Columns, clauses, file, and the clauses and file of the control.
 CASES = [
-    ("id INT, path TEXT", CSV, b"1,C:\\new\n2,D:\\\n3,x\n", CSV + "ESCAPED BY ''", b"1,C:\\new\n2,D:\\\n3,x\n"),
-    ("s TEXT", "(@s) SET s = NULLIF(@s, '')", b" \n", "(@s) SET s = NULLIF(@s COLLATE utf8mb4_general_ci, '')", b" \n"),
+    ("id INT, s TEXT", CSV, b'"1","\\N"\n', CSV, b'"1",\\N\n'),
+    ("id INT, s CHAR(1) DEFAULT 'd', n INT NOT NULL DEFAULT 7", CSV, b"1\n", CSV, b"1,a,2\n"),
+    ("t TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP, e ENUM('a') NOT NULL", CSV, b"\\N,\\N\n", CSV, b"2024-01-01,a\n"),
+    ("id INT, s TEXT", CSV + "ESCAPED BY '\"'", b'1,a""b\n', CSV + "ESCAPED BY '\"'", b'1,"a""b"\n'),
+    ("id INT, s TEXT", CSV, b'1,"a', CSV, b'1,"a"'),
+    ("id INT, s TEXT", CSV + "(id, s) SET s = NULLIF(s, '')", b"1,\n", CSV + "(id, @s) SET s = NULLIF(@s, '')", b"1,\n"),
+    ("id INT, g INT AS (id * 2) STORED", CSV, b"1,2\n", CSV + "(id, @g)", b"1,2\n"),
 ]
 
 
@@ -23,8 +22,8 @@ def load(server: Server, columns: str, clauses: str, content: bytes) -> object:
     path = DIRECTORY / "input.csv"
     path.write_bytes(content)
     with server.connect(local_infile=True, conv={}) as connection:
-        query(connection, "SET GLOBAL local_infile = 1", "SET sql_mode = 'NO_BACKSLASH_ESCAPES'", "DROP DATABASE IF EXISTS d",
-              "CREATE DATABASE d CHARSET utf8mb4 COLLATE utf8mb4_general_ci", "USE d", f"CREATE TABLE t ({columns})")
+        query(connection, "SET GLOBAL local_infile = 1", "SET timestamp = 1700000000, time_zone = '+00:00'", "DROP DATABASE IF EXISTS d",
+              "CREATE DATABASE d CHARSET utf8mb4", "USE d", f"CREATE TABLE t ({columns})")
         try:
             return query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE t {clauses}", "SELECT * FROM t ORDER BY 1")
         except pymysql.MySQLError as error:

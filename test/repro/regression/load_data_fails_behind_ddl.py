@@ -1,11 +1,6 @@
-"""DDL-2, SQL-1: writers only wait for an online schema change.
+"""DDL-2: LOAD DATA that waits behind DDL of its table then loads its rows.
 
-Trigger: LOAD DATA LOCAL starts while CREATE INDEX (or any DDL of its table) waits for or holds the table lock. No fault.
 Control: INSERT of the same rows.
-Expected (MySQL 8.4): the statement waits and then loads its rows.
-Actual: it fails with error 1412, which is documented only for a snapshot that precedes a new or rebuilt table.
-Cause (proven): internal/sql/engine/load.go:96 forbids planning again before the statement has taken its table lock,
-so the internal ErrSchemaChanged (internal/txn/table.go:127) reaches the client.
 """
 import time
 from concurrent.futures import ThreadPoolExecutor
