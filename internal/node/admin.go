@@ -28,8 +28,8 @@ func (n *node) newAdminServer() (*admin.Server, error) {
 	admin.FinishMigration.Handle(server, ignoreRequest(n.migration.Finish))
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
-	admin.RemoveMember.Handle(server, adaptMemberChange(n.consensus.RemoveMember))
-	admin.TransferLeadership.Handle(server, adaptMemberChange(n.consensus.TransferLeadership))
+	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))
+	admin.TransferLeadership.Handle(server, adaptMemberChange(n.transferLeadership))
 	admin.RequestHash.Handle(server, ignoreRequest(n.requestHash))
 	admin.WaitForHash.Handle(server, func(ctx context.Context, requestNumber uint64) (statemachine.Hash, error) {
 		// A node without a quorum would never apply the request.

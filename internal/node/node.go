@@ -189,7 +189,11 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return ignoreShutdown(groupContext, server.Serve()) })
 	group.Go(func() error { return ignoreShutdown(groupContext, n.migration.Run(groupContext)) })
 	group.Go(func() error { n.releaseAbandonedIndexes(groupContext); return nil })
-	group.Go(func() error { events.Run(groupContext, n.pipeline, server.GetEventExecutor(), n.Logger); return nil })
+	// Events end with consensus, so that stopConsensus can wait for them.
+	group.Go(func() error {
+		events.Run(context.WithoutCancel(ctx), n.pipeline, server.GetEventExecutor(), n.Logger)
+		return nil
+	})
 	group.Go(func() error { n.monitorDiskSpace(groupContext); return nil })
 	group.Go(func() error { n.reclaimSpaceWhileLow(groupContext); return nil })
 	group.Go(func() error { return n.scrubPeriodically(groupContext) })
@@ -205,7 +209,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		}
 		// Consensus ends first, so that clients learn the outcome of the commits in progress.
 		_ = httpServer.Close()
-		_ = n.consensus.CloseAfter(server.DrainClients)
+		n.stopConsensus(server)
 		server.Close()
 		return consensus.ErrClosed // It ends the other goroutines.
 	})

@@ -20,6 +20,27 @@ func (c *connection) deferBegin(parsed *statement) bool {
 	return c.isBeginDeferred
 }
 
+// routeChain defers the start of a chained transaction too, so that a planned leader change or shutdown can come between the two.
+func (c *connection) routeChain(ctx context.Context, parsed *statement) (isDone, forwarded bool, err error) {
+	if !c.inTransaction() || c.isBeginDeferred || c.session.getObstacle() != "" {
+		return false, false, nil
+	}
+	endText, prepareBegin := c.session.engine.SplitChain(parsed.engine)
+	if endText == "" {
+		return false, false, nil
+	}
+	end, _, err := c.session.parse(endText, false)
+	if err == nil {
+		_, forwarded, err = c.route(ctx, &end)
+	}
+	if err == nil {
+		prepareBegin()
+		c.isBeginDeferred = true
+		c.activity.end()
+	}
+	return true, forwarded, err
+}
+
 // routeAfterDeferredBegin is route for the first statement of the transaction.
 func (c *connection) routeAfterDeferredBegin(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
 	if c.canSendBeginFlag() {

@@ -85,13 +85,18 @@ func (s *Server) tryPause(ctx context.Context, epoch *commit.Epoch, timeout time
 
 // waitWhilePaused precedes a transaction, or a statement outside one, that needs the leader.
 func (s *session) waitWhilePaused(ctx context.Context) error {
+	return s.process.leaderActivity.beginAfterPause(ctx, s.server, &s.server.pause)
+}
+
+// beginAfterPause begins the activity once current is nil or has ended.
+func (a *activity) beginAfterPause(ctx context.Context, s *Server, current *atomic.Pointer[context.Context]) error {
 	for {
-		s.process.leaderActivity.begin(s.server)
-		pause := s.server.pause.Load()
+		a.begin(s)
+		pause := current.Load()
 		if pause == nil || (*pause).Err() != nil {
 			return nil
 		}
-		s.process.leaderActivity.end()
+		a.end()
 		admission.ReleaseSlot(ctx)
 		select {
 		case <-(*pause).Done():
@@ -129,8 +134,9 @@ func (s *Server) DrainClients() {
 
 // serveUnlessDraining is runCommand and reply. It reports whether the connection stays open.
 func (c *connection) serveUnlessDraining(payload []byte) bool {
+	wasIdle := !c.activity.isOpen()
 	c.activity.begin(c.server)
-	if c.server.isDraining.Load() && !c.inTransaction() || !c.reply(c.runCommand(c.beginCommand(), payload)) {
+	if c.server.isDraining.Load() && wasIdle || !c.reply(c.runCommand(c.beginCommand(), payload)) {
 		return false
 	}
 	if !c.inTransaction() {

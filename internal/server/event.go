@@ -2,10 +2,14 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -35,7 +39,38 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 	if err := session.waitWhilePaused(ctx); err != nil {
 		return err
 	}
-	return session.engine.RunEvent(ctx, event, hook)
+	defer e.server.committedEvents.Delete(p)
+	return session.engine.RunEvent(ctx, event, func(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
+		// A run registers before it reads the pause, and PauseLocalEvents sets the pause before it reads the runs.
+		_, hasCommitted := e.server.committedEvents.LoadOrStore(p, event)
+		if pause := e.server.eventPause.Load(); !hasCommitted && pause != nil && (*pause).Err() == nil {
+			e.server.committedEvents.Delete(p)
+			return nil, txn.ErrLeaderChanged
+		}
+		return hook(epoch)
+	})
+}
+
+// eventDrainTimeout bounds the wait of a planned leader change for the events that it would cut short.
+const eventDrainTimeout = 10 * time.Second
+
+// PauseLocalEvents waits for the runs that have committed, which no leader could repeat, and fails if one is still running after
+// eventDrainTimeout. Until ctx ends, any other run is interrupted at its first commit, so that it is repeated whole.
+func (s *Server) PauseLocalEvents(ctx context.Context) error {
+	s.eventPause.Store(&ctx)
+	wait, cancel := context.WithTimeout(ctx, eventDrainTimeout)
+	defer cancel()
+	for _, p := range waitForProcesses(wait, s.processes.list(), func(p *process) bool {
+		_, hasCommitted := s.committedEvents.Load(p)
+		return hasCommitted
+	}) {
+		if stored, isRunning := s.committedEvents.Load(p); isRunning {
+			event := stored.(*catalog.Object)
+			return fmt.Errorf("event %s has committed a part of its body, and a leader change would skip the rest; wait for it, or end it with KILL %d",
+				catalog.QuoteQualifiedName(event.Database, event.Name), p.ConnectionID)
+		}
+	}
+	return nil
 }
 
 func (l *processList) findEvent(connectionID uint32) *process {

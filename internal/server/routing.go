@@ -36,6 +36,15 @@ func (s *Server) waitForLeader(ctx context.Context, deadline time.Time) (consens
 
 // route executes a statement on the right node and writes its result set, if any, to the client.
 func (c *connection) route(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
+	if parsed.engine != nil {
+		if isDone, forwarded, err := c.routeChain(ctx, parsed); isDone {
+			return result, forwarded, err
+		}
+		c.session.engine.RecordCharacteristics(parsed.engine, c.inTransaction())
+	}
+	if err := c.waitForRemoval(ctx, parsed); err != nil {
+		return result, false, err
+	}
 	if c.isBeginDeferred && parsed.local == nil {
 		return c.routeAfterDeferredBegin(ctx, parsed)
 	}

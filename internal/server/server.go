@@ -129,6 +129,10 @@ type Server struct {
 	digests           digestTable
 	leaderDialer      leaderDialer
 	packetMemory      *semaphore.Weighted
+	// clientPause and eventPause are like pause, for the two values of PauseScope.
+	clientPause, eventPause atomic.Pointer[context.Context]
+	// committedEvents maps the *process of each running event that has begun a commit to its *catalog.Object.
+	committedEvents sync.Map
 	// pause is nil before the first PauseTransactions, and ends when transactions may start again.
 	pause      atomic.Pointer[context.Context]
 	isDraining atomic.Bool
@@ -183,6 +187,7 @@ func New(config Config) (*Server, error) {
 		{config.Cluster.Listen(forwardService), s.serveForwardedSession},
 		{config.Cluster.Listen(multiplexedForwardService), s.serveFollower},
 		{config.Cluster.Listen(killService), s.serveKill},
+		{config.Cluster.Listen(pauseService), s.servePause},
 		{config.Cluster.Listen(lockReportService), s.serveLockReport},
 	}
 	config.Transactions.SetDeadlockObserver(s.logDeadlock)

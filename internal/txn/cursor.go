@@ -19,6 +19,8 @@ type ScanOptions struct {
 	// index's own bound. The cursor retains both.
 	Lower, Upper []byte
 	Reverse      bool
+	// ChecksExistence promises that the caller of a shared scan relies only on the indexed columns.
+	ChecksExistence bool
 	// IsCandidate, if set, gives InnoDB's semi-consistent read to an UPDATE in ReadCommitted: the
 	// scan waits for a locked row only if IsCandidate accepts its last committed version.
 	IsCandidate func(row []byte) (bool, error)
@@ -213,14 +215,10 @@ func (c *Cursor) Share() (iterator storage.Iterator, view *statemachine.View) {
 // UnlockRow releases the lock that the cursor took on its current row, which the statement's
 // condition has rejected. It does so only in ReadCommitted, and only if the row is unchanged.
 func (c *Cursor) UnlockRow() {
-	t := c.transaction
-	if c.locking == nil || t.options.Isolation != ReadCommitted {
-		return
+	if c.locking != nil {
+		c.transaction.unlockRejectedRow(c.primaryKey, c.locking.returned)
+		c.locking.returned = grant{}
 	}
-	if _, isChanged := findChange(t.changes.store, c.primaryKey); !isChanged {
-		t.unlockRow(c.locking.returned)
-	}
-	c.locking.returned = grant{}
 }
 
 // Err returns the error that ended Next, if any.

@@ -188,6 +188,7 @@ func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []by
 	for _, key := range keys {
 		if _, replaced := table.intents.Set(key, intent{s, primaryKey}); !replaced {
 			s.intents = append(s.intents, intentReference{table, key, primaryKey})
+			s.longKeyWeight += len(key) / keyBytesPerLock
 		}
 	}
 	return nil, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type lockTable struct {
 }
 
 // lock grants requests in arrival order, except that a session that holds it already goes first, and
-// that a free row goes to the request that blocks the most others; see promoteWaiter.
+// that a free row goes to the request that blocks the most others; see promoteWaiter and addWaiter.
 type lock struct {
 	// key is empty and history is nil for a lockScope.completion, which is not in the table.
 	key     string
@@ -88,6 +89,8 @@ type lockScope struct {
 	// rowLockCount and gapCount count the locks since the last spill, and spilled is nil before the first. They need no mutex.
 	rowLockCount, gapCount int
 	spilled                *spilledLocks
+	// longKeyWeight is what long keys since the last spill add to those counts.
+	longKeyWeight int
 	// spilledCount is the number of locks that have moved from held to spilled.
 	spilledCount int
 	// predecessor is the last commit that released a lock that conflicts with one of the scope, and future is the
@@ -131,6 +134,15 @@ func (l *lock) addModes(scope *lockScope, mode modeSet) {
 	l.holders = append(l.holders, holder{scope: scope, modes: mode})
 	scope.held = append(scope.held, l)
 	scope.blockedCount += l.countedWaiters
+}
+
+// addWaiter queues w. As in MySQL, an exclusive request for a table precedes the statements that wait to use it.
+func (l *lock) addWaiter(w *waiter) {
+	position := len(l.waiters)
+	for w.mode == modeExclusive && strings.HasPrefix(l.key, tableLockPrefix) && position > 0 && l.waiters[position-1].mode < modeShared {
+		position--
+	}
+	l.waiters = slices.Insert(l.waiters, position, w)
 }
 
 // updateBlockedCounts is called after l.waiters has changed.
@@ -213,7 +225,7 @@ func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet,
 		return grant{}, ErrLockNotAvailable
 	}
 	w := &waiter{lock: l, scope: s, mode: mode, isUpgrade: own != 0, result: make(chan error, 1), startedAt: time.Now()}
-	l.waiters = append(l.waiters, w)
+	l.addWaiter(w)
 	l.updateBlockedCounts()
 	table.waiting[s.session] = w
 	table.resolveDeadlocks(w)
@@ -352,7 +364,7 @@ func (s *lockScope) release() {
 		s.table.yieldPeriodically(i)
 	}
 	s.held, s.gapSets, s.completion = nil, nil, nil
-	s.rowLockCount, s.gapCount, s.spilledCount = 0, 0, 0
+	s.rowLockCount, s.gapCount, s.longKeyWeight, s.spilledCount = 0, 0, 0, 0
 	if s.isGlobalReader {
 		s.isGlobalReader = false
 		s.table.globalReadLockCount.Add(-1)

@@ -70,7 +70,7 @@ func (s *lockScope) lockInRun(key []byte, mode modeSet, maxLength int) (isLocked
 		s.spilledCount++
 	}
 	s.table.mutex.Unlock()
-	if len(run.ends) >= maxLength {
+	if max(len(run.ends), len(run.keys)/keyBytesPerLock) >= maxLength {
 		err = wrapSpillError(s.storeRun())
 	}
 	return isLocked, err

@@ -14,6 +14,8 @@ import (
 const (
 	// defaultMaxLockCount is the number of row locks, intents and gaps that one transaction keeps in memory.
 	defaultMaxLockCount = 50_000
+	// Each keyBytesPerLock bytes of a key count as a further lock.
+	keyBytesPerLock = 128
 	// recentLockCount is the number of newest row locks that stay in memory, where a statement can still release them.
 	recentLockCount = 64
 )
@@ -68,7 +70,7 @@ func (s *lockScope) publishSpill() {
 // spillLocksIfLarge bounds the memory of the transaction's locks.
 func (t *Transaction) spillLocksIfLarge() error {
 	s, maxCount := t.scope, t.manager.maxLockCount
-	if s.rowLockCount+len(s.intents)+s.gapCount < maxCount {
+	if s.rowLockCount+len(s.intents)+s.gapCount+s.longKeyWeight < maxCount {
 		return nil
 	}
 	return wrapSpillError(s.spillLocks(min(recentLockCount, maxCount/2)))
@@ -125,7 +127,7 @@ func (s *lockScope) spillLocks(retainedCount int) error {
 		// A map never shrinks, and each lookup in a large one misses the processor's cache.
 		table.locks = maps.Collect(maps.All(table.locks))
 	}
-	s.held, s.rowLockCount, s.gapCount = append(retained, s.held[len(candidates):]...), 0, 0
+	s.held, s.rowLockCount, s.gapCount, s.longKeyWeight = append(retained, s.held[len(candidates):]...), 0, 0, 0
 	return nil
 }
 

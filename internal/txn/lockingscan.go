@@ -206,6 +206,12 @@ func (s *lockingScan) lockCandidate(ctx context.Context, primaryKey []byte, isIn
 			return grant{}, err == nil, err
 		}
 	}
+	if !isIntent && s.canLockReferencedKey() {
+		if granted, err = t.lockRow(ctx, primaryKey, mode, 0); !errors.Is(err, ErrLockNotAvailable) {
+			return granted, false, err
+		}
+		primaryKey = getReferencedKeyLock(primaryKey)
+	}
 	granted, err = t.lockRow(ctx, primaryKey, mode, t.getTimeout(s.options.Wait))
 	if s.options.Wait == SkipLocked && errors.Is(err, ErrLockNotAvailable) {
 		return grant{}, true, nil

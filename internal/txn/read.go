@@ -118,7 +118,7 @@ func (t *Transaction) getLocked(ctx context.Context, state *tableState, key []by
 	if err != nil {
 		return nil, err
 	}
-	key = bytes.Clone(key)
+	key, t.statement.lastGrant = bytes.Clone(key), granted
 	t.recordRead(key)
 	row, err := t.readCurrentRow(ctx, state.table, key)
 	switch {
@@ -134,6 +134,23 @@ func (t *Transaction) getLocked(ctx context.Context, state *tableState, key []by
 		t.lastRead.key, t.lastRead.row = key, row
 	}
 	return row, nil
+}
+
+// UnlockRow is Cursor.UnlockRow for the row that the last Get has returned.
+func (t *Transaction) UnlockRow(primaryKey []byte) {
+	if granted := t.statement.lastGrant; granted.lock != nil && granted.lock.key == string(primaryKey) {
+		t.unlockRejectedRow(primaryKey, granted)
+	}
+	t.statement.lastGrant = grant{}
+}
+
+func (t *Transaction) unlockRejectedRow(primaryKey []byte, granted grant) {
+	if t.options.Isolation != ReadCommitted {
+		return
+	}
+	if _, isChanged := findChange(t.changes.store, primaryKey); !isChanged {
+		t.unlockRow(granted)
+	}
 }
 
 // readCurrentRow returns the last version of a row that the transaction has locked, or nil.

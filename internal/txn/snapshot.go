@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"reflect"
 	"slices"
@@ -168,4 +169,22 @@ func findCell(table *catalog.Table, position int) int {
 		return position
 	}
 	return slices.Index(table.CellColumns, position)
+}
+
+// ExposeRow makes plain reads show the current version of a row that the caller has locked exclusively. If the snapshot has
+// another version, it writes the row unchanged.
+func (t *Transaction) ExposeRow(ctx context.Context, table *catalog.Table, primaryKey []byte) error {
+	if _, isChanged := findChange(t.changes.store, primaryKey); isChanged || t.snapshot == nil || table.IsTemporary() {
+		return nil
+	}
+	visible, _, err := t.snapshot.Get(nil, primaryKey)
+	if err != nil {
+		return err
+	}
+	write, err := t.lockExistingRow(ctx, table, primaryKey)
+	if err == nil && !bytes.Equal(visible, write.encodedBefore) {
+		write.after, write.newKey = write.before, write.oldKey
+		err = write.execute(ctx)
+	}
+	return t.handleError(err)
 }

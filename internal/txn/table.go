@@ -12,8 +12,9 @@ import (
 
 // tableState is a table on which a transaction holds a lock, so that its definition is fixed.
 type tableState struct {
-	table *catalog.Table
-	locks *tableLocks
+	table             *catalog.Table
+	locks             *tableLocks
+	referencedIndexes []*catalog.Index
 	// period is that of the first lock.
 	period *commit.GatePeriod
 	// modes are held on the table itself.
@@ -107,7 +108,7 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID), period: t.scope.table.epoch.GatePeriod()}
 		t.tables = append(t.tables, state)
 	}
-	state.table = table
+	state.table, state.referencedIndexes = table, listReferencedIndexes(t.scope.table.epoch.State().Catalog, table)
 	state.modes |= intention
 	return state, nil
 }
@@ -151,6 +152,7 @@ func (t *Transaction) lockRow(ctx context.Context, key []byte, mode modeSet, tim
 	granted, err := t.scope.acquire(ctx, key, mode, timeout)
 	if granted.lock != nil && granted.previous == 0 {
 		t.scope.rowLockCount++
+		t.scope.longKeyWeight += len(key) / keyBytesPerLock
 	}
 	return granted, err
 }
@@ -162,6 +164,7 @@ func (t *Transaction) unlockRow(granted grant) {
 	}
 	if granted.previous == 0 {
 		t.scope.rowLockCount--
+		t.scope.longKeyWeight -= len(granted.lock.key) / keyBytesPerLock
 	}
 	if granted.lock.key == string(t.lastRead.key) {
 		t.lastRead.key = nil

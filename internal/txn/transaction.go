@@ -107,6 +107,8 @@ type statementState struct {
 	hasPassedGlobalLock         bool
 	// lastCommitted covers the commits that were acknowledged before the statement began. They may not be applied yet.
 	lastCommitted *commit.Future
+	// lastGrant is the lock of the last Get.
+	lastGrant grant
 	// firstReadKey is the key of the first current read, and hasOtherRead is true after any other.
 	firstReadKey []byte
 	hasOtherRead bool

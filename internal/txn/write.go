@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
@@ -128,7 +129,10 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	if int64(t.changes.size+size) > MaxSize {
 		return ErrTooLarge
 	}
-	for len(newEntries) > 0 {
+	if err := w.lockReferencedKeys(ctx); err != nil {
+		return err
+	}
+	for gapTimeout := t.options.LockWaitTimeout; len(newEntries) > 0; {
 		var completion *lock
 		err := w.checkUniqueness(ctx)
 		if err == nil {
@@ -142,7 +146,9 @@ func (w *rowWrite) execute(ctx context.Context) error {
 		}
 		w.provisional = w.provisional[:0]
 		if err == nil {
-			err = t.scope.waitForScope(ctx, completion, t.options.LockWaitTimeout)
+			start := time.Now()
+			err = t.scope.waitForScope(ctx, completion, max(gapTimeout, time.Nanosecond))
+			gapTimeout -= time.Since(start)
 		}
 		if err != nil {
 			return err

@@ -72,7 +72,9 @@ func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns
 		}
 		return rows, err
 	}
-	cursor, err := w.Transaction.Scan(ctx, table, index, txn.ScanOptions{ReadOptions: options, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix)})
+	cursor, err := w.Transaction.Scan(ctx, table, index, txn.ScanOptions{
+		ReadOptions: options, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix), ChecksExistence: lock == txn.LockShared,
+	})
 	if err != nil {
 		return nil, err
 	}

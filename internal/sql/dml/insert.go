@@ -208,7 +208,7 @@ func (r *insertion) replaceDuplicate(ctx *expression.Context, duplicate *txn.Dup
 	if rowcodec.EqualRows(r.Table, existing, row) && len(schema.ReferencingForeignKeys(r.Table)) == 0 &&
 		!slices.ContainsFunc(r.Table.Indexes, func(index *catalog.Index) bool { return index.Unique && index != duplicate.Index }) &&
 		!slices.ContainsFunc(schema.Triggers(r.Table), func(trigger *catalog.Object) bool { return trigger.Event == "DELETE" }) {
-		return true, nil
+		return true, r.writer.Transaction.ExposeRow(ctx, r.Table, duplicate.PrimaryKey)
 	}
 	r.outcome.AffectedRows++
 	r.duplicateCount++

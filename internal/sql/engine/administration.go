@@ -1,14 +1,10 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/txn"
 )
 
 func (s *Session) executeUse(ctx *expression.Context, name string) error {
@@ -45,54 +41,6 @@ func (s *Session) findTables(ctx *expression.Context, required accounts.Privileg
 		return err
 	})
 	return found, err
-}
-
-func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTables) error {
-	if err := s.ImplicitCommit(ctx); err != nil {
-		return err
-	}
-	s.releaseTableLocks()
-	locks := []txn.TableLock{}
-	for _, lock := range command.Locks {
-		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
-		if err != nil {
-			return err
-		}
-		if s.findTemporaryTable(names[0].Database, names[0].Name) == nil {
-			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
-		}
-	}
-	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
-	if err == nil {
-		s.lockedTables = locks
-	}
-	return err
-}
-
-func (s *Session) releaseTableLocks() {
-	s.locks.ReleaseTableLocks()
-	s.lockedTables = nil
-}
-
-// checkTableLock refuses a client's write to a table that LOCK TABLES has not locked for writing.
-func (s *Session) checkTableLock(table *catalog.Table) error {
-	lock := txn.TableLock{Database: table.Database, Name: table.Name}
-	switch {
-	case s.lockedTables == nil || table.IsTemporary() || len(s.running) > 0 || slices.Contains(s.lockedTables, txn.TableLock{Database: lock.Database, Name: lock.Name, Exclusive: true}):
-		return nil
-	case slices.Contains(s.lockedTables, lock):
-		return sqlerror.New(1099, "Table '%s' was locked with a READ lock and can't be updated", table.Name)
-	}
-	return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", table.Name)
-}
-
-// executeUnlockTables commits only after LOCK TABLES, so that a snapshot opened under the global read lock stays open.
-func (s *Session) executeUnlockTables(ctx *expression.Context) (err error) {
-	if s.lockedTables != nil {
-		s.lockedTables, err = nil, s.ImplicitCommit(ctx)
-	}
-	s.locks.UnlockTables()
-	return err
 }
 
 func (s *Session) executeFlush(ctx *expression.Context, command *ast.Flush) error {

@@ -78,9 +78,17 @@ func (e *environment) BindFunction(name ast.Name, arguments []expression.Express
 	}
 	call, err := e.session.bindStoredFunction(e.ctx, name, arguments, views)
 	if err == nil && e.target != nil {
+		e.addObject(e.session.statement.catalog.Object(catalog.ObjectFunction, cmp.Or(name.Database, e.session.database), name.Name))
 		e.session.addFunctionEffects(&e.target.functionEffects, name)
 	}
 	return call, err
+}
+
+// addObject accepts nil.
+func (e *environment) addObject(object *catalog.Object) {
+	if object != nil && e.target != nil && !slices.Contains(e.target.objects, object) {
+		e.target.objects = append(e.target.objects, object)
+	}
 }
 
 func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.Relation, err error) {
@@ -107,6 +115,7 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 	found = binder.Relation{Table: schema.Table(name.Database, name.Name), View: schema.Object(catalog.ObjectView, name.Database, name.Name)}
 	if found != (binder.Relation{}) {
 		found.NameCase = schema.NameCase
+		e.addObject(found.View)
 		return found, nil
 	}
 	if name.Database == "sys" && name.Name == lockWaitsViewName {

@@ -80,7 +80,11 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	if classification.Object == ddl.ObjectTable && classification.Select != "" {
 		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
 	}
-	changed, err := s.changeSchema(ctx, session, statement.Text, &classification)
+	var changed *ddl.Result
+	err = s.runUnderTableLocks(ctx, &classification, func() (err error) {
+		changed, err = s.changeSchema(ctx, session, statement.Text, &classification)
+		return err
+	})
 	if err != nil || classification.Object != ddl.ObjectDatabase {
 		return Result{}, err
 	}

@@ -39,7 +39,7 @@ func (s *Session) addFunctionEffects(effects *functionEffects, name ast.Name) {
 	isGlobal := func(variable ast.Variable) bool { return variable.Scope == ast.ScopeGlobal }
 	for i := 0; i < len(a.queue) && !a.hasWrite; i++ {
 		a.database = a.queue[i].Database
-		if parsed, err := s.getProgram(a.schema, a.queue[i]); err != nil || (commandSearch{a.analyzeQuery, isGlobal}).matchCommand(parsed.Body) {
+		if parsed, err := s.getProgram(a.schema, a.queue[i]); err != nil || (commandSearch{matchQuery: a.analyzeQuery, matchTarget: isGlobal}).matchCommand(parsed.Body) {
 			a.mayNeedLeader = true
 		}
 	}
@@ -100,9 +100,10 @@ func (a *placementAnalysis) analyzeQuery(query *ast.Query) bool {
 type commandSearch struct {
 	matchQuery  func(*ast.Query) bool
 	matchTarget func(ast.Variable) bool
+	// matchOther tests a command whose effects are unknown, such as CALL. If it is nil, every such command matches.
+	matchOther func(ast.Command) bool
 }
 
-// matchCommand is also true for a command whose effects are unknown, such as CALL.
 func (c commandSearch) matchCommand(command ast.Command) bool {
 	matchAssignment := func(assignment ast.Assignment) bool { return c.matchQuery(assignment.Value) }
 	switch command := command.(type) {
@@ -134,6 +135,10 @@ func (c commandSearch) matchCommand(command ast.Command) bool {
 		return c.matchQuery(command.Operand) || slices.ContainsFunc(command.Branches, func(branch ast.Branch) bool {
 			return c.matchQuery(branch.Condition) || slices.ContainsFunc(branch.Statements, c.matchCommand)
 		})
+	case *ast.ProcedureCall:
+		if slices.ContainsFunc(command.Arguments, func(argument ast.Argument) bool { return c.matchQuery(argument.Value) }) {
+			return true
+		}
 	}
-	return true
+	return c.matchOther == nil || c.matchOther(command)
 }

@@ -37,7 +37,7 @@ func (s *Session) isStableCall(p *program, arguments []expression.Expression) bo
 		})
 		return found || query.Writes || query.Locks || callsStoredFunction(query) || slices.ContainsFunc(query.Into, outlivesProgram)
 	}
-	return !commandSearch{isUnstable, outlivesProgram}.matchCommand(p.Body)
+	return !commandSearch{matchQuery: isUnstable, matchTarget: outlivesProgram}.matchCommand(p.Body)
 }
 
 func outlivesProgram(variable ast.Variable) bool { return variable.Scope != ast.ScopeBare }

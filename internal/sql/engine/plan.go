@@ -47,6 +47,8 @@ type queryPlan struct {
 	functionEffects functionEffects
 	// tables lists the stored and temporary tables that the query reads or writes.
 	tables []*catalog.Table
+	// objects lists the views and stored functions that the query uses.
+	objects []*catalog.Object
 	// lockedTables lists those that a query reads FOR UPDATE.
 	lockedTables []*catalog.Table
 

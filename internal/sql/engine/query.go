@@ -66,7 +66,10 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 			s.scans.DefaultLock = txn.LockShared
 		}
 		outerTables := s.usedTables
-		if err := checkNestedTables(planned, outerTables); err != nil {
+		if err := cmp.Or(checkNestedTables(planned, outerTables), s.checkTableLocks(planned)); err != nil {
+			return err
+		}
+		if err := s.lockObjects(ctx, planned); err != nil {
 			return err
 		}
 		s.usedTables = append(outerTables, planned.tables...)
@@ -142,11 +145,6 @@ func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Que
 }
 
 func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result, error) {
-	for _, table := range planned.targets {
-		if err := s.checkTableLock(table); err != nil {
-			return Result{}, err
-		}
-	}
 	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, executor.ScansWholeTarget) {
 		return Result{}, sqlerror.New(1175, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
 	}

@@ -28,6 +28,7 @@ type transactionState struct {
 	transaction *txn.Transaction
 	current     txn.Options
 	next        characteristics
+	chain       chainState
 	statement   statementState
 	// isReadConfirmed is the argument of SetReadConfirmed.
 	isReadConfirmed bool

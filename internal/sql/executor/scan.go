@@ -161,7 +161,10 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 		case s.pass.Index == table.Primary && len(spans[0].Values) == len(table.Primary.Parts) && !table.HasRowID():
 			var encoded []byte
 			if encoded, err = s.state.Transaction.Get(ctx, table, spans[0].Lower, s.options); encoded != nil && err == nil {
-				_, err = s.visitRow(ctx, spans[0].Lower, encoded)
+				var isMatch bool
+				if isMatch, err = s.visitRow(ctx, spans[0].Lower, encoded); !isMatch && err == nil {
+					s.state.Transaction.UnlockRow(spans[0].Lower)
+				}
 			}
 		case s.Source.StoredRow != nil && !s.Source.Options.IsUpdated && isNulledByOwnTable(table, s.pass.Index):
 			err = s.readChangingSpan(ctx, spans[0])

@@ -1,15 +1,4 @@
-"""SQL-1, TXN-1: LOCK TABLES blocks and refuses the writes that MySQL does. Only its effect on plain reads is a listed difference.
-
-Trigger: the cases below; no fault. Control: one case that locks a base table.
-Expected (MySQL 8.4) and actual, with causes (proven):
-- A lock on a view locks its tables. Here it locks only the name: another session writes under READ, and the holder's own write under
-  WRITE gets 1100. The tables of a trigger are not locked either. internal/sql/engine/administration.go:61.
-- Under a READ lock, the holder's procedure and TRUNCATE get 1099. Here they change the table. internal/sql/engine/administration.go:76.
-- RENAME TABLE waits for its locks before it looks at the names, as the cut-over of gh-ost requires. Here it fails at once with 1050.
-  internal/sql/schemachange/execute.go:142.
-- A waiting RENAME goes before waiting writes, so they reach the new table. Here they go first and stay in the retired table.
-  internal/txn/lock.go:258; docs/transactions.md states arrival order, but not this difference.
-"""
+"""LOCK TABLES and RENAME TABLE block, refuse and order statements as in MySQL."""
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pymysql

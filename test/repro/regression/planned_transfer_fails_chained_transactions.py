@@ -1,12 +1,4 @@
-"""CLIENT-1: a planned leader change fails no transaction younger than 1 s.
-
-Trigger: `member transfer-leader` while clients end each short transaction with COMMIT AND CHAIN.
-Control: COMMIT and then BEGIN.
-Expected: no error.
-Actual: transactions that are some milliseconds old fail with 1213, for every client at every transfer.
-Cause (from reading): endStatement (internal/server/session.go:183) ends a session's activity only if no transaction is open, so a
-chained transaction has the age of the first one and is never paused.
-"""
+"""A planned leader change fails no short transaction that was started by COMMIT AND CHAIN."""
 import collections
 import threading
 import time

@@ -1,13 +1,4 @@
-"""CLIENT-1, EVENT-1: a planned leader change fails no transaction younger than 1 s.
-
-Trigger: `member transfer-leader` while a one-time event runs a batch of 300 short transactions.
-Control: no transfer.
-Expected: the body completes, or the command refuses or names the event. No node has failed.
-Actual: the command exits 0, the body stops halfway, and the event is dropped as completed.
-docs/events.md states this only for a lost leader.
-Cause (proven): internal/server/event.go:35 counts the whole body as one transaction, and
-internal/server/drain.go:76 does not wait for one that is older than 1 s.
-"""
+"""A planned leader change lets an event that has committed finish, or names it."""
 import contextlib
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until

@@ -1,15 +1,4 @@
-"""TXN-1, TXN-7, SQL-6: statements wait for the locks, and for as long, as in InnoDB, apart from the listed differences.
-
-Trigger: the cases below; no fault. Control: an ordinary wait for a row.
-Expected (MySQL 8.4) and actual, with causes (from reading):
-- In READ COMMITTED, rows that do not match are unlocked, as docs/transactions.md also says. Here those of a primary key list
-  stay locked. internal/sql/executor/scan.go:164.
-- A foreign key check through a secondary unique key does not wait for a change of another column. Here it does.
-  internal/sql/dml/foreign_key.go:56.
-- A wait for a table lock is bounded by lock_wait_timeout. Here innodb_lock_wait_timeout bounds it, so by default writers fail after
-  50 s behind LOCK TABLES or DDL. internal/txn/table.go:91.
-- An insert into a gap that overlapping transactions lock gets 1205. Here the timeout restarts for each holder. internal/txn/write.go:145.
-"""
+"""Statements wait for the same locks, and for as long, as in InnoDB."""
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario

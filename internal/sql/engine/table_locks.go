@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/txn"
+)
+
+func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTables) error {
+	if err := s.ImplicitCommit(ctx); err != nil {
+		return err
+	}
+	s.releaseTableLocks()
+	locks := []txn.TableLock{}
+	for _, lock := range command.Locks {
+		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
+		if err != nil {
+			return err
+		}
+		if s.findTemporaryTable(names[0].Database, names[0].Name) == nil {
+			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
+		}
+	}
+	locks = s.expandTableLocks(locks)
+	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
+	if err == nil {
+		s.lockedTables = locks
+	}
+	return err
+}
+
+func (s *Session) releaseTableLocks() {
+	s.locks.ReleaseTableLocks()
+	s.lockedTables = nil
+}
+
+func (s *Session) findTableLock(database, name string) (isLocked, isExclusive bool) {
+	for _, lock := range s.lockedTables {
+		if lock.Name == name && lock.Database == database {
+			isLocked, isExclusive = true, isExclusive || lock.Exclusive
+		}
+	}
+	return isLocked, isExclusive
+}
+
+func newReadLockError(name string) error {
+	return sqlerror.New(1099, "Table '%s' was locked with a READ lock and can't be updated", name)
+}
+
+// checkTableLocks refuses, under LOCK TABLES, a table that is not locked and a write to one that is locked for reading.
+func (s *Session) checkTableLocks(planned *queryPlan) error {
+	if s.lockedTables == nil {
+		return nil
+	}
+	for _, table := range slices.Concat(planned.targets, planned.tables) {
+		switch isLocked, isExclusive := s.findTableLock(table.Database, table.Name); {
+		case table.IsTemporary() || isExclusive:
+		case !isLocked:
+			return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", table.Name)
+		case slices.Contains(planned.targets, table):
+			return newReadLockError(table.Name)
+		}
+	}
+	return nil
+}
+
+// executeUnlockTables commits only after LOCK TABLES, so that a snapshot opened under the global read lock stays open.
+func (s *Session) executeUnlockTables(ctx *expression.Context) (err error) {
+	if s.lockedTables != nil {
+		s.lockedTables, err = nil, s.ImplicitCommit(ctx)
+	}
+	s.locks.UnlockTables()
+	return err
+}
+
+// lockExpansion finds the tables that LOCK TABLES locks implicitly: those of views, of triggers, and of the routines that these call.
+type lockExpansion struct {
+	session *Session
+	schema  *catalog.Catalog
+	// locks and programs are queues. A table may have a shared and an exclusive entry.
+	locks    []txn.TableLock
+	isQueued map[txn.TableLock]bool
+	programs []*catalog.Object
+}
+
+// expandTableLocks skips a definition that does not parse, which no statement can use either.
+func (s *Session) expandTableLocks(explicit []txn.TableLock) []txn.TableLock {
+	e := lockExpansion{session: s, schema: s.engine.config.Pipeline.Machine().State().Catalog, locks: []txn.TableLock{}, isQueued: map[txn.TableLock]bool{}}
+	for _, lock := range explicit {
+		e.addLock(lock)
+	}
+	for lockIndex, programIndex := 0, 0; lockIndex < len(e.locks); lockIndex++ {
+		for e.visitLock(e.locks[lockIndex]); programIndex < len(e.programs); programIndex++ {
+			e.visitProgram(e.programs[programIndex])
+		}
+	}
+	return e.locks
+}
+
+func (e *lockExpansion) addLock(lock txn.TableLock) {
+	if !e.isQueued[lock] {
+		e.isQueued[lock], e.locks = true, append(e.locks, lock)
+	}
+}
+
+// addProgram accepts nil.
+func (e *lockExpansion) addProgram(object *catalog.Object) {
+	if object != nil && !slices.Contains(e.programs, object) {
+		e.programs = append(e.programs, object)
+	}
+}
+
+func (e *lockExpansion) visitLock(lock txn.TableLock) {
+	if view := e.schema.Object(catalog.ObjectView, lock.Database, lock.Name); view != nil {
+		if query, err := parser.ParseQuery(view.Body, parser.ParseMode(view.SQLMode, e.schema.NameCase)); err == nil {
+			e.visitQuery(query, binder.GetViewDatabase(view), lock.Exclusive)
+		}
+	} else if table := e.schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {
+		for _, trigger := range e.schema.Triggers(table) {
+			e.addProgram(trigger)
+		}
+	}
+}
+
+func (e *lockExpansion) visitProgram(object *catalog.Object) {
+	parsed, err := e.session.getProgram(e.schema, object)
+	if err != nil {
+		return
+	}
+	commandSearch{
+		matchQuery: func(query *ast.Query) bool {
+			if query != nil {
+				e.visitQuery(query, object.Database, query.Writes)
+			}
+			return false
+		},
+		matchTarget: func(ast.Variable) bool { return false },
+		matchOther: func(command ast.Command) bool {
+			if call, isCall := command.(*ast.ProcedureCall); isCall {
+				e.addProgram(e.schema.Object(catalog.ObjectProcedure, cmp.Or(call.Procedure.Database, object.Database), call.Procedure.Name))
+			}
+			return false
+		},
+	}.matchCommand(parsed.Body)
+}
+
+func (e *lockExpansion) visitQuery(query *ast.Query, database string, isExclusive bool) {
+	ast.Walk(query.GetTree(), func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.Table:
+			e.addLock(txn.TableLock{Database: cmp.Or(node.Name.Database, database), Name: node.Name.Name, Exclusive: isExclusive})
+		case *ast.Call:
+			e.addProgram(e.schema.Object(catalog.ObjectFunction, cmp.Or(node.Database, database), node.Name))
+		}
+		return true
+	})
+}
+
+// lockObjects keeps DDL from replacing the views and functions of a statement that locks rows, until its transaction ends.
+// A plain read takes no lock, and fails if one was replaced after its snapshot.
+func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err error) {
+	for i := 0; i < len(planned.objects) && err == nil; i++ {
+		if s.statement.needsLocks || planned.query.Writes {
+			err = s.transaction.LockObject(ctx, planned.objects[i])
+		} else {
+			err = s.transaction.CheckSnapshotObject(planned.objects[i])
+		}
+	}
+	return err
+}
+
+// runUnderTableLocks calls change, which executes DDL, and keeps the locks of LOCK TABLES on the tables that it renames or drops.
+func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *ddl.Classification, change func() error) error {
+	var locks []txn.TableLock
+	for _, target := range classification.Targets {
+		locks = append(locks, txn.NewObjectLock(classification.Object, target.Database, target.Name))
+		if isLocked, isExclusive := s.findTableLock(target.Database, target.Name); classification.NamesTables() && isLocked && !isExclusive {
+			return newReadLockError(target.Name)
+		}
+	}
+	// As in MySQL, RENAME waits for its names before it checks them. The cut-over of gh-ost depends on that.
+	if classification.Action == ddl.ActionRename || classification.Object == catalog.ObjectView || classification.Object == catalog.ObjectFunction {
+		release, err := s.locks.LockForSchemaChange(ctx, locks, s.settings.metadataLockTimeout)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	if !classification.NamesTables() || s.lockedTables == nil {
+		return change()
+	}
+	renames := classification.Action == ddl.ActionRename || classification.Action == ddl.ActionAlter && !classification.IsExchange
+	for i := 1; renames && i < len(locks); i += 2 {
+		if slices.Contains(s.lockedTables, locks[i-1]) {
+			if err := s.locks.AddTableLock(ctx, locks[i], s.settings.metadataLockTimeout); err != nil {
+				return err
+			}
+			s.lockedTables = append(s.lockedTables, locks[i])
+		}
+	}
+	err := change()
+	for i := 0; i < len(locks) && err == nil && classification.Action == ddl.ActionDrop && classification.Object == ddl.ObjectTable; i++ {
+		s.locks.ReleaseTableLock(locks[i])
+		s.lockedTables = slices.DeleteFunc(s.lockedTables, func(held txn.TableLock) bool { return held.Database == locks[i].Database && held.Name == locks[i].Name })
+		if len(s.lockedTables) == 0 { // As in MySQL, dropping the last locked table ends LOCK TABLES.
+			s.releaseTableLocks()
+			break
+		}
+	}
+	return err
+}

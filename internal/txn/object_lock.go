@@ -1,0 +1,69 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// NewObjectLock returns the exclusive lock on the name of a table, view or stored function.
+func NewObjectLock(kind catalog.ObjectKind, database, name string) TableLock {
+	if kind == catalog.ObjectFunction {
+		name = strings.ToLower(name) + "() " // No name of a table ends with a space.
+	}
+	return TableLock{Database: database, Name: name, Exclusive: true}
+}
+
+func (l TableLock) getKey() []byte { return appendTableLockKey(nil, l.Database, l.Name) }
+
+// LockObject excludes DDL on a view or stored function until the transaction ends. It returns ErrSchemaChanged if object is outdated.
+func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) error {
+	if t.dryRun != nil {
+		return errOutsideDryRun
+	}
+	if err := t.openScope(); err != nil {
+		return t.handleError(err)
+	}
+	granted, err := t.scope.acquire(ctx, NewObjectLock(object.Kind, object.Database, object.Name).getKey(), modeIntentShared, t.options.MetadataLockTimeout)
+	if err != nil {
+		return t.handleError(err)
+	}
+	epoch := t.scope.table.epoch
+	if current := epoch.State().Catalog.Object(object.Kind, object.Database, object.Name); current == object || reflect.DeepEqual(current, object) {
+		return nil
+	}
+	t.scope.revert(granted, 0)
+	return t.handleError(cmp.Or[error](epoch.Barrier(ctx), ErrSchemaChanged))
+}
+
+// CheckSnapshotObject fails if the snapshot has another definition of a view or stored function than object.
+func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
+	if t.snapshot == nil || t.statement.hasFreshSnapshot {
+		return nil
+	}
+	if stored := t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name); stored != nil && stored.SQL != object.SQL {
+		return ErrSnapshotTooOld
+	}
+	return nil
+}
+
+// AddTableLock adds an exclusive lock to those of LockTables, which must be in effect.
+func (s *Session) AddTableLock(ctx context.Context, table TableLock, timeout time.Duration) error {
+	_, err := s.tables.acquire(ctx, table.getKey(), modeExclusive, timeout)
+	return ConvertError(err)
+}
+
+// ReleaseTableLock releases one of the locks of LockTables, if the session holds it.
+func (s *Session) ReleaseTableLock(table TableLock) {
+	if s.tables == nil {
+		return
+	}
+	s.tables.table.mutex.Lock()
+	held := s.tables.table.locks[string(table.getKey())]
+	s.tables.table.mutex.Unlock()
+	s.tables.revert(grant{lock: held}, 0)
+}
