@@ -81,6 +81,9 @@ func (k Kind) IsBinary() bool { return k >= KindBinary && k <= KindBlob }
 // IsString reports whether k is a text or binary string.
 func (k Kind) IsString() bool { return k >= KindChar && k <= KindBlob }
 
+// IsLargeObject reports whether MySQL stores the kind as a BLOB.
+func (k Kind) IsLargeObject() bool { return k == KindText || k == KindBlob || k >= KindJSON }
+
 // HasLabels reports whether k is ENUM or SET.
 func (k Kind) HasLabels() bool { return k == KindEnum || k == KindSet }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -81,6 +82,8 @@ func ParseDumpRequest(command []byte) (DumpRequest, error) {
 	if fields.isInvalid {
 		return DumpRequest{}, errors.New("binlog dump command is truncated")
 	}
+	// MySQL reads the name as a C string, and some clients pad an empty one.
+	request.FileName, _, _ = strings.Cut(request.FileName, "\x00")
 	return request, nil
 }
 

@@ -2,6 +2,7 @@ package binlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"time"
@@ -37,7 +38,12 @@ type pendingTransaction struct {
 	id           gtid.GTID
 	commitTime   time.Time
 	hasStatement bool
-	buffer       []byte
+	// gtidFlags are those of the GTID event, and eventTime is the timestamp of all events.
+	gtidFlags byte
+	eventTime time.Time
+	// hasRows is false until the first rows event.
+	hasRows bool
+	buffer  []byte
 	// writtenSize counts the events that WriteFinishedEvents has removed from buffer.
 	writtenSize int64
 
@@ -45,6 +51,8 @@ type pendingTransaction struct {
 	table     *encodedTable
 	operation Operation
 	rowsStart int
+	// nextRowID is the hidden row ID that the open event implies for its next insert, or 0.
+	nextRowID uint64
 }
 
 // Begin starts the transaction id, which has no tag. One call of AddStatement or any number of
@@ -54,14 +62,30 @@ func (e *Encoder) Begin(id gtid.GTID, commitTime time.Time) {
 	if buffer == nil {
 		buffer = make([]byte, 0, 2*rowsEventSize)
 	}
-	e.pending = pendingTransaction{id: id, commitTime: commitTime, buffer: buffer[:maxGTIDEventSize]}
+	e.pending = pendingTransaction{id: id, commitTime: commitTime, eventTime: commitTime, buffer: buffer[:maxGTIDEventSize]}
 	e.appendQuery(beginStatusVariables, "", "BEGIN", flagSuppressUse)
 }
 
 // AddStatement makes the transaction a DDL or account statement, which has no BEGIN.
 func (e *Encoder) AddStatement(statement *Statement) {
 	e.pending.hasStatement, e.pending.buffer = true, e.pending.buffer[:maxGTIDEventSize]
+	e.pending.gtidFlags, e.pending.eventTime = gtidFlagHasStatement, cmp.Or(statement.Time, e.pending.commitTime)
 	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, 0)
+}
+
+// MarkFollowsUpstream sets GTIDEvent.FollowsUpstream.
+func (e *Encoder) MarkFollowsUpstream() { e.pending.gtidFlags |= gtidFlagFollowsUpstream }
+
+// SetRowSettings makes a replica apply the following rows under timeZone and sqlMode. Only a Query event carries settings: BEGIN, or
+// after the first row a SAVEPOINT, which ends the statement.
+func (e *Encoder) SetRowSettings(timeZone string, sqlMode uint64) {
+	text := "SAVEPOINT `settings`"
+	if e.endRowsEvent(true); !e.pending.hasRows {
+		text, e.pending.buffer = "BEGIN", e.pending.buffer[:maxGTIDEventSize]
+	}
+	e.pending.table = nil
+	variables := appendStatusVariables(nil, &Statement{ForeignKeyChecks: true, SQLMode: sqlMode})
+	e.appendQuery(append(append(variables, statusTimeZone, byte(len(timeZone))), timeZone...), "", text, flagSuppressUse)
 }
 
 // AddRow adds one change. before is nil for an insert, and after is nil for a delete.
@@ -69,6 +93,11 @@ func (e *Encoder) AddStatement(statement *Statement) {
 // The events tell a replica not to check foreign keys, so that it does not repeat cascades: the
 // caller adds each cascaded change as a row.
 func (e *Encoder) AddRow(table *catalog.Table, before, after rowcodec.Row) {
+	e.pending.nextRowID = 0
+	e.addRow(table, before, after, false)
+}
+
+func (e *Encoder) addRow(table *catalog.Table, before, after rowcodec.Row, startsEvent bool) {
 	operation := OperationUpdate
 	if before == nil {
 		operation = OperationInsert
@@ -77,7 +106,7 @@ func (e *Encoder) AddRow(table *catalog.Table, before, after rowcodec.Row) {
 	}
 	pending := &e.pending
 	isSameTable := pending.table != nil && pending.table.table == table
-	if !isSameTable || pending.operation != operation || len(pending.buffer)-pending.rowsStart >= rowsEventSize {
+	if startsEvent || !isSameTable || pending.operation != operation || len(pending.buffer)-pending.rowsStart >= rowsEventSize {
 		e.endRowsEvent(!isSameTable)
 		if !isSameTable {
 			pending.table = e.getEncodedTable(table)
@@ -149,7 +178,7 @@ func (e *Encoder) releaseLargeBuffer() {
 }
 
 func (e *Encoder) buildHeader(eventType EventType, flags uint16) Header {
-	return Header{Timestamp: uint32(e.pending.commitTime.Unix()), Type: eventType, ServerID: e.serverID, Flags: flags}
+	return Header{Timestamp: uint32(e.pending.eventTime.Unix()), Type: eventType, ServerID: e.serverID, Flags: flags}
 }
 
 func (e *Encoder) startEvent(eventType EventType, flags uint16) (start int) {
@@ -162,10 +191,7 @@ func (e *Encoder) prependGTIDEvent(clock LogicalClock) []byte {
 	const logicalClockType = 2
 	pending := &e.pending
 	var scratch [maxGTIDEventSize + 8]byte
-	event := append(startEvent(scratch[:0], e.buildHeader(EventGTID, 0)), 0)
-	if pending.hasStatement {
-		event[HeaderSize] = 1
-	}
+	event := append(startEvent(scratch[:0], e.buildHeader(EventGTID, 0)), pending.gtidFlags)
 	event = append(appendUint(append(event, pending.id.UUID[:]...), pending.id.Number, 8), logicalClockType)
 	event = appendUint(appendUint(event, clock.LastCommitted, 8), clock.SequenceNumber, 8)
 	event = appendUint(event, uint64(pending.commitTime.UnixMicro()), 7)
@@ -254,10 +280,11 @@ func (e *Encoder) getEncodedTable(table *catalog.Table) *encodedTable {
 
 func (e *Encoder) startRowsEvent(operation Operation) {
 	pending := &e.pending
-	pending.operation = operation
+	pending.operation, pending.hasRows = operation, true
+	clear(e.afterImageHashes)
 	pending.rowsStart = e.startEvent(EventWriteRows+EventType(operation-OperationInsert), 0)
 	dst := append(pending.buffer, pending.table.tableMap[:tableIDSize]...)
-	dst = append(dst, rowsFlagNoForeignKeyChecks, 0, 2, 0) // flags, and the size of no extra data
+	dst = appendExtraData(append(dst, rowsFlagNoForeignKeyChecks, 0), pending.nextRowID)
 	dst = wire.AppendLength(dst, uint64(len(pending.table.formats)))
 	if operation != OperationInsert {
 		dst = append(dst, pending.table.beforeImage.columns...)

@@ -65,11 +65,13 @@ type Encoder struct {
 	serverID uint32
 	tables   map[uint32]*encodedTable
 	pending  pendingTransaction
+	// afterImageHashes has the results of hashImage for the open rows event.
+	afterImageHashes map[uint64]bool
 }
 
 // NewEncoder returns an encoder of events that originate at serverID.
 func NewEncoder(serverID uint32) *Encoder {
-	return &Encoder{serverID: serverID, tables: map[uint32]*encodedTable{}}
+	return &Encoder{serverID: serverID, tables: map[uint32]*encodedTable{}, afterImageHashes: map[uint64]bool{}}
 }
 
 // EncodeFileHeader returns the start of a file: the magic number, the format

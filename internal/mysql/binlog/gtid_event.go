@@ -6,6 +6,12 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
+// Flags of a GTID event. MySQL defines only the first, and ignores the others.
+const (
+	gtidFlagHasStatement    = 0x01
+	gtidFlagFollowsUpstream = 0x80
+)
+
 // GTIDEvent starts a transaction.
 type GTIDEvent struct {
 	GTID gtid.GTID
@@ -15,6 +21,8 @@ type GTIDEvent struct {
 	Length uint64
 	// SequenceNumber counts the transactions of a binlog file from 1; 0 if unknown.
 	SequenceNumber uint64
+	// FollowsUpstream tells that the cluster applied transactions of its source before this one, which its binlog lacks.
+	FollowsUpstream bool
 }
 
 // ParseGTIDEvent parses the body of an event of type EventGTID or EventTaggedGTID.
@@ -34,7 +42,7 @@ func ParseGTIDEvent(header Header, body []byte) (GTIDEvent, error) {
 
 func (e *GTIDEvent) readFields(fields *cursor) {
 	const logicalClockSize, hasOriginalTimestamp = 17, 1 << 55
-	fields.readBytes(1) // flags
+	e.FollowsUpstream = fields.readUint(1)&gtidFlagFollowsUpstream != 0
 	copy(e.GTID.UUID[:], fields.readBytes(16))
 	e.GTID.Number = fields.readUint(8)
 	if len(fields.data) <= logicalClockSize {

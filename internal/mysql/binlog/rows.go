@@ -33,6 +33,8 @@ const valueOptionPartialJSON = 1
 type RowsEvent struct {
 	Table     *TableMap
 	Operation Operation
+	// FirstRowID is the hidden ID of the first row that a cluster inserted into a table without a key, or 0. The others follow it.
+	FirstRowID uint64
 
 	flags           uint16
 	hasValueOptions bool
@@ -52,7 +54,7 @@ func parseRowsEvent(header Header, body []byte) (event RowsEvent, tableID uint64
 	fields := cursor{data: body}
 	tableID, event.flags = fields.readUint(tableIDSize), uint16(fields.readUint(2))
 	if header.Type >= EventWriteRows {
-		fields.readBytes(fields.readUint(2) - 2) // partition ids; the size includes itself
+		event.FirstRowID = parseFirstRowID(fields.readBytes(fields.readUint(2) - 2)) // The size includes itself.
 	}
 	switch header.Type {
 	case EventWriteRows, EventWriteRowsV1:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
-	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -64,9 +63,10 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
 // Observe appends a transaction, unless the files have it from before a restart.
 func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State) error {
 	id := after.LastClientGTID()
+	id.Number -= t.CountGTIDs() - 1
 	if !canEncode(t, before.Catalog) {
 		l.options.Logger.Error("a transaction has no binlog form, so it and all earlier ones count as purged", "gtid", id)
-		return l.continueAt(id.UUID, id.Number+1)
+		return l.continueAt(id.UUID, id.Number+t.CountGTIDs())
 	}
 	if err := l.continueAt(id.UUID, id.Number); err != nil {
 		return err
@@ -83,16 +83,13 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 			return err
 		}
 	}
-	write := l.appendTransaction
-	if t.RowFiles != nil {
-		write = l.writeLargeTransaction
-	}
-	if err := write(t, id, after.Catalog); err != nil {
+	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id}
+	if err := writer.writeTransaction(); err != nil {
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
 	}
 	active := l.getActiveFile()
 	active.LastCommitTime, active.writeTime = max(active.LastCommitTime, commitTime), time.Now()
-	l.nextNumber++
+	l.nextNumber += t.CountGTIDs()
 	return nil
 }
 
@@ -103,75 +100,4 @@ func canEncode(t *logentry.Transaction, before *catalog.Catalog) bool {
 		return t.Catalog == nil && len(t.DeleteSpans) == 0 && (len(t.Files) == 0 || t.RowFiles != nil) && (len(t.Writes) == 0 || len(t.Rows) > 0)
 	}
 	return !slices.ContainsFunc(t.Rows, func(row logentry.RowChange) bool { return before.TableByID(row.TableID) == nil })
-}
-
-func (l *Log) appendTransaction(t *logentry.Transaction, id gtid.GTID, schema *catalog.Catalog) error {
-	changed := &l.scratch.writeSet
-	changed.reset()
-	l.encoder.Begin(id, t.CommitTime)
-	if t.Statement != nil {
-		changed.isBarrier = true
-		l.encoder.AddStatement(convertStatement(t))
-	} else if err := l.encodeRows(t.Rows, schema); err != nil {
-		return err
-	}
-	return l.appendBytes(l.encoder.Commit(l.advanceClock(id), l.getActiveFile().Size))
-}
-
-// advanceClock records the write set in l.scratch as that of the transaction id.
-func (l *Log) advanceClock(id gtid.GTID) binlog.LogicalClock {
-	sequenceNumber := id.Number - l.getActiveFile().FirstNumber + 1
-	lastCommitted := l.dependencies.addTransaction(uint32(sequenceNumber), &l.scratch.writeSet)
-	return binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(lastCommitted)}
-}
-
-func convertStatement(t *logentry.Transaction) *binlog.Statement {
-	return &binlog.Statement{
-		SQL: t.Statement.SQL, Database: t.Statement.Database, Time: t.CommitTime, TimeZone: t.Statement.TimeZone,
-		SQLMode:             binlog.ParseSQLMode(t.Statement.SQLMode),
-		ConnectionCollation: uint16(t.Statement.Collation), ServerCollation: uint16(t.Statement.ServerCollation),
-		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: !t.Statement.LegacyTimestampDefaults,
-		AutoIncrementIncrement: max(t.Statement.AutoIncrementIncrement, 1), AutoIncrementOffset: max(t.Statement.AutoIncrementOffset, 1),
-	}
-}
-
-func (l *Log) encodeRows(rows []logentry.RowChange, schema *catalog.Catalog) error {
-	scratch := &l.scratch
-	for i := 0; i < len(rows); i++ {
-		change := rows[i]
-		table := schema.TableByID(change.TableID)
-		if table == nil {
-			return fmt.Errorf("%w: ID %d", statemachine.ErrUnknownTable, change.TableID)
-		}
-		scratch.writeSet.addKey(change.Key)
-		if change.KeyChanged && i+1 < len(rows) {
-			i++
-			change.After = rows[i].After
-			scratch.writeSet.addKey(rows[i].Key)
-		}
-		before, err := decodeImage(&scratch.before, table, change.Before)
-		if err != nil {
-			return err
-		}
-		after, err := decodeImage(&scratch.after, table, change.After)
-		if err != nil {
-			return err
-		}
-		if before != nil || after != nil {
-			scratch.writeSet.addUniqueKeys(table, before, after)
-			l.encoder.AddRow(table, before, after)
-		}
-	}
-	return nil
-}
-
-// decodeImage decodes a row into buffer. An absent row is nil.
-func decodeImage(buffer *rowcodec.Row, table *catalog.Table, encoded []byte) (row rowcodec.Row, err error) {
-	if encoded == nil {
-		return nil, nil
-	}
-	if *buffer, err = rowcodec.DecodeRow(*buffer, table, encoded); err != nil {
-		return nil, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
-	}
-	return *buffer, nil
 }

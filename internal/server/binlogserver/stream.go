@@ -179,14 +179,16 @@ func (s *stream) sendEvents(ctx context.Context, end int64) error {
 }
 
 func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkipped bool, err error) {
-	if s.request.GTIDSet == nil {
-		return false, nil
-	}
 	event, err := binlog.ParseGTIDEvent(header, body)
 	if err != nil {
 		return false, s.recordReadError(err)
 	}
-	if !s.request.GTIDSet.Contains(event.GTID) {
+	if event.FollowsUpstream && !s.isAutoPositioned() {
+		return false, newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+
+			"that the cluster applied from its own source before position %d of '%s'. Copy the data again, or start at position %d",
+			s.position, s.fileName, s.position+int64(event.Length))
+	}
+	if s.request.GTIDSet == nil || !s.request.GTIDSet.Contains(event.GTID) {
 		return false, nil
 	}
 	if _, err := s.input.Discard(int(event.Length) - int(header.Size)); err != nil {

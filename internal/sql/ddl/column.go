@@ -167,7 +167,7 @@ func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEd
 			column.Default = nil
 		case edit.SetDefault.Expression != nil && edit.SetDefault.Expression.HasVariable:
 			b.fail(defaultContext.variable, "Default value expression of column '%s' cannot refer user or system variables.", column.Name)
-		case edit.SetDefault.Expression != nil && isLargeObject(&column.Type) && b.session.isClient():
+		case edit.SetDefault.Expression != nil && column.Type.Kind.IsLargeObject() && b.session.isClient():
 			b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 		case !column.AutoIncrement:
 			column.Default = b.resolveDefault(column, edit.SetDefault)

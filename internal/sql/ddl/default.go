@@ -14,11 +14,6 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// isLargeObject reports whether t is stored outside MySQL's row, which rules out a literal default.
-func isLargeObject(t *catalog.Type) bool {
-	return t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || t.Kind >= catalog.KindJSON
-}
-
 func hasCurrentTimestamp(t *catalog.Type, scale int) bool {
 	return (t.Kind == catalog.KindDateTime || t.Kind == catalog.KindTimestamp) && t.Scale == scale
 }
@@ -52,9 +47,9 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 		return &catalog.Default{CurrentTimestamp: true}
 	case column.Type.Kind == catalog.KindBit && literal.Kind == syntax.LiteralBinary && literal.Text == "" && b.session.isClient():
 		b.failInvalidDefault(column)
-	case isLargeObject(&column.Type) && literal.Text == "":
+	case column.Type.Kind.IsLargeObject() && literal.Text == "":
 		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
-	case isLargeObject(&column.Type):
+	case column.Type.Kind.IsLargeObject():
 		b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case column.Type.Kind.HasLabels() && b.session.isClient() && isInteger(literal.Text) && !slices.Contains(column.Type.Labels, literal.Text):
 		b.failInvalidDefault(column)

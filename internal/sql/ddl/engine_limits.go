@@ -41,7 +41,7 @@ func (b *tableBuilder) checkEngineLimits() {
 			b.fail(1071, "Specified key was too long; max key length is %d bytes", maxMyISAMKeySize)
 		}
 	case "MEMORY":
-		if hasColumn(func(column catalog.Column) bool { return isLargeObject(&column.Type) }) {
+		if hasColumn(func(column catalog.Column) bool { return column.Type.Kind.IsLargeObject() }) {
 			b.fail(1163, "The used table type doesn't support BLOB/TEXT columns")
 		}
 	case "CSV":

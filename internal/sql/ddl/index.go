@@ -150,7 +150,7 @@ func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
 				// The length of the old part becomes a prefix length of the new column.
 				part.PrefixLength = b.resolvePrefixLength(column, cmp.Or(part.PrefixLength, oldType.FixedSize(), oldType.Length))
 			}
-			if t := &b.table.Columns[part.Column].Type; !t.Kind.IsString() || (!isLargeObject(t) && part.PrefixLength >= t.Length) {
+			if t := &b.table.Columns[part.Column].Type; !t.Kind.IsString() || (!t.Kind.IsLargeObject() && part.PrefixLength >= t.Length) {
 				part.PrefixLength = 0
 			}
 		} else {

@@ -37,7 +37,7 @@ func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
 			b.fail(3152, "JSON column '%s' supports indexing only via generated columns on a specified JSON path.", column.Name)
 		case t.Kind == catalog.KindGeometry, t.Kind == catalog.KindVector:
 			b.fail(3728, "Column '%s' of type %s cannot be part of this index", column.Name, t.Name())
-		case isLargeObject(t) && part.PrefixLength == 0:
+		case t.Kind.IsLargeObject() && part.PrefixLength == 0:
 			b.fail(1170, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
 		case t.MaxSize() == 0:
 			b.fail(1167, "The used storage engine can't index column '%s'", column.Name)
@@ -58,7 +58,7 @@ func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPa
 	}
 	characterSize := t.Collation.MaxBytesPerCharacter()
 	limit := maxKeySize
-	if isLargeObject(t) {
+	if t.Kind.IsLargeObject() {
 		limit = min(limit, t.Length)
 	}
 	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit {

@@ -23,7 +23,7 @@ func findPartitionColumn(table *catalog.Table) int {
 		return -1
 	}
 	column := &table.Columns[position]
-	if t := &column.Type; column.IsVirtual() || isLargeObject(t) || t.MaxSize() > maxKeySize {
+	if t := &column.Type; column.IsVirtual() || t.Kind.IsLargeObject() || t.MaxSize() > maxKeySize {
 		return -1
 	}
 	return position

@@ -77,7 +77,7 @@ func (b *tableBuilder) listPartitionTypes(partitioning *catalog.Partitioning) (t
 	size := 0
 	for _, position := range positions {
 		t := &b.table.Columns[position].Type
-		isString := t.Kind.IsString() && !isLargeObject(t) && partitioning.Method != "RANGE"
+		isString := t.Kind.IsString() && !t.Kind.IsLargeObject() && partitioning.Method != "RANGE"
 		if !t.Kind.IsInteger() && t.Kind != catalog.KindDate && t.Kind != catalog.KindDateTime && !isString {
 			return nil, false
 		}

@@ -181,7 +181,7 @@ func getRowSize(columns []catalog.Column) int {
 	for i := range columns {
 		t := &columns[i].Type
 		switch {
-		case isLargeObject(t):
+		case t.Kind.IsLargeObject():
 			const pointerSize = 8
 			size += pointerSize + getLengthSize(t.MaxSize())
 		case t.Kind == catalog.KindVarChar || t.Kind == catalog.KindVarBinary:

@@ -51,6 +51,8 @@ func (e *Epoch) selectEntryFormat(t *logentry.Transaction, schema *catalog.Catal
 		return table.Recopy != nil || slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFunctional })
 	})
 	switch {
+	case t.Binlog != nil:
+		return e.requireEntryFormat(logentry.BinlogFormatVersion)
 	case t.Catalog != nil && t.Catalog.NameCase != nil:
 		return e.requireEntryFormat(logentry.NameCaseFormatVersion)
 	case needsExtendedCatalog(t.Catalog):

@@ -105,6 +105,10 @@ func (e *Epoch) Submit(ctx context.Context, t *logentry.Transaction) (*Future, e
 		return nil, err
 	}
 	precondition := getPrecondition(ctx)
+	t, err := e.addBinlogDetails(t)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		basis := e.State()
 		resolved, err := e.resolveTransaction(basis, t)

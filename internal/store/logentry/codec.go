@@ -37,8 +37,14 @@ const CompressedRowsFormatVersion = 6
 // NameCaseFormatVersion has the same layout. It marks an entry that sets lower_case_table_names.
 const NameCaseFormatVersion = 7
 
+// BinlogFormatVersion adds Transaction.Binlog and RowChange.SettingsNumber.
+const BinlogFormatVersion = 8
+
+// settingsNumberShift places RowChange.SettingsNumber above the table ID and KeyChanged, in bits that earlier releases ignore.
+const settingsNumberShift = 33
+
 // NewestFormatVersion is the highest version that a Decoder accepts.
-const NewestFormatVersion = NameCaseFormatVersion
+const NewestFormatVersion = BinlogFormatVersion
 
 // ErrMalformed means that encoded data is truncated or has an unknown version.
 var ErrMalformed = errors.New("malformed log entry")
@@ -56,6 +62,7 @@ const (
 	hasIdentity
 	hasHashRequest
 	hasRowFiles
+	hasBinlogDetails
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -77,7 +84,8 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.Gate != nil, hasGate) |
 		selectFlag(t.Identity != nil, hasIdentity) |
 		selectFlag(t.RequestHash, hasHashRequest) |
-		selectFlag(t.RowFiles != nil, hasRowFiles)
+		selectFlag(t.RowFiles != nil, hasRowFiles) |
+		selectFlag(t.Binlog != nil, hasBinlogDetails)
 	dst = binary.AppendUvarint(dst, uint64(t.Origin))
 	dst = binary.AppendUvarint(dst, flags)
 	dst = binary.AppendUvarint(dst, uint64(t.CommitTime.UnixMicro()))
@@ -122,6 +130,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(t.RowFiles.FileCount))
 		dst = appendList(dst, t.RowFiles.TableIDs, func(dst []byte, id uint32) []byte { return binary.AppendUvarint(dst, uint64(id)) })
 	}
+	if t.Binlog != nil {
+		dst = appendBinlogDetails(dst, t.Binlog)
+	}
 	dst = appendList(dst, t.Conditions.Records, appendRecord)
 	dst = appendList(dst, t.Records, appendRecord)
 	dst = appendList(dst, t.Counters, func(dst []byte, counter CounterAdvance) []byte {
@@ -139,7 +150,7 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 // AppendBody appends the Rows and Writes of a transaction.
 func AppendBody(dst []byte, rows []RowChange, writes []Write) []byte {
 	dst = appendList(dst, rows, func(dst []byte, row RowChange) []byte {
-		dst = binary.AppendUvarint(dst, uint64(row.TableID)<<1|selectFlag(row.KeyChanged, 1))
+		dst = binary.AppendUvarint(dst, uint64(row.SettingsNumber)<<settingsNumberShift|uint64(row.TableID)<<1|selectFlag(row.KeyChanged, 1))
 		dst = appendBytes(dst, row.Key)
 		dst = appendOptionalBytes(dst, row.After, row.After != nil)
 		return appendDifference(dst, row.Before, row.After)

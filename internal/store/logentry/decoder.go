@@ -59,7 +59,7 @@ func (d *Decoder) readBody(t *Transaction) {
 	for range d.readCount() {
 		tableID := d.readNumber()
 		row := RowChange{TableID: uint32(tableID >> 1), KeyChanged: tableID&1 != 0, Key: d.readBytes(), After: d.readOptionalBytes()}
-		row.Before = d.readDifference(row.After)
+		row.Before, row.SettingsNumber = d.readDifference(row.After), uint32(tableID>>settingsNumberShift)
 		t.Rows = append(t.Rows, row)
 	}
 	for range d.readCount() {
@@ -115,6 +115,9 @@ func (d *Decoder) readHeader(t *Transaction) {
 		for range d.readCount() {
 			t.RowFiles.TableIDs = append(t.RowFiles.TableIDs, uint32(d.readNumber()))
 		}
+	}
+	if flags&hasBinlogDetails != 0 {
+		t.Binlog = d.readBinlogDetails()
 	}
 	t.Conditions.Records = d.readRecords()
 	t.Records = d.readRecords()

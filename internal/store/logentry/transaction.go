@@ -37,6 +37,8 @@ type Transaction struct {
 	Catalog *catalog.Change
 	// Statement is the text that the binlog carries for a transaction of OriginClient.
 	Statement *Statement
+	// Binlog may be nil. The submitter sets its Settings and StatementTime, and the leader completes or removes it.
+	Binlog *BinlogDetails
 
 	// Rows are in execution order; a key may repeat. The leader derives the changes of index
 	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps Before in the log.
@@ -78,6 +80,8 @@ type Identity struct {
 // delete followed by an insert.
 type RowChange struct {
 	TableID uint32
+	// SettingsNumber is 1 plus an index in BinlogDetails.Settings, or 0 if the row depends on no setting.
+	SettingsNumber uint32
 	// Key is the full storage key.
 	Key []byte
 	// Before and After are encoded rows; nil means that the row is absent.

@@ -158,7 +158,7 @@ func (a *applier) notifyObserver(t *logentry.Transaction, after *State) error {
 	case observer == nil:
 	case after.Identity != a.state.Identity:
 		return observer.Restore(after)
-	case t.Origin == logentry.OriginClient:
+	case t.CountGTIDs() > 0:
 		return observer.Observe(t, a.state, after)
 	}
 	return nil

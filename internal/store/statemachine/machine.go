@@ -35,7 +35,7 @@ type Observer interface {
 	// observer may already have it; after an installation the observer has missed those before it.
 	Restore(state *State) error
 	// Observe is called in log order for each committed transaction of OriginClient, with the
-	// states around it. Its GTID is after.LastClientGTID(). t is valid only during the call.
+	// states around it. Its last GTID is after.LastClientGTID(). t is valid only during the call.
 	Observe(t *logentry.Transaction, before, after *State) error
 	// Sync makes all observed transactions durable. It is called before they become durable in
 	// storage, after which they are not replayed. It may run concurrently with the other methods.

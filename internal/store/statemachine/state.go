@@ -146,8 +146,8 @@ func (s *State) Advance(t *logentry.Transaction) (*State, error) {
 		if err := s.checkClientWrite(t, next.Catalog); err != nil {
 			return nil, err
 		}
-		next.ClientTransactionCount++
 	}
+	next.ClientTransactionCount += t.CountGTIDs()
 	if t.Gate != nil {
 		next.Gate = logentry.Gate{Mode: t.Gate.Mode, Databases: slices.Clone(t.Gate.Databases)}
 	}

@@ -1,0 +1,176 @@
+package binlogserver
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+// transactionWriter encodes one transaction of the log as one or more binlog transactions. It requires Log.mutex.
+//
+// The rows of RowFiles go straight into the active file, after its last transaction. Streams and the manifest cover the events only
+// once all are written.
+type transactionWriter struct {
+	*Log
+	transaction *logentry.Transaction
+	schema      *catalog.Catalog
+	// id is the GTID of the open binlog transaction, or else of the next.
+	id             gtid.GTID
+	isOpen         bool
+	settingsNumber uint32
+}
+
+func (w *transactionWriter) writeTransaction() (err error) {
+	t := w.transaction
+	endNumber := w.id.Number + t.CountGTIDs()
+	if t.Statement != nil || t.Binlog == nil || t.Binlog.FollowsUpstream {
+		w.beginGTID()
+	}
+	if t.Statement != nil {
+		w.scratch.writeSet.isBarrier = true
+		w.encoder.AddStatement(convertStatement(t))
+	}
+	switch {
+	case t.Binlog == nil && t.Statement == nil:
+		err = t.VisitRows(w.encodeRows)
+	case t.Binlog == nil:
+	case t.Binlog.FollowsUpstream:
+		w.encoder.MarkFollowsUpstream()
+	default:
+		err = t.VisitRowGroups(t.ListNontransactionalTables(w.schema), w.encodeRun)
+	}
+	if err == nil {
+		err = w.endGTID()
+	}
+	if err == nil && w.id.Number != endNumber {
+		err = fmt.Errorf("its events end before GTID number %d, expected %d", w.id.Number, endNumber)
+	}
+	return err
+}
+
+func (w *transactionWriter) beginGTID() {
+	w.scratch.writeSet.reset()
+	w.encoder.Begin(w.id, w.transaction.CommitTime)
+	w.isOpen, w.settingsNumber = true, 0
+}
+
+// endGTID commits the open binlog transaction, if any.
+func (w *transactionWriter) endGTID() error {
+	if !w.isOpen {
+		return nil
+	}
+	active, changed, isLarge := w.getActiveFile(), &w.scratch.writeSet, w.transaction.RowFiles != nil
+	changed.isBarrier = changed.isBarrier || isLarge
+	sequenceNumber := w.id.Number - active.FirstNumber + 1
+	clock := binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(w.dependencies.addTransaction(uint32(sequenceNumber), changed))}
+	if w.isOpen, w.id.Number = false, w.id.Number+1; !isLarge {
+		return w.appendBytes(w.encoder.Commit(clock, active.Size))
+	}
+	if err := w.flushBuffer(); err != nil {
+		return err
+	}
+	size, err := w.encoder.CommitTo(w.writer, clock, active.Size)
+	if err != nil {
+		return err
+	}
+	active.Size += size
+	w.isDirty = true
+	w.notifyStreams()
+	return nil
+}
+
+// encodeRun is the visitor of logentry.Transaction.VisitRowGroups.
+func (w *transactionWriter) encodeRun(rows []logentry.RowChange, startsGroup bool) error {
+	if startsGroup {
+		if err := w.endGTID(); err != nil {
+			return err
+		}
+		w.beginGTID()
+	}
+	if number, all := rows[0].SettingsNumber, w.transaction.Binlog.Settings; number != 0 && number != w.settingsNumber {
+		if int(number) > len(all) {
+			return fmt.Errorf("a row has settings number %d of %d", number, len(all))
+		}
+		w.encoder.SetRowSettings(all[number-1].TimeZone, binlog.ParseSQLMode(all[number-1].SQLMode))
+		w.settingsNumber = number
+	}
+	return w.encodeRows(rows)
+}
+
+func (w *transactionWriter) encodeRows(rows []logentry.RowChange) error {
+	changed := &w.scratch.writeSet
+	for i := 0; i < len(rows); i++ {
+		change := rows[i]
+		changed.addKey(change.Key)
+		if change.KeyChanged && i+1 < len(rows) {
+			i++
+			change.After = rows[i].After
+			changed.addKey(rows[i].Key)
+		}
+		if err := w.encodeRow(&change); err != nil {
+			return err
+		}
+	}
+	if w.transaction.RowFiles == nil {
+		return nil
+	}
+	changed.reset()
+	return cmp.Or(w.flushBuffer(), w.encoder.WriteFinishedEvents(w.writer, w.getActiveFile().Size))
+}
+
+func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
+	scratch, table := &w.scratch, w.schema.TableByID(change.TableID)
+	if table == nil {
+		return fmt.Errorf("%w: ID %d", statemachine.ErrUnknownTable, change.TableID)
+	}
+	before, err := decodeImage(&scratch.before, table, change.Before)
+	if err != nil {
+		return err
+	}
+	after, err := decodeImage(&scratch.after, table, change.After)
+	if err != nil || before == nil && after == nil {
+		return err
+	}
+	hasDetails := w.transaction.Binlog != nil
+	scratch.writeSet.addUniqueKeys(table, before, after)
+	// A replica locks a nontransactional table as a whole, and cannot retry a change of it after a deadlock.
+	scratch.writeSet.isBarrier = scratch.writeSet.isBarrier || hasDetails && !table.HasTransactionalEngine()
+	if hasDetails && table.HasRowID() {
+		w.encoder.AddKeylessRow(table, binary.BigEndian.Uint64(change.Key[rowcodec.IndexPrefixSize:]), before, after)
+	} else {
+		w.encoder.AddRow(table, before, after)
+	}
+	return nil
+}
+
+func convertStatement(t *logentry.Transaction) *binlog.Statement {
+	statement := &binlog.Statement{
+		SQL: t.Statement.SQL, Database: t.Statement.Database, Time: t.CommitTime, TimeZone: t.Statement.TimeZone,
+		SQLMode:             binlog.ParseSQLMode(t.Statement.SQLMode),
+		ConnectionCollation: uint16(t.Statement.Collation), ServerCollation: uint16(t.Statement.ServerCollation),
+		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: !t.Statement.LegacyTimestampDefaults,
+		AutoIncrementIncrement: max(t.Statement.AutoIncrementIncrement, 1), AutoIncrementOffset: max(t.Statement.AutoIncrementOffset, 1),
+	}
+	if t.Binlog != nil && !t.Binlog.StatementTime.IsZero() {
+		statement.Time = t.Binlog.StatementTime
+	}
+	return statement
+}
+
+// decodeImage decodes a row into buffer. An absent row is nil.
+func decodeImage(buffer *rowcodec.Row, table *catalog.Table, encoded []byte) (row rowcodec.Row, err error) {
+	if encoded == nil {
+		return nil, nil
+	}
+	if *buffer, err = rowcodec.DecodeRow(*buffer, table, encoded); err != nil {
+		return nil, fmt.Errorf("table %s: %w", table.QualifiedName(), err)
+	}
+	return *buffer, nil
+}

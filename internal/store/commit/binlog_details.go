@@ -1,0 +1,85 @@
+package commit
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// upstreamEndRecordName holds the server UUID and the upstream GTID set at the time when the cluster last stopped following a source.
+const upstreamEndRecordName = "binlog_upstream_end"
+
+// addBinlogDetails returns t, or a copy whose Binlog is complete, or absent if a member cannot read it.
+func (e *Epoch) addBinlogDetails(t *logentry.Transaction) (_ *logentry.Transaction, err error) {
+	state := e.State()
+	if t.Gate != nil && state.Gate.Mode.AcceptsUpstream() && !t.Gate.Mode.AcceptsUpstream() {
+		return e.markUpstreamEnd(*t, state), nil
+	}
+	schema := state.Catalog
+	if t.Origin != logentry.OriginClient || t.Binlog == nil && !needsBinlogDetails(t, schema) {
+		return t, nil
+	}
+	completed := *t
+	if completed.Binlog = nil; !e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		if t.Statement != nil && hasRows(t) {
+			return nil, ErrOldMember
+		}
+		return &completed, nil
+	}
+	if t.Catalog != nil && hasRows(t) {
+		if schema, err = schema.Apply(t.Catalog); err != nil {
+			return nil, fmt.Errorf("%w: %w", statemachine.ErrConditionFailed, err)
+		}
+	}
+	completed.Binlog = new(*cmp.Or(t.Binlog, &logentry.BinlogDetails{}))
+	if completed.Binlog.GTIDCount, err = countRowGroups(t, schema); t.Statement != nil {
+		completed.Binlog.GTIDCount++
+	}
+	return &completed, err
+}
+
+func hasRows(t *logentry.Transaction) bool { return len(t.Rows) > 0 || t.RowFiles != nil }
+
+func needsBinlogDetails(t *logentry.Transaction, schema *catalog.Catalog) bool {
+	var lastID uint32
+	for id := range t.ScanTableIDs {
+		if id == lastID {
+			continue
+		}
+		if table := schema.TableByID(id); table != nil && (table.HasRowID() || !table.HasTransactionalEngine()) {
+			return true
+		}
+		lastID = id
+	}
+	return false
+}
+
+func countRowGroups(t *logentry.Transaction, schema *catalog.Catalog) (count uint64, err error) {
+	ids := t.ListNontransactionalTables(schema)
+	if len(ids) == 0 && hasRows(t) {
+		return 1, nil
+	}
+	err = t.VisitRowGroups(ids, func(_ []logentry.RowChange, startsGroup bool) error {
+		if startsGroup {
+			count++
+		}
+		return nil
+	})
+	return count, err
+}
+
+// markUpstreamEnd gives the transaction that stops following a source an empty binlog transaction, if the source has written since the
+// previous such transaction. A replica that follows by position is then distinguishable from one that starts afterward.
+func (e *Epoch) markUpstreamEnd(t logentry.Transaction, state *statemachine.State) *logentry.Transaction {
+	previous, current := state.Record(upstreamEndRecordName), state.UpstreamGTIDSet().Subtract(state.OwnGTIDSet()).AppendBinary(slices.Clone(state.ServerUUID[:]))
+	t.Records = append(slices.Clip(t.Records), logentry.RecordWrite{Name: upstreamEndRecordName, Value: current})
+	if bytes.HasPrefix(previous, state.ServerUUID[:]) && !bytes.Equal(previous, current) && e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		t.Binlog = &logentry.BinlogDetails{GTIDCount: 1, FollowsUpstream: true}
+	}
+	return &t
+}
