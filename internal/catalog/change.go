@@ -82,6 +82,18 @@ func (c *Catalog) Apply(change *Change) (*Catalog, error) {
 	return next, nil
 }
 
+// AddPendingTable returns c with a table that is not committed yet, under the same Version. table may be nil.
+func (c *Catalog) AddPendingTable(table *Table) (*Catalog, error) {
+	if table == nil {
+		return c, nil
+	}
+	next, err := c.Apply(&Change{BaseVersion: c.Version, PutTables: []*Table{table}})
+	if err == nil {
+		next.Version = c.Version
+	}
+	return next, err
+}
+
 // PlanDropTables returns the change that drops tables and their triggers.
 func (c *Catalog) PlanDropTables(tables []*Table) *Change {
 	change := &Change{BaseVersion: c.Version}

@@ -140,7 +140,7 @@ func (r *record) addToTransaction(transaction *logentry.Transaction, state *stat
 	if r.Reverse != nil {
 		limits := schemachange.Scope{
 			Allowed: r.Databases, Denied: catalog.ListSystemDatabases(), ExcludedTables: r.ExcludedTables, DisabledEngines: r.Reverse.Restrictions.DisabledEngines,
-			IsMySQL57: r.SourceIsMySQL57,
+			IsMySQL57: r.SourceIsMySQL57, SourceLimits: r.Reverse.Restrictions.SourceLimits,
 		}
 		if scope.Value, err = limits.Encode(); err != nil {
 			return err

@@ -89,12 +89,17 @@ func (t *Transaction) submitChanges(ctx context.Context) (*commit.Future, error)
 		return nil, err
 	}
 	transaction := logentry.Transaction{Origin: logentry.OriginClient, Records: records}
+	if len(t.rowSettings) > 0 {
+		transaction.Binlog = &logentry.BinlogDetails{Settings: t.rowSettings}
+	}
 	switch store := t.changes.store.(type) {
 	case *memoryChanges:
 		transaction.Rows = store.log
 	case *spilledChanges:
 		if int64(t.changes.size) > memory.getSizeLimit() {
-			return epoch.SubmitLarge(ctx, store.visitRows, records...)
+			return epoch.SubmitLarge(ctx, commit.LargeTransaction{
+				VisitRows: store.visitRows, Records: records, Binlog: transaction.Binlog, CreatedTable: t.createdTable, Submit: t.submitWithinRowLimits,
+			})
 		}
 		if err := memory.reloads.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -108,5 +113,5 @@ func (t *Transaction) submitChanges(ctx context.Context) (*commit.Future, error)
 			return nil, err
 		}
 	}
-	return epoch.Submit(ctx, &transaction)
+	return t.submitWithinRowLimits(ctx, &transaction)
 }

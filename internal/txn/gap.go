@@ -23,6 +23,7 @@ type tableLocks struct {
 	gaps        []*gapSet
 	// lastGapCommit is the last commit that released a gap. It is the predecessor of later inserts.
 	lastGapCommit *commit.Future
+	rowCount      rowCountBound
 }
 
 // intent is an uncommitted index entry. Its scope holds an exclusive lock on primaryKey.

@@ -21,8 +21,9 @@ const maxNamedLockCount = 10000
 // Session owns the locks of one connection that outlive transactions. Its locks never block its own
 // transactions. All of them exist on the leader only.
 type Session struct {
-	// CommitHook may be nil.
-	CommitHook CommitHook
+	// CommitHook and ReplicaRules may be nil.
+	CommitHook   CommitHook
+	ReplicaRules ReplicaRules
 
 	manager *Manager
 	id      uint64

@@ -29,9 +29,19 @@ func (t *Transaction) CatalogForWrite() (*catalog.Catalog, error) {
 		return nil, t.handleError(err)
 	}
 	if t.statement.catalog == nil {
-		t.statement.catalog = t.manager.pipeline.Machine().State().Catalog
+		schema, err := t.manager.pipeline.Machine().State().Catalog.AddPendingTable(t.createdTable)
+		if err != nil {
+			return nil, ErrSchemaChanged
+		}
+		t.statement.catalog = schema
 	}
 	return t.statement.catalog, nil
+}
+
+// AddCreatedTable lets the transaction write a table that is not in the catalog yet. Commit passes the rows, if there are any, to
+// submit, which must create the table with them. The session has locked the table's name and reserved its IDs.
+func (t *Transaction) AddCreatedTable(table *catalog.Table, submit commit.SubmitFunc) {
+	t.createdTable, t.submitWithTable = table, submit
 }
 
 func (t *Transaction) hasImplicitLocks() bool {
@@ -124,7 +134,7 @@ func (t *Transaction) checkDefinition(ctx context.Context, table *catalog.Table)
 	epoch := t.scope.table.epoch
 	pending := epoch.State().Catalog
 	current := pending.TableByID(table.ID)
-	if current != nil && current.Version == table.Version && current.Primary.ID == table.Primary.ID &&
+	if table == t.createdTable || current != nil && current.Version == table.Version && current.Primary.ID == table.Primary.ID &&
 		(t.statement.catalog == nil || hasSameDependents(t.statement.catalog, pending, table)) {
 		return nil
 	}

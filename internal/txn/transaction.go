@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 )
@@ -72,6 +73,11 @@ type Transaction struct {
 	tables           []*tableState
 	changes          changeSet
 	temporaryChanges []temporaryChange
+	// rowSettings is logentry.BinlogDetails.Settings.
+	rowSettings []logentry.RowSettings
+	// createdTable and submitWithTable are the arguments of AddCreatedTable.
+	createdTable    *catalog.Table
+	submitWithTable commit.SubmitFunc
 	// lastRead is the last row that a read locked exclusively, which spares its writer a second read.
 	lastRead struct{ key, row []byte }
 	// dependency is the last pending transaction whose rows were read.

@@ -154,15 +154,19 @@ func (w *rowWrite) execute(ctx context.Context) error {
 			return err
 		}
 	}
+	settingsNumber, err := w.applyReplicaRules()
+	if err != nil {
+		return err
+	}
 	// As in InnoDB, a duplicate does not raise the counter.
 	if err := w.advanceAutoIncrement(); err != nil {
 		return err
 	}
 
-	change := logentry.RowChange{TableID: table.ID, Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
+	change := logentry.RowChange{TableID: table.ID, SettingsNumber: settingsNumber, Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
 	if w.after != nil && !bytes.Equal(w.oldKey, w.newKey) {
 		if w.before != nil {
-			t.changes.add(logentry.RowChange{TableID: table.ID, Key: w.oldKey, Before: w.encodedBefore, KeyChanged: true}, 0)
+			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: settingsNumber, Key: w.oldKey, Before: w.encodedBefore, KeyChanged: true}, 0)
 		}
 		change.Key, change.Before = w.newKey, nil
 	}

@@ -158,8 +158,8 @@ func convertStatement(t *logentry.Transaction) *binlog.Statement {
 		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: !t.Statement.LegacyTimestampDefaults,
 		AutoIncrementIncrement: max(t.Statement.AutoIncrementIncrement, 1), AutoIncrementOffset: max(t.Statement.AutoIncrementOffset, 1),
 	}
-	if t.Binlog != nil && !t.Binlog.StatementTime.IsZero() {
-		statement.Time = t.Binlog.StatementTime
+	if details := t.Binlog; details != nil {
+		statement.Time, statement.InvokerUser, statement.InvokerHost = cmp.Or(details.StatementTime, t.CommitTime), details.InvokerUser, details.InvokerHost
 	}
 	return statement
 }

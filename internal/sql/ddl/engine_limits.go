@@ -16,11 +16,17 @@ const (
 	// maxInlinePartSize limits an index part in the row formats COMPACT and REDUNDANT.
 	maxInlinePartSize = 767
 	maxMyISAMKeySize  = 1000
+	// maxLocalValueSize is the longest value that InnoDB never moves off the page.
+	maxLocalValueSize = 40
+
+	recordHeaderSize, transactionFieldsSize, rowIDSize = 5, 13, 6
 )
 
-func (b *tableBuilder) getOption(name string) string {
-	if i := slices.IndexFunc(b.table.Options, func(option catalog.TableOption) bool { return option.Name == name }); i >= 0 {
-		return b.table.Options[i].Value
+func (b *tableBuilder) getOption(name string) string { return getTableOption(b.table, name) }
+
+func getTableOption(table *catalog.Table, name string) string {
+	if i := slices.IndexFunc(table.Options, func(option catalog.TableOption) bool { return option.Name == name }); i >= 0 {
+		return table.Options[i].Value
 	}
 	return ""
 }
@@ -104,7 +110,7 @@ func (b *tableBuilder) checkInnoDBLimits() {
 	}
 	// A table of the source may exceed the limit, if it was created with innodb_strict_mode=OFF.
 	if getRecordSize(b.table) >= maxRecordSize && (b.isCreate() || getRecordSize(b.old) < maxRecordSize) {
-		b.deferForClient(1118, "Row size too large (> %d). Changing some columns to TEXT or BLOB may help.", maxRecordSize)
+		b.deferredErr = cmp.Or(b.deferredErr, newRowSizeError(maxRecordSize))
 	}
 }
 
@@ -132,12 +138,7 @@ func sumSizes(sizes []int) (total int) {
 
 // getRecordSize returns the largest size of a clustered index record whose long values are off the page.
 func getRecordSize(table *catalog.Table) int {
-	const (
-		headerSize, transactionFieldsSize, rowIDSize = 5, 13, 6
-		// maxLocalSize is the longest value that InnoDB never moves off the page.
-		maxLocalSize = 40
-	)
-	size, nullableCount := headerSize+transactionFieldsSize, 0
+	size, nullableCount := recordHeaderSize+transactionFieldsSize, 0
 	if table.Primary.Kind == catalog.IndexRowID {
 		size += rowIDSize
 	}
@@ -146,14 +147,18 @@ func getRecordSize(table *catalog.Table) int {
 		if column.IsVirtual() {
 			continue
 		}
-		if t := &column.Type; t.FixedSize() > 0 || (t.Kind == catalog.KindChar && t.Collation.MaxBytesPerCharacter() == 1) {
+		if t := &column.Type; hasFixedRecordSize(t) {
 			size += t.MaxSize()
 		} else {
-			size += min(t.MaxSize(), maxLocalSize) + 1
+			size += min(t.MaxSize(), maxLocalValueSize) + 1
 		}
 		if column.Nullable {
 			nullableCount++
 		}
 	}
 	return size + (nullableCount+7)/8
+}
+
+func hasFixedRecordSize(t *catalog.Type) bool {
+	return t.FixedSize() > 0 || t.Kind == catalog.KindChar && t.Collation.MaxBytesPerCharacter() == 1
 }

@@ -70,6 +70,8 @@ type Session struct {
 	// IsReplayed tells that the old source executes the statement too, and would stop following at an error. Whatever
 	// that server may reject or execute differently is then refused.
 	IsReplayed bool
+	// IsFromCluster tells that a statement of OriginStream comes from the binlog of a cluster, which has the same order of rows.
+	IsFromCluster bool
 	// HasOldMember tells that a member of an earlier release would show an index with IsForPartitions to users, and
 	// would store a table without its IndexChanges.
 	HasOldMember bool
@@ -108,7 +110,16 @@ func (s *Session) includes(name Name) bool {
 
 // HasOffsetTransitions reports whether TimeZone has more than one offset.
 func (s *Session) HasOffsetTransitions() bool {
-	_, end := time.Unix(0, 0).In(cmp.Or(s.TimeZone, time.UTC)).ZoneBounds()
+	return hasOffsetTransitions(cmp.Or(s.TimeZone, time.UTC))
+}
+
+// RemoveModes returns a value of sql_mode without names.
+func RemoveModes(sqlMode string, names ...string) string {
+	return strings.Join(slices.DeleteFunc(strings.Split(sqlMode, ","), func(name string) bool { return slices.Contains(names, name) }), ",")
+}
+
+func hasOffsetTransitions(zone *time.Location) bool {
+	_, end := time.Unix(0, 0).In(zone).ZoneBounds()
 	return !end.IsZero()
 }
 

@@ -40,6 +40,8 @@ type compiledTable struct {
 	virtualColumns []*dml.RowExpression
 	// computedOnRead has the positions for which catalog.Table.IsComputedOnRead is true.
 	computedOnRead []int
+	// rowDependencies is nil until the first write.
+	rowDependencies *ddl.RowDependencies
 }
 
 // getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.

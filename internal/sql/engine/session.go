@@ -86,6 +86,7 @@ type Session struct {
 func (e *Engine) NewSession(options SessionOptions) *Session {
 	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, prepared: map[string]*Statement{}}
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
+	s.locks.ReplicaRules = &replicaRules{session: s}
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.values.CheckMemory, s.values.Session = s.values.Memory.Check, s
 	s.variables = readSettings(e.config.Pipeline.Machine().State())

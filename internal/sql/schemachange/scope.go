@@ -1,6 +1,7 @@
 package schemachange
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -33,12 +34,22 @@ type Scope struct {
 	DisabledEngines []string `json:"disabled_engines,omitempty"`
 	// IsMySQL57 limits DDL to the statements that are portable to that version.
 	IsMySQL57 bool `json:"is_mysql57,omitempty"`
+	ddl.SourceLimits
 }
 
 // Encode returns a value for the record ScopeRecordName.
 func (s Scope) Encode() ([]byte, error) {
 	s.Version = scopeRecordVersion
 	return json.Marshal(s)
+}
+
+// DecodeScope is the inverse of Scope.Encode.
+func DecodeScope(encoded []byte) (*Scope, error) {
+	var scope Scope
+	if err := json.Unmarshal(encoded, &scope); err != nil || scope.Version != scopeRecordVersion {
+		return nil, fmt.Errorf("record %s is not of version %d", ScopeRecordName, scopeRecordVersion)
+	}
+	return &scope, nil
 }
 
 func (e *execution) isReplayed(scope []byte) bool {
@@ -54,14 +65,14 @@ func (e *execution) checkScope(transaction *logentry.Transaction, encoded []byte
 	if encoded == nil {
 		return nil
 	}
-	var scope Scope
-	if err := json.Unmarshal(encoded, &scope); err != nil || scope.Version != scopeRecordVersion {
-		return fmt.Errorf("record %s is not of version %d", ScopeRecordName, scopeRecordVersion)
+	scope, err := DecodeScope(encoded)
+	if err != nil {
+		return err
 	}
 	if scope.IsMySQL57 && !ddl.IsPortableToMySQL57(e.SQL) {
 		return sqlerror.NewUnsupported("this DDL before `transload migrate finish`, because the old source is MySQL 5.7; it can follow only %s", ddl.MySQL57Statements)
 	}
-	if err := e.checkEngines(transaction.Catalog, scope.DisabledEngines); err != nil {
+	if err := cmp.Or(e.checkEngines(transaction.Catalog, scope.DisabledEngines), scope.CheckTimeZone(transaction.Statement.TimeZone)); err != nil {
 		return err
 	}
 	classification, err := ddl.Classify(e.Session, e.SQL)

@@ -22,15 +22,32 @@ const (
 	rowFilePrefix = "\xffrows"
 )
 
+// SubmitFunc is Epoch.Submit, or a function that first adds a schema change to the transaction.
+type SubmitFunc func(context.Context, *logentry.Transaction) (*Future, error)
+
+// LargeTransaction is the argument of SubmitLarge.
+type LargeTransaction struct {
+	VisitRows logentry.RowSource
+	Records   []logentry.RecordWrite
+	Binlog    *logentry.BinlogDetails
+	// CreatedTable is nil, or a table of the rows that Submit adds to the catalog.
+	CreatedTable *catalog.Table
+	Submit       SubmitFunc
+}
+
 // SubmitLarge is Submit for a client transaction of any size. Its rows travel as sstables: one set with the final keys and
 // values, and one with the rows in execution order for the binlog. The caller holds locks that fix the definitions of its
-// tables, and visitRows must stay usable until the call returns.
-func (e *Epoch) SubmitLarge(ctx context.Context, visitRows logentry.RowSource, records ...logentry.RecordWrite) (*Future, error) {
+// tables, and VisitRows must stay usable until the call returns.
+func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (*Future, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(e.ctx, func() { cancel(errEpochEnded) })()
-	files := largeFiles{schema: e.State().Catalog, tables: map[uint32]*catalog.Table{}}
-	t, err := e.replicateLargeTransaction(ctx, &files, visitRows)
+	schema, err := e.State().Catalog.AddPendingTable(large.CreatedTable)
+	if err != nil {
+		return nil, err
+	}
+	files := largeFiles{schema: schema, tables: map[uint32]*catalog.Table{}}
+	t, err := e.replicateLargeTransaction(ctx, &files, large.VisitRows)
 	if err != nil {
 		if e.ctx.Err() != nil || errors.Is(err, ErrNotLeader) {
 			return nil, errEpochEnded
@@ -38,7 +55,9 @@ func (e *Epoch) SubmitLarge(ctx context.Context, visitRows logentry.RowSource, r
 		return nil, err
 	}
 	defer e.DiscardFiles(t.Files...)
-	t.Records = records
+	if t.Records, t.Binlog = large.Records, large.Binlog; large.CreatedTable != nil {
+		delete(files.tables, large.CreatedTable.ID)
+	}
 	// The ingestion needs flushed memtables. Here the flush delays no other transaction.
 	if err := e.pipeline.machine.Flush(); err != nil {
 		return nil, err
@@ -51,7 +70,7 @@ func (e *Epoch) SubmitLarge(ctx context.Context, visitRows logentry.RowSource, r
 			}
 		}
 		t.Conditions.CatalogVersion = &schema.Version
-		if future, err := e.Submit(ctx, t); !errors.Is(err, catalog.ErrVersionMismatch) {
+		if future, err := large.Submit(ctx, t); !errors.Is(err, catalog.ErrVersionMismatch) {
 			return future, err
 		}
 	}

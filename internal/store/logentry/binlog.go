@@ -17,6 +17,8 @@ type BinlogDetails struct {
 	Settings []RowSettings
 	// StatementTime, unless zero, is the value of NOW(6) in the Statement.
 	StatementTime time.Time
+	// InvokerUser and InvokerHost are the account that executed the Statement, if its effect depends on that.
+	InvokerUser, InvokerHost string
 	// FollowsUpstream marks an empty transaction before which the binlog lacks transactions of the source.
 	FollowsUpstream bool
 }
@@ -91,6 +93,7 @@ func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 	dst = binary.AppendUvarint(dst, details.GTIDCount)
 	dst = binary.AppendUvarint(dst, selectFlag(details.FollowsUpstream, 1))
 	dst = binary.AppendUvarint(dst, selectFlag(!details.StatementTime.IsZero(), uint64(details.StatementTime.UnixMicro())))
+	dst = appendBytes(appendBytes(dst, details.InvokerUser), details.InvokerHost)
 	return appendList(dst, details.Settings, func(dst []byte, settings RowSettings) []byte {
 		return appendBytes(appendBytes(dst, settings.TimeZone), settings.SQLMode)
 	})
@@ -101,6 +104,7 @@ func (d *Decoder) readBinlogDetails() *BinlogDetails {
 	if microseconds := d.readNumber(); microseconds != 0 {
 		details.StatementTime = time.UnixMicro(int64(microseconds))
 	}
+	details.InvokerUser, details.InvokerHost = string(d.readBytes()), string(d.readBytes())
 	for range d.readCount() {
 		details.Settings = append(details.Settings, RowSettings{TimeZone: string(d.readBytes()), SQLMode: string(d.readBytes())})
 	}

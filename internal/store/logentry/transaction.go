@@ -37,7 +37,7 @@ type Transaction struct {
 	Catalog *catalog.Change
 	// Statement is the text that the binlog carries for a transaction of OriginClient.
 	Statement *Statement
-	// Binlog may be nil. The submitter sets its Settings and StatementTime, and the leader completes or removes it.
+	// Binlog may be nil. The leader sets its GTIDCount, or removes it while a member cannot read it.
 	Binlog *BinlogDetails
 
 	// Rows are in execution order; a key may repeat. The leader derives the changes of index

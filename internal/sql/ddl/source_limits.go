@@ -1,0 +1,162 @@
+package ddl
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+const minPageSize, defaultPageSize = 4 << 10, 16 << 10
+
+// SourceLimits are the properties of the old source, as of the cutover, that decide which rows and statements it can repeat.
+// A zero field is unknown.
+type SourceLimits struct {
+	PageSize               int   `json:"page_size,omitempty"`
+	MaxHeapTableSize       int64 `json:"max_heap_table_size,omitempty"`
+	DivisionScaleIncrement *int  `json:"div_precision_increment,omitempty"`
+	DefaultWeekFormat      *int  `json:"default_week_format,omitempty"`
+	LacksTimeZoneTables    bool  `json:"lacks_time_zone_tables,omitempty"`
+	// ExternalReferences are the foreign keys of the tables that only the source has.
+	ExternalReferences []ExternalReference `json:"external_references,omitempty"`
+}
+
+// ExternalReference is the parent side of a foreign key.
+type ExternalReference struct {
+	Parent  Name     `json:"parent"`
+	Columns []string `json:"columns"`
+}
+
+// CheckTimeZone refuses a logged time_zone that the source does not know.
+func (l *SourceLimits) CheckTimeZone(name string) error {
+	if l.LacksTimeZoneTables && name != "" && !strings.ContainsAny(name[:1], "+-") {
+		return NewReplayError("a change that needs the time zone %s, whose tables that server lacks,", name)
+	}
+	return nil
+}
+
+// CheckRow refuses a row change that the source would reject or store differently. after is nil for a delete.
+func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, loggedZone string, after rowcodec.Row) error {
+	limit := getRecordSizeLimit(cmp.Or(l.PageSize, defaultPageSize))
+	switch {
+	case after == nil:
+	case d.MayExceedPage && measureRecord(d.table, after) >= limit:
+		return newRowSizeError(limit)
+	case d.divides && *cmp.Or(l.DivisionScaleIncrement, &settings.DivisionScaleIncrement) != settings.DivisionScaleIncrement:
+		return NewReplayError("computing a quotient of %s with another div_precision_increment than %d", d.table.QualifiedName(), *l.DivisionScaleIncrement)
+	case d.extractsWeek && *cmp.Or(l.DefaultWeekFormat, &settings.DefaultWeekFormat) != settings.DefaultWeekFormat:
+		return NewReplayError("computing a week of %s with another default_week_format than %d", d.table.QualifiedName(), *l.DefaultWeekFormat)
+	}
+	return l.CheckTimeZone(loggedZone)
+}
+
+func newRowSizeError(limit int) error {
+	return sqlerror.New(1118, "Row size too large (> %d). Changing some columns to TEXT or BLOB may help.", limit)
+}
+
+// getRecordSizeLimit returns the smallest record that InnoDB rejects: half of a page without its headers, and at most 16 KiB.
+func getRecordSizeLimit(pageSize int) int {
+	const pageOverhead = 132
+	return min((pageSize-pageOverhead)/2, 16<<10)
+}
+
+// measureRecord returns the size of the clustered index record of row after InnoDB has moved every value off the page that it can.
+// A nil row stands for the largest one.
+func measureRecord(table *catalog.Table, row rowcodec.Row) int {
+	const referenceSize, prefixSize, documentIDSize = 20, 768, 8
+	format := getTableOption(table, "ROW_FORMAT")
+	isRedundant, externalSize := format == "REDUNDANT", referenceSize
+	if isRedundant || format == "COMPACT" {
+		externalSize += prefixSize
+	}
+	size, fieldCount, lengthsSize, nullableCount := recordHeaderSize+transactionFieldsSize, 2, 0, 0
+	if table.HasRowID() {
+		size, fieldCount = size+rowIDSize, fieldCount+1
+	}
+	if countIndexes(table, catalog.IndexFullText) > 0 {
+		size, fieldCount = size+documentIDSize, fieldCount+1
+	}
+	for position := range table.Columns {
+		column := &table.Columns[position]
+		t := &column.Type
+		if column.IsVirtual() {
+			continue
+		}
+		if fieldCount++; column.Nullable {
+			nullableCount++
+		}
+		length, isNull := t.MaxSize(), row != nil && row[position] == nil
+		if hasFixedRecordSize(t) || isRedundant && t.Kind == catalog.KindChar && length < prefixSize {
+			if !isNull || isRedundant {
+				size += length
+			}
+			continue
+		}
+		if isNull {
+			continue
+		}
+		isLong := length > 255 || t.Kind.IsLargeObject()
+		if row != nil {
+			length = len(row[position])
+		}
+		if t.Kind == catalog.KindChar {
+			length = max(length, t.Length)
+		}
+		isExternal := isLong && length > max(externalSize, maxLocalValueSize) && !table.Primary.HasColumn(position)
+		if lengthsSize++; isExternal || isLong && length > 127 {
+			lengthsSize++
+		}
+		if isExternal && row == nil {
+			length = max(externalSize, maxLocalValueSize)
+		} else if isExternal {
+			length = externalSize
+		}
+		size += length
+	}
+	if isRedundant {
+		// Its record header is 1 byte longer, and its page headers lower the limit by 3.
+		return size + 4 + 2*fieldCount
+	}
+	return size + lengthsSize + (nullableCount+7)/8
+}
+
+// GetMaxRowCount returns the number of rows that the source can hold in a MEMORY table, or 0 for no limit.
+func (l *SourceLimits) GetMaxRowCount(table *catalog.Table) int64 {
+	// An index entry has a node of entrySize bytes. A tree's node is followed by a pointer and the key. Rows and hash entries are allocated in blocks.
+	const entrySize, pointerSize, blockSize = 24, 8, 128 << 10
+	if table.Engine != "MEMORY" || l.MaxHeapTableSize == 0 {
+		return 0
+	}
+	alignSize := func(size int) int { return (size + pointerSize - 1) / pointerSize * pointerSize }
+	measureColumn := func(position int) int {
+		t := &table.Columns[position].Type
+		if t.Kind == catalog.KindVarChar || t.Kind == catalog.KindVarBinary {
+			return t.MaxSize() + 2
+		}
+		return t.MaxSize()
+	}
+	rowSize := 2 + len(table.Columns)/8
+	for position := range table.Columns {
+		rowSize += measureColumn(position)
+	}
+	rowSize = alignSize(max(rowSize, pointerSize+1))
+	indexes := table.ListUserIndexes()
+	for _, index := range indexes {
+		if rowSize += entrySize; index.UsingBTree {
+			keySize := pointerSize
+			for _, part := range index.Parts {
+				keySize += measureColumn(part.Column) + 1
+			}
+			rowSize += alignSize(keySize)
+		}
+	}
+	limit := max(l.MaxHeapTableSize-int64(len(indexes)*blockSize), l.MaxHeapTableSize/2) / int64(rowSize)
+	if maxRows, _ := strconv.ParseInt(getTableOption(table, "MAX_ROWS"), 10, 64); maxRows > 0 {
+		limit = min(limit, maxRows)
+	}
+	return max(limit, 1)
+}
