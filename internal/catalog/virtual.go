@@ -55,6 +55,9 @@ func (t *Table) MayDependOnTimeZone(expression string) bool {
 		slices.ContainsFunc(t.Columns, func(input Column) bool { return input.Type.Kind == KindTimestamp && input.MayBeReadBy(expression) })
 }
 
+// ExtractsWeek reports whether an expression of the catalog may depend on default_week_format.
+func ExtractsWeek(expression string) bool { return strings.Contains(expression, "extract(week from ") }
+
 // AddVirtualInputs returns the positions of the given generated columns and of the virtual columns that they read, directly or
 // not. The result is ascending, which is the order of evaluation: an expression reads only earlier generated columns.
 func (t *Table) AddVirtualInputs(positions []int) (ordered []int) {

@@ -198,7 +198,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 	} else if err := stream.disablePrimaryKeyCheck(ctx); err != nil {
 		return err
 	}
-	restrictions, err := readSourceRestrictions(ctx, session.Conn)
+	restrictions, err := readSourceRestrictions(ctx, session.Conn, current.Selection)
 	if err != nil {
 		return err
 	}

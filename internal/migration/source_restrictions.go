@@ -2,12 +2,14 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -19,18 +21,43 @@ type sourceRestrictions struct {
 	LacksNativePassword bool     `json:"lacks_native_password,omitempty"`
 	// ValidatesPasswords affects only empty passwords, because the binlog has hashes of the others.
 	ValidatesPasswords bool `json:"validates_passwords,omitempty"`
+	ddl.SourceLimits
 }
 
-func readSourceRestrictions(ctx context.Context, conn *source.Conn) (sourceRestrictions, error) {
+func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection source.Selection) (sourceRestrictions, error) {
 	row, err := conn.QueryRow(ctx, "SELECT UPPER(@@global.disabled_storage_engines), "+
 		"EXISTS (SELECT 1 FROM information_schema.PLUGINS WHERE PLUGIN_NAME = '"+accounts.NativePlugin+"' AND PLUGIN_STATUS = 'ACTIVE'), "+
 		"EXISTS (SELECT 1 FROM performance_schema.global_variables WHERE VARIABLE_NAME LIKE 'validate_password_length' AND VARIABLE_VALUE > 0)", 3)
 	if err != nil {
 		return sourceRestrictions{}, err
 	}
+	limits, err := readSourceLimits(ctx, conn, selection)
 	return sourceRestrictions{
 		DisabledEngines: strings.Fields(strings.ReplaceAll(row[0], ",", " ")), LacksNativePassword: row[1] == "0", ValidatesPasswords: row[2] == "1",
-	}, nil
+		SourceLimits: limits,
+	}, err
+}
+
+func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
+	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
+	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
+		"@@global.default_week_format, CONVERT_TZ('2020-01-01', '+00:00', 'Europe/Berlin') IS NULL", 5)
+	if err != nil {
+		return limits, err
+	}
+	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat, &limits.LacksTimeZoneTables)
+	if err != nil || len(selection.Databases)+len(selection.ExcludedTables) == 0 {
+		return limits, err
+	}
+	rows, err := conn.Query(ctx, "SELECT DISTINCT TABLE_SCHEMA, TABLE_NAME, REFERENCED_TABLE_SCHEMA, REFERENCED_TABLE_NAME, REFERENCED_COLUMN_NAME "+
+		"FROM information_schema.KEY_COLUMN_USAGE WHERE REFERENCED_TABLE_NAME IS NOT NULL")
+	for _, row := range rows {
+		reference := ddl.ExternalReference{Parent: ddl.Name{Database: row[2], Name: row[3]}, Column: row[4]}
+		if !selection.IncludesTable(ddl.Name{Database: row[0], Name: row[1]}) && selection.IncludesTable(reference.Parent) && !slices.Contains(limits.ExternalReferences, reference) {
+			limits.ExternalReferences = append(limits.ExternalReferences, reference)
+		}
+	}
+	return limits, err
 }
 
 // CheckAccountChange refuses the transaction of an account statement that the old source would refuse.

@@ -36,6 +36,8 @@ type decodedRow struct {
 	isPrefetched bool
 	// search is nil unless the table has row IDs and the decoder has searched its view for the before image.
 	search *hashSearch
+	// rowID is the hidden ID that a cluster has logged for an inserted row, or 0.
+	rowID uint64
 }
 
 // image is absent, or complete and encoded, or partial.
@@ -163,7 +165,7 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 	if err := d.rows.Reset(event, table); err != nil {
 		return rows, err
 	}
-	for {
+	for rowIndex := uint64(0); ; rowIndex++ {
 		if hasRow, err := d.rows.Next(); !hasRow {
 			return rows, err
 		}
@@ -176,6 +178,9 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 		}
 		if event.Operation != binlog.OperationDelete {
 			row.after = d.convertImage(table, &d.rows.After, false)
+		}
+		if event.FirstRowID != 0 {
+			row.rowID = event.FirstRowID + rowIndex
 		}
 		rows = append(rows, row)
 	}

@@ -164,7 +164,7 @@ func (r *rowResolver) insertRow(table *catalog.Table, after image, logged *decod
 		return nil
 	}
 	if table.HasRowID() {
-		rowID, err := r.allocateRowID(table)
+		rowID, err := r.allocateRowID(table, logged)
 		if err != nil {
 			return err
 		}
@@ -180,12 +180,17 @@ func (r *rowResolver) insertRow(table *catalog.Table, after image, logged *decod
 	return r.changes.put(table, after.key, nil, after.encoded)
 }
 
-func (r *rowResolver) allocateRowID(table *catalog.Table) (rowID uint64, err error) {
-	if rowID = r.lastRowIDs[table.Primary.ID]; rowID == 0 {
-		rowID, err = r.view.Counter(table.Primary.ID)
+// allocateRowID returns the next ID. A replay keeps the logged one, which decides the order in which a later ALTER TABLE numbers the rows.
+func (r *rowResolver) allocateRowID(table *catalog.Table, logged *decodedRow) (rowID uint64, err error) {
+	last := r.lastRowIDs[table.Primary.ID]
+	if last == 0 {
+		last, err = r.view.Counter(table.Primary.ID)
 	}
-	r.lastRowIDs[table.Primary.ID] = rowID + 1
-	return rowID + 1, err
+	if rowID = last + 1; r.tracksAutoIncrement && logged != nil && logged.rowID != 0 {
+		rowID = logged.rowID
+	}
+	r.lastRowIDs[table.Primary.ID] = max(last, rowID)
+	return rowID, err
 }
 
 // resolveCopiedRow resolves an update or delete of a row that the cluster must have.

@@ -52,8 +52,13 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	transaction.Transaction = new(*transaction.Transaction)
 	transaction.Statement = nil
 	classified := &classifiedStatement{Statement: statement, session: source.NewDDLSession(statement, r.serverVersion, r.getNameCase())}
+	classified.session.IsFromCluster = r.options.replay != nil
 	classified.classification, classified.parseError = ddl.Classify(classified.session, statement.SQL)
 	if classification := classified.classification; classification.Object == ddl.ObjectTable && classification.Select != "" {
+		if classified.session.IsFromCluster {
+			// A cluster has logged this form only for IF NOT EXISTS of an existing table.
+			return nil
+		}
 		transaction.StatementWrites, err = []*binlog.Statement{statement}, nil
 		if !classification.IsTemporary {
 			err = fmt.Errorf("%w: it was logged without its rows", binlog.ErrUnsupported)

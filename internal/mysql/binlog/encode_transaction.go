@@ -70,7 +70,11 @@ func (e *Encoder) Begin(id gtid.GTID, commitTime time.Time) {
 func (e *Encoder) AddStatement(statement *Statement) {
 	e.pending.hasStatement, e.pending.buffer = true, e.pending.buffer[:maxGTIDEventSize]
 	e.pending.gtidFlags, e.pending.eventTime = gtidFlagHasStatement, cmp.Or(statement.Time, e.pending.commitTime)
-	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, 0)
+	var flags uint16
+	if statement.SuppressesUse {
+		flags = flagSuppressUse
+	}
+	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, flags)
 }
 
 // MarkFollowsUpstream sets GTIDEvent.FollowsUpstream.

@@ -12,6 +12,8 @@ type Statement struct {
 	SQL string
 	// Database is the default database, and may be empty.
 	Database string
+	// SuppressesUse tells mysqlbinlog not to select Database, which may not exist. Only the encoder uses it.
+	SuppressesUse bool
 	// AccessedDatabases have the tables that the statement read or wrote, also through triggers, views and
 	// functions. It is nil if there are more than 16, or if a foreign key references one of those tables.
 	AccessedDatabases []string

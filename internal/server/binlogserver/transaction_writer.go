@@ -160,6 +160,7 @@ func convertStatement(t *logentry.Transaction) *binlog.Statement {
 	}
 	if details := t.Binlog; details != nil {
 		statement.Time, statement.InvokerUser, statement.InvokerHost = cmp.Or(details.StatementTime, t.CommitTime), details.InvokerUser, details.InvokerHost
+		statement.SuppressesUse = details.NamesDatabase
 	}
 	return statement
 }

@@ -8,11 +8,16 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 func (p *planner) planDatabase() {
 	name := p.statement.Names[0].Database
 	p.checkName(1102, "database", name)
+	p.checkReplayableFileName(name, 0)
+	if p.result.TargetDatabase = name; p.statement.ClausesStart > 0 {
+		p.binlogEdits = append(p.binlogEdits, lexer.NewInsertion(p.statement.ClausesStart, " "+catalog.QuoteIdentifier(name)))
+	}
 	existing := p.catalog.Database(name)
 	for _, option := range p.statement.Table.Options {
 		p.checkEncryption(option.Value)

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -93,6 +94,7 @@ func (b *tableBuilder) planKeyConditions() {
 	for _, index := range b.work.Indexes {
 		for _, part := range index.Parts {
 			if part.Key != nil && b.session.isClient() {
+				b.work.RowError = cmp.Or(b.work.RowError, CheckKeyWeekFormat(index, b.session.DefaultWeekFormat))
 				b.work.Conditions = append(b.work.Conditions, Condition{Expression: "(" + part.Expression + " <=> " + part.Expression + ")", KeyOf: index})
 			}
 		}
@@ -121,6 +123,14 @@ func CheckKey(table *catalog.Table, index *catalog.Index, row rowcodec.Row, err 
 	}
 	if index.Unique && index.HasComputedKey() && rowcodec.HasUnknownPart(table, index, row) {
 		return sqlerror.NewUnsupported("a row whose value in the unique functional index %s depends on sql_mode or cannot be computed", index.Name)
+	}
+	return nil
+}
+
+// CheckKeyWeekFormat refuses to enforce a unique index whose keys, which are computed under format 0, differ from the session's values.
+func CheckKeyWeekFormat(index *catalog.Index, defaultWeekFormat int) error {
+	if index.Unique && defaultWeekFormat != 0 && slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return catalog.ExtractsWeek(part.Expression) }) {
+		return sqlerror.NewUnsupported("EXTRACT(WEEK ...) in the unique functional index %s with default_week_format = %d; use WEEK(date, mode)", index.Name, defaultWeekFormat)
 	}
 	return nil
 }

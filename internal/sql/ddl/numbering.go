@@ -1,10 +1,13 @@
 package ddl
 
 import (
+	"fmt"
 	"math"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // Numbering is the series of AUTO_INCREMENT values that existing rows get.
@@ -57,12 +60,52 @@ func (b *tableBuilder) planNumbering() {
 	case b.isCopied && session.AutoIncrementIncrement > 1 && session.AutoIncrementOffset > session.AutoIncrementIncrement:
 		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s with auto_increment_offset %d above auto_increment_increment %d",
 			name, session.AutoIncrementOffset, session.AutoIncrementIncrement)
-	case b.change.OrderColumns != nil && (b.table.HasRowID() || b.table.Engine != innoDB):
+	case b.change.OrderColumns != nil && !session.IsFromCluster && (b.table.HasRowID() || b.table.Engine != innoDB):
 		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s with ORDER BY", name)
 	case !b.table.Columns[b.table.FindAutoIncrementColumn()].Type.Kind.IsInteger():
 		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s in a floating-point column", name)
-	case !session.isClient() && (b.old.Partitioning != nil || b.old.Engine != innoDB):
+	case !session.isClient() && !session.IsFromCluster && (b.old.Partitioning != nil || b.old.Engine != innoDB):
 		// Row IDs follow the order of commits, and InnoDB's that of inserts. The comparison before the cutover detects a difference.
 		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s in the physical order of the source", name)
+	case b.old.Partitioning != nil:
+		b.planNumberingByPartition()
+	case b.old.Engine != innoDB && !b.old.HasRowID() && session.isClient():
+		b.logKeyOrder()
 	}
+	if oldPosition := b.old.FindAutoIncrementColumn(); b.nextAutoIncrement == nil && oldPosition >= 0 && b.findNewPosition(oldPosition) >= 0 {
+		b.result.counterOffset = b.statement.ClausesStart
+	}
+}
+
+// partitionOrderComment starts a logged statement that numbers rows by partition. A cluster that logged one without it used the key order.
+const partitionOrderComment = "/* rows numbered by partition */ "
+
+func (b *tableBuilder) planNumberingByPartition() {
+	partitioning := b.old.Partitioning
+	switch {
+	case !b.session.isClient() && !strings.HasPrefix(b.result.BinlogSQL, partitionOrderComment):
+	case partitioning.Method == "KEY" || partitioning.Subpartitioning != nil || b.sources[b.table.FindAutoIncrementColumn()] != NewColumn:
+		b.work.NumberingError = sqlerror.NewUnsupported("numbering the rows of the partitioned table %s with KEY, subpartitions or an existing column", b.old.QualifiedName())
+	default:
+		var branches strings.Builder
+		for index, partition := range listNamedPartitions(partitioning) {
+			condition := formatPartitionCondition(b.old, func(other catalog.Partition) bool { return other.Name == partition.Name })
+			fmt.Fprintf(&branches, " when %s then %d", condition, index)
+		}
+		b.work.PartitionIndexExpression = "(case" + branches.String() + " else 0 end)"
+	}
+}
+
+// logKeyOrder makes a replica number the rows of a table outside InnoDB in key order, instead of in their physical order.
+func (b *tableBuilder) logKeyOrder() {
+	if b.table.Engine == innoDB {
+		// MySQL ignores ORDER BY for an InnoDB table with a primary key.
+		b.work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s in the statement that changes its engine", b.old.QualifiedName())
+		return
+	}
+	var names []string
+	for _, part := range b.old.Primary.Parts {
+		names = append(names, b.old.Columns[part.Column].Name)
+	}
+	b.binlogEdits = append(b.binlogEdits, lexer.NewInsertion(b.statement.ClausesEnd, ", ORDER BY "+catalog.JoinIdentifiers(names, ", ")))
 }

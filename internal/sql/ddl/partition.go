@@ -46,7 +46,9 @@ func (b *tableBuilder) buildPartitioning() {
 		b.changePartitions(change)
 	}
 	if partitioning := b.table.Partitioning; partitioning != nil && b.err == nil {
-		b.checkPartitions(partitioning)
+		if b.change.Partitioning != nil || b.change.PartitionChange != nil && b.change.PartitionChange.Verb != "drop" || b.changesPartitionColumnType() {
+			b.checkPartitions(partitioning)
+		}
 		for method := partitioning; method != nil; method = method.Subpartitioning {
 			b.checkPartitionColumns(method)
 		}
@@ -244,11 +246,13 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 		}
 	case "RANGE":
 		last := first + len(old.Partitions) - (len(partitioning.Partitions) - len(added)) - 1
-		order, isKnown := compareBounds(added[len(added)-1].Values[0], old.Partitions[last].Values[0])
+		order, isKnown := b.compareBounds(added[len(added)-1].Values[0], old.Partitions[last].Values[0])
 		if slices.ContainsFunc(old.Partitions[last+1:], isNamed) {
 			b.fail(1519, "When reorganizing a set of partitions they must be in consecutive order")
-		} else if isKnown && (order < 0 || (order > 0 && last < len(old.Partitions)-1)) {
-			b.fail(1520, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")
+		} else if !isKnown && b.session.isClient() {
+			b.refuse("REORGANIZE PARTITION to the bound %s, which cannot be compared with the earlier one", strings.Join(added[len(added)-1].Values[0], ","))
+		} else if order < 0 || order > 0 && last < len(old.Partitions)-1 {
+			b.failForClient(1520, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")
 		}
 	}
 }
@@ -282,12 +286,12 @@ func (b *tableBuilder) checkPartitions(partitioning *catalog.Partitioning) {
 		previous := partitions[i-1].Values[0]
 		if previous[0] == maxValue && partitioning.Expression != "" {
 			b.fail(1481, "MAXVALUE can only be used in last partition definition")
-		} else if order, isKnown := compareBounds(previous, partition.Values[0]); isKnown && order >= 0 {
-			b.fail(1493, "VALUES LESS THAN value must be strictly increasing for each partition")
+		} else if order, isKnown := b.compareBounds(previous, partition.Values[0]); isKnown && order >= 0 {
+			b.failForClient(1493, "VALUES LESS THAN value must be strictly increasing for each partition")
 		}
 	}
-	if tuples := listPartitionTuples(partitions); partitioning.Method == "LIST" && len(slices.Compact(slices.Clone(tuples))) < len(tuples) {
-		b.fail(1495, "Multiple definition of same constant in list partitioning")
+	if partitioning.Method == "LIST" && b.hasEqualListValues() {
+		b.failForClient(1495, "Multiple definition of same constant in list partitioning")
 	}
 }
 

@@ -1,13 +1,17 @@
 package ddl
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
 )
 
@@ -62,4 +66,75 @@ func (b *tableBuilder) checkColumnBound(name string, literal *syntax.Literal, bo
 	if !isValid {
 		b.failForClient(wrongPartitionValueType, "Partition column values of incorrect type")
 	}
+}
+
+// changesPartitionColumnType reports whether a column of RANGE COLUMNS or LIST COLUMNS gets another type, and so its bounds another order.
+func (b *tableBuilder) changesPartitionColumnType() bool {
+	positions, _ := b.table.FindColumns(b.table.Partitioning.Columns)
+	return slices.ContainsFunc(positions, func(position int) bool {
+		return b.sources[position] == NewColumn || !b.table.Columns[position].Type.Equal(&b.old.Columns[b.sources[position]].Type)
+	})
+}
+
+// compareBounds orders two bounds as the partitioning columns do.
+func (b *tableBuilder) compareBounds(first, second []string) (order int, isKnown bool) {
+	for i := range first {
+		switch {
+		case first[i] == maxValue && second[i] == maxValue:
+			return 0, slices.Equal(first, second)
+		case first[i] == maxValue:
+			return 1, true
+		case second[i] == maxValue:
+			return -1, true
+		case first[i] == second[i]:
+			continue
+		}
+		x, y := b.encodeBound(i, first[i]), b.encodeBound(i, second[i])
+		if x == nil || y == nil {
+			return 0, false
+		}
+		if order := bytes.Compare(x, y); order != 0 {
+			return order, true
+		}
+	}
+	return 0, true
+}
+
+func (b *tableBuilder) hasEqualListValues() bool {
+	seen := map[string]bool{}
+	for _, partition := range b.table.Partitioning.Partitions {
+		for _, tuple := range partition.Values {
+			var key string
+			for i, value := range tuple {
+				key += strconv.Quote(cmp.Or(string(b.encodeBound(i, value)), value))
+			}
+			if seen[key] {
+				return true
+			}
+			seen[key] = true
+		}
+	}
+	return false
+}
+
+// encodeBound returns the sort key of the element of a bound at index, or nil if it is unknown.
+func (b *tableBuilder) encodeBound(index int, value string) []byte {
+	t, text := &catalog.Type{Kind: catalog.KindDecimal, Precision: 20}, []byte(value)
+	if positions, _ := b.table.FindColumns(b.table.Partitioning.Columns); index < len(positions) && !integerLiteral.MatchString(value) {
+		literal := b.parseStored(value).Literal
+		if literal == nil || literal.Kind == syntax.LiteralNull {
+			return nil
+		}
+		if t, text = &b.table.Columns[positions[index]].Type, []byte(literal.Text); t.Kind.IsText() && literal.Kind == syntax.LiteralString {
+			text, _ = rowcodec.Transcode(nil, t.Collation, literal.Collation, text)
+		}
+	}
+	cell, err := rowcodec.ParseText(nil, t, text)
+	if date, dateErr := scalar.ParseDateTime(text); dateErr == nil && (t.Kind == catalog.KindDate || t.Kind == catalog.KindDateTime) {
+		cell, err = rowcodec.AppendDateTime(nil, t, date), nil
+	}
+	if err != nil {
+		return nil
+	}
+	return rowcodec.AppendSortKey([]byte{0}, t, cell)
 }

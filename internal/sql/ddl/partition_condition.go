@@ -3,13 +3,10 @@ package ddl
 import (
 	"fmt"
 	"math"
-	"math/big"
 	"math/bits"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/types/scalar"
 )
 
 // GetPartitionCondition returns an expression, never NULL, that is false for the rows that belong to
@@ -103,30 +100,4 @@ func formatLessThan(operands, bound []string) string {
 		condition += " or ((" + operands[0] + " = " + bound[0] + ") and " + formatLessThan(operands[1:], bound[1:]) + ")"
 	}
 	return "(" + condition + ")"
-}
-
-// compareBounds orders two bounds of integers and dates. The order of other strings is not known.
-func compareBounds(a, b []string) (order int, isKnown bool) {
-	for i := range a {
-		if a[i] == b[i] && a[i] != maxValue {
-			continue
-		}
-		x, y := getBoundNumber(a[i]), getBoundNumber(b[i])
-		if x == nil || y == nil {
-			return 0, false
-		}
-		return x.Cmp(y), true
-	}
-	return 0, slices.Equal(a, b)
-}
-
-func getBoundNumber(value string) *big.Int {
-	if value == maxValue {
-		return new(big.Int).Lsh(big.NewInt(1), 128)
-	}
-	if d, err := scalar.ParseDateTime([]byte(strings.Trim(value, "'"))); err == nil {
-		return big.NewInt(d.Pack())
-	}
-	number, _ := new(big.Int).SetString(value, 10)
-	return number
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // Result is the plan of one statement.
@@ -32,6 +33,14 @@ type Result struct {
 	// BinlogSQL is the statement for a replica, in UTF-8. It names the definer of a stored program,
 	// and the columns of CREATE TABLE ... SELECT.
 	BinlogSQL string
+	// IsBinlogSQLGenerated tells that BinlogSQL is written for the default session settings.
+	IsBinlogSQLGenerated bool
+	// IsUnlogged marks a statement that changes nothing and that a replica must not repeat.
+	IsUnlogged bool
+	// TargetDatabase is the database that the statement creates, alters or drops.
+	TargetDatabase string
+	// counterOffset, unless 0, is the position in BinlogSQL at which FormatBinlogSQL inserts the AUTO_INCREMENT option.
+	counterOffset int
 	// IsReplayed is that of the Session.
 	IsReplayed bool
 	// UsesTime tells that existing rows may get Session.Time, which a replica must then use as well.
@@ -63,6 +72,8 @@ type planner struct {
 	err, deferredErr error
 	// dependsOnAlgorithm tells that ALGORITHM=COPY changes the values that the statement computes.
 	dependsOnAlgorithm bool
+	// binlogEdits have offsets in the original statement.
+	binlogEdits []lexer.Edit
 }
 
 // Plan returns the plan of sql on current.
@@ -84,22 +95,14 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL, p.result.IsReplayed = text, session.IsReplayed
 	p.planStatement()
-	// A replica would stop at an ALGORITHM or LOCK that InnoDB lacks for the change.
-	for _, value := range slices.Backward(statement.MethodValues) {
-		if !p.dependsOnAlgorithm || !value.Is("copy") {
-			p.result.BinlogSQL = p.result.BinlogSQL[:value.Offset] + "DEFAULT" + p.result.BinlogSQL[value.EndOffset():]
-		}
-	}
-	if statement.UsesDefaultWeekFormat && session.OverridesWeekFormat {
-		p.refuseIfReplayed("WEEK with the session's default_week_format, which a binlog cannot carry,")
-	}
+	p.editBinlogSQL()
 	for _, option := range statement.ServerOptions {
 		p.refuseIfReplayed("the option %s", option)
 	}
 	if err := cmp.Or(p.err, p.deferredErr); err != nil {
 		return nil, err
 	}
-	p.result.UsesUnloggedSettings = statement.UsesDefaultWeekFormat || p.result.Work != nil && len(p.result.Work.ListExpressions()) > 0
+	p.result.UsesUnloggedSettings = len(statement.WeekModeOffsets) > 0 || p.result.Work != nil && len(p.result.Work.ListExpressions()) > 0
 	p.result.Change = catalog.Diff(current, p.catalog)
 	return &p.result, nil
 }
@@ -211,7 +214,12 @@ func (p *planner) apply(change catalog.Change) {
 	p.catalog = next
 }
 
-func (p *planner) putTables(tables ...*catalog.Table) { p.apply(catalog.Change{PutTables: tables}) }
+func (p *planner) putTables(tables ...*catalog.Table) {
+	for _, table := range tables {
+		p.checkReplayableFileNames(table)
+	}
+	p.apply(catalog.Change{PutTables: tables})
+}
 
 // findDatabase and findTable fail if they return nil.
 func (p *planner) findDatabase(name string) *catalog.Database {

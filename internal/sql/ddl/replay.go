@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -176,5 +178,32 @@ func (b *tableBuilder) checkReplayableIndexes() {
 		if index.KeyBlockSize != 0 {
 			b.refuseIfReplayed("KEY_BLOCK_SIZE of an index")
 		}
+	}
+}
+
+func (p *planner) checkReplayableFileNames(table *catalog.Table) {
+	const extensionSize, separatorSize = len(".ibd"), len("#p#")
+	p.checkReplayableFileName(table.Name, extensionSize)
+	for i := 0; p.session.IsReplayed && table.Partitioning != nil && i < len(table.Partitioning.Partitions); i++ {
+		p.checkReplayableFileName(table.Name+table.Partitioning.Partitions[i].Name, extensionSize+separatorSize)
+	}
+}
+
+// checkReplayableFileName refuses a name whose file, with size further bytes, is too long for the usual file systems. MySQL encodes
+// a letter that has a case in 3 bytes, and other special characters in 5.
+func (p *planner) checkReplayableFileName(name string, size int) {
+	const maxFileNameSize = 255
+	for _, character := range name {
+		switch hasCase := unicode.SimpleFold(character) != character; {
+		case character < utf8.RuneSelf && (hasCase || unicode.IsDigit(character) || character == '_'):
+			size++
+		case hasCase:
+			size += 3
+		default:
+			size += 5
+		}
+	}
+	if size > maxFileNameSize {
+		p.refuseIfReplayed("the name %s, whose file name would have %d bytes,", name, size)
 	}
 }

@@ -48,7 +48,7 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 			expression = strings.ReplaceAll(expression, "unix_timestamp("+catalog.QuoteIdentifier(table.Columns[position].Name)+")", "0")
 		}
 		d.convertsOtherTimes = d.convertsOtherTimes || hasTokens(expression, "from_unixtime") || hasTokens(expression, "unix_timestamp")
-		d.divides, d.extractsWeek = d.divides || hasTokens(expression, "/"), d.extractsWeek || ExtractsWeek(expression)
+		d.divides, d.extractsWeek = d.divides || hasTokens(expression, "/"), d.extractsWeek || catalog.ExtractsWeek(expression)
 	}
 	return d
 }
@@ -74,9 +74,6 @@ func listEnforcedExpressions(table *catalog.Table) (expressions []string) {
 	}
 	return expressions
 }
-
-// ExtractsWeek reports whether a stored expression depends on default_week_format.
-func ExtractsWeek(expression string) bool { return hasTokens(expression, "extract", "(", "week") }
 
 func hasTokens(expression string, words ...string) bool {
 	for c := lexer.NewCursor(expression, lexer.Mode{}); c.Token.Kind != lexer.End; c.Advance() {

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -25,6 +26,9 @@ func hasLocalTimeConstant(table *catalog.Table) bool {
 
 func (w *Work) usesTimeZone() bool {
 	for position, source := range w.Columns {
+		if source.Expression != "" && w.New.Columns[position].Type.Kind == catalog.KindTimestamp && !isClockOnly(source.Expression) {
+			return true
+		}
 		if !source.Converts {
 			continue
 		}
@@ -36,6 +40,9 @@ func (w *Work) usesTimeZone() bool {
 	}
 	return slices.ContainsFunc(w.ListExpressions(), w.New.MayDependOnTimeZone)
 }
+
+// isClockOnly reports whether expression is the current time, which needs only the current offset of the zone.
+func isClockOnly(expression string) bool { return strings.TrimRight(expression, "(0123456)") == "now" }
 
 // planTimestampConversion repeats what MySQL's table copy does to every TIMESTAMP: an instant in a repeated local hour moves to the
 // first occurrence of its local time. A client's statement that needs no named zone keeps the instants, and so does a replica,
@@ -67,8 +74,11 @@ func (b *tableBuilder) checkExpressionSettings() {
 			switch {
 			case b.session.HasLocalizedTimeNames && slices.ContainsFunc([]string{"monthname", "dayname", "date_format", "from_unixtime"}, c.Token.Is):
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with another lc_time_names than en_US", name)
+			case !b.session.isClient() || b.session.IsTemporary:
 			case b.session.DivisionScaleIncrement != nil && c.Token.Is("/"):
-				b.refuseRowsIfReplayed("computing column %s with the session's div_precision_increment, which a binlog cannot carry,", name)
+				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's div_precision_increment, which a binlog cannot carry", name)
+			case b.session.OverridesWeekFormat && catalog.ExtractsWeek(source.Expression):
+				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's default_week_format, which a binlog cannot carry", name)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,19 +17,49 @@ const minPageSize, defaultPageSize = 4 << 10, 16 << 10
 // SourceLimits are the properties of the old source, as of the cutover, that decide which rows and statements it can repeat.
 // A zero field is unknown.
 type SourceLimits struct {
-	PageSize               int   `json:"page_size,omitempty"`
-	MaxHeapTableSize       int64 `json:"max_heap_table_size,omitempty"`
-	DivisionScaleIncrement *int  `json:"div_precision_increment,omitempty"`
-	DefaultWeekFormat      *int  `json:"default_week_format,omitempty"`
-	LacksTimeZoneTables    bool  `json:"lacks_time_zone_tables,omitempty"`
+	PageSize               int    `json:"page_size,omitempty"`
+	MaxHeapTableSize       uint64 `json:"max_heap_table_size,omitempty"`
+	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
+	DefaultWeekFormat      *int   `json:"default_week_format,omitempty"`
+	LacksTimeZoneTables    bool   `json:"lacks_time_zone_tables,omitempty"`
 	// ExternalReferences are the foreign keys of the tables that only the source has.
 	ExternalReferences []ExternalReference `json:"external_references,omitempty"`
 }
 
-// ExternalReference is the parent side of a foreign key.
+// ExternalReference is one referenced column of a foreign key.
 type ExternalReference struct {
-	Parent  Name     `json:"parent"`
-	Columns []string `json:"columns"`
+	Parent Name   `json:"parent"`
+	Column string `json:"column"`
+}
+
+// CheckExternalReferences refuses the change of a statement with action, if it may violate one of ExternalReferences.
+func (l *SourceLimits) CheckExternalReferences(before *catalog.Catalog, change *catalog.Change, action Action) error {
+	for _, reference := range l.ExternalReferences {
+		old := before.Table(reference.Parent.Database, reference.Parent.Name)
+		if old != nil && (slices.Contains(change.DropTables, old.ID) || slices.ContainsFunc(change.PutTables, func(table *catalog.Table) bool {
+			return table.ID == old.ID && (action == ActionTruncate || !keepsReferencedColumn(old, table, reference.Column))
+		})) {
+			return NewReplayError("this change of %s, to which a table that was not migrated has a foreign key,", old.QualifiedName())
+		}
+	}
+	return nil
+}
+
+func keepsReferencedColumn(old, table *catalog.Table, name string) bool {
+	oldPosition, position := old.FindColumn(name), table.FindColumn(name)
+	if oldPosition < 0 {
+		return true
+	}
+	isIndexLost := func(oldIndex *catalog.Index) bool {
+		var positions []int
+		for _, part := range oldIndex.Parts {
+			positions = append(positions, table.FindColumn(old.Columns[part.Column].Name))
+		}
+		return oldIndex.HasColumn(oldPosition) && (oldIndex.Unique || oldIndex.Parts[0].Column == oldPosition) && table.FindIndexStartingWith(positions) == nil &&
+			!slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.ID == oldIndex.ID })
+	}
+	return position >= 0 && table.Columns[position].Type.Equal(&old.Columns[oldPosition].Type) && GetTableName(old) == GetTableName(table) &&
+		old.Engine == table.Engine && table.Partitioning == nil && !slices.ContainsFunc(old.ListStoredIndexes(), isIndexLost)
 }
 
 // CheckTimeZone refuses a logged time_zone that the source does not know.
@@ -154,7 +185,7 @@ func (l *SourceLimits) GetMaxRowCount(table *catalog.Table) int64 {
 			rowSize += alignSize(keySize)
 		}
 	}
-	limit := max(l.MaxHeapTableSize-int64(len(indexes)*blockSize), l.MaxHeapTableSize/2) / int64(rowSize)
+	limit := int64((l.MaxHeapTableSize - min(uint64(len(indexes)*blockSize), l.MaxHeapTableSize/2)) / uint64(rowSize))
 	if maxRows, _ := strconv.ParseInt(getTableOption(table, "MAX_ROWS"), 10, 64); maxRows > 0 {
 		limit = min(limit, maxRows)
 	}

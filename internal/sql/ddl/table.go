@@ -24,7 +24,9 @@ func (p *planner) planCreateTable() {
 	if s.Select != "" && slices.Contains(s.ServerOptions, "UNION") {
 		p.failForClient(1347, "'%s.%s' is not BASE TABLE", name.Database, name.Name)
 	}
+	p.result.IsBinlogSQLGenerated = s.Select != "" || p.session.Template != nil
 	if p.hasTableOrView(name) {
+		p.result.IsUnlogged = p.result.IsBinlogSQLGenerated && p.session.isClient()
 		p.failUnlessConditional(sqlerror.TableExists, "Table '%s' already exists", name.Name)
 		return
 	}
@@ -42,8 +44,12 @@ func (p *planner) planCreateTable() {
 	p.putTables(table)
 	p.checkConstraintNames(table)
 	p.checkForeignKeys(nil, table)
-	if s.Select != "" || p.session.Template != nil {
-		p.result.BinlogSQL = "CREATE TABLE " + table.QualifiedName() + formatDefinition(table, 0, p.session.GetConversionMode().TimeZone)
+	if p.result.IsBinlogSQLGenerated {
+		var nextAutoIncrement uint64
+		for _, counter := range p.result.Counters {
+			nextAutoIncrement = counter.Value + 1
+		}
+		p.result.BinlogSQL = "CREATE TABLE " + table.QualifiedName() + formatDefinition(table, nextAutoIncrement, p.session.GetConversionMode().TimeZone)
 	}
 }
 

@@ -36,6 +36,8 @@ type Work struct {
 	// NumbersRows gives the next AUTO_INCREMENT value, in key order, to each row that has NULL in that
 	// column, or zero unless KeepsZero.
 	NumbersRows, KeepsZero bool
+	// PartitionIndexExpression, if set, gives the index of the partition of a row of Old. The numbers then ascend by partition first.
+	PartitionIndexExpression string
 	// NumberingError, if set, is the result of a row that needs such a value.
 	NumberingError error
 	// numbersInPlace tells that MySQL does not copy the table, and hasStartValue that the statement has the AUTO_INCREMENT option.
@@ -345,7 +347,7 @@ func (b *tableBuilder) hasChangedInput(expression string) bool {
 			return true
 		}
 		column, old := &b.table.Columns[position], &b.old.Columns[b.sources[position]]
-		return !convert.KeepsKeys(&column.Type, &old.Type) || (old.Nullable && !column.Nullable) ||
+		return !convert.KeepsResults(&column.Type, &old.Type) || (old.Nullable && !column.Nullable) ||
 			(position < len(b.work.Columns) && b.work.Columns[position].Expression != "") || slices.Contains(b.changedVirtualColumns, position)
 	})
 }
@@ -387,6 +389,9 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 func (b *tableBuilder) planConditions() {
 	if !b.session.isClient() {
 		return
+	}
+	if partitioning := b.table.Partitioning; partitioning != nil && b.change.Partitioning == nil && slices.ContainsFunc(listPartitionOperands(partitioning), b.hasChangedInput) {
+		b.requirePartitionForRows()
 	}
 	for _, check := range b.table.Checks {
 		if check.Enforced && (!slices.Contains(b.old.Checks, check) || b.hasChangedInput(check.Expression)) {

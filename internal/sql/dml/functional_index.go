@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"slices"
@@ -60,7 +61,7 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 	}
 	value, t, err := c.value.Evaluate(ctx, row)
 	if c.typeName == "" {
-		return ddl.CheckKey(table, c.index, row, err)
+		return cmp.Or(ddl.CheckKey(table, c.index, row, err), ddl.CheckKeyWeekFormat(c.index, ctx.DefaultWeekFormat))
 	}
 	if value == nil || err != nil {
 		return err

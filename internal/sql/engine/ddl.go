@@ -82,7 +82,7 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	}
 	var changed *ddl.Result
 	err = s.runUnderTableLocks(ctx, &classification, func() (err error) {
-		changed, err = s.changeSchema(ctx, session, statement.Text, &classification)
+		changed, err = s.changeSchema(ctx, schemachange.Request{Session: session, SQL: statement.Text}, &classification)
 		return err
 	})
 	if err != nil || classification.Object != ddl.ObjectDatabase {
@@ -97,7 +97,7 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	return Result{AffectedRows: 1}, nil
 }
 
-func (s *Session) changeSchema(ctx *expression.Context, session ddl.Session, text string, classification *ddl.Classification) (*ddl.Result, error) {
+func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.Request, classification *ddl.Classification) (*ddl.Result, error) {
 	epoch, err := s.engine.config.Pipeline.Epoch()
 	if err != nil {
 		return nil, err
@@ -110,7 +110,7 @@ func (s *Session) changeSchema(ctx *expression.Context, session ddl.Session, tex
 		return nil, err
 	}
 	request := schemachange.Request{
-		Session: session, SQL: text, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
+		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
 			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), accounts.AddRoutineGrants(transaction, state, s.account))
@@ -223,31 +223,24 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 	return nil
 }
 
-// createTableFromQuery runs CREATE TABLE ... SELECT as two transactions, and drops the table if the second one fails.
-func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (Result, error) {
+func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (result Result, err error) {
 	if s.isTemporaryTable(classification.Targets[0]) {
 		return Result{}, sqlerror.NewUnsupported("CREATE TABLE ... SELECT with the name of a temporary table")
 	}
-	var err error
 	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, classification.Select); err != nil {
 		return Result{}, err
 	}
-	created, err := s.changeSchema(ctx, session, text, classification)
-	if err != nil || len(created.Change.PutTables) == 0 {
-		return Result{}, err
-	}
-	target := catalog.QuoteQualifiedName(classification.Targets[0].Database, classification.Targets[0].Name)
-	result, err := s.insertSelectedRows(ctx, f, created.Change.PutTables[0], session.SelectColumns, classification.Select)
-	if err == nil {
-		err = s.ImplicitCommit(ctx)
-	}
-	if err != nil && !sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit) {
-		s.rollback()
-		drop := ddl.Classification{Targets: classification.Targets}
-		if _, dropErr := s.changeSchema(s.NewContext(context.WithoutCancel(ctx)), session, "DROP TABLE "+target, &drop); dropErr != nil {
-			return Result{}, sqlerror.New(sqlerror.ErrorDuringCommit, "Table %s was created but stays empty: %w", target, err)
+	insertRows := func(parent context.Context, table *catalog.Table, submit commit.SubmitFunc) (err error) {
+		ctx := &expression.Context{Context: parent, State: ctx.State}
+		s.begin(false)
+		defer s.rollback()
+		s.transaction.AddCreatedTable(table, submit)
+		if result, err = s.insertSelectedRows(ctx, f, table, session.SelectColumns, classification.Select); err != nil {
+			return err
 		}
+		return s.ImplicitCommit(ctx)
 	}
+	_, err = s.changeSchema(ctx, schemachange.Request{Session: session, SQL: text, InsertRows: insertRows}, classification)
 	return result, err
 }
 

@@ -39,9 +39,9 @@ var excludedFunctions = strings.Fields("aes_encrypt aes_decrypt convert_tz acos 
 type compiledKey struct {
 	plan.RowExpression
 	// inputs has the positions of the columns that are read, and inputTypes their types.
-	inputs                      []int
-	inputTypes                  []catalog.Type
-	hasDates, dependsOnTimeZone bool
+	inputs                                    []int
+	inputTypes                                []catalog.Type
+	hasDates, dependsOnTimeZone, extractsWeek bool
 	// evaluations holds idle values of *evaluation.
 	evaluations sync.Pool
 }
@@ -70,7 +70,7 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 	if err != nil {
 		return nil
 	}
-	key := &compiledKey{dependsOnTimeZone: table.MayDependOnTimeZone(text)}
+	key := &compiledKey{dependsOnTimeZone: table.MayDependOnTimeZone(text), extractsWeek: catalog.ExtractsWeek(text)}
 	if key.RowExpression, err = binder.BindRowExpression(&newEvaluation().Context, environment{}, table, tree); err != nil {
 		return nil
 	}

@@ -68,7 +68,7 @@ func (m *Matcher) hasSameResults(key *compiledKey) bool {
 	}
 	mode, hasQuotient := m.Settings.Mode, expression.Contains(key.Value, isQuotient)
 	return !mode.NoUnsignedSubtraction && !mode.TimeTruncateFractional && !mode.NoBackslashEscapes &&
-		(!key.dependsOnTimeZone || sqlvalue.IsUTC(m.Settings.TimeZone)) &&
+		(!key.dependsOnTimeZone || sqlvalue.IsUTC(m.Settings.TimeZone)) && (!key.extractsWeek || m.Settings.DefaultWeekFormat == defaultSettings.DefaultWeekFormat) &&
 		(!hasQuotient || key.Value.Type().Kind != catalog.KindDecimal && m.Settings.DivisionScaleIncrement == defaultSettings.DivisionScaleIncrement)
 }
 

@@ -36,6 +36,9 @@ func (e *execution) build(ctx context.Context, p plan, view *statemachine.View) 
 			return nil, err
 		}
 	}
+	if err := e.readNumberingInput(ctx, p, view); err != nil {
+		return nil, err
+	}
 	if p.Work.Removal != nil {
 		return e.buildRemoval(ctx, p, view)
 	}

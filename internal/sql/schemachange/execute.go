@@ -60,6 +60,9 @@ type Request struct {
 	ListRecords func(*ddl.Result) []logentry.RecordWrite
 	// Extend, if set, adds writes to the transaction that depend on state. It runs again if a record of its conditions changes first.
 	Extend func(transaction *logentry.Transaction, state *statemachine.State) error
+	// InsertRows is set for CREATE TABLE ... SELECT. It computes the rows of the new table, and calls submit with their transaction
+	// unless they are none. It may run more than once.
+	InsertRows func(ctx context.Context, table *catalog.Table, submit commit.SubmitFunc) error
 	// MemoryBudget bounds the sort buffers, and again the keys changed during an online build. Zero
 	// means DefaultMemoryBudget.
 	MemoryBudget int
@@ -83,6 +86,7 @@ type execution struct {
 	// reservedIDs belong to the current attempt, and so do files, which its transaction ingests.
 	reservedIDs []uint32
 	files       []logentry.FileReference
+	numbering   numberingInput
 }
 
 // Execute runs a DDL statement and returns its plan. Unless the error wraps commit.ErrOutcomeUnknown,
@@ -154,6 +158,9 @@ func (e *execution) runAttempt(ctx context.Context) (*ddl.Result, error) {
 		return nil, err
 	}
 	defer release()
+	if e.InsertRows != nil && !first.IsUnlogged {
+		return e.createWithRows(ctx, first)
+	}
 	if first.Work == nil {
 		return e.publish(ctx, first, nil)
 	}
@@ -184,8 +191,13 @@ func (p plan) listTables() []ddl.Name {
 		add(table.Database, table.Name)
 		// A writer of the parent that did not see a new foreign key would not cascade to this table.
 		for _, foreignKey := range table.ForeignKeys {
-			add(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable)
+			if !hasEquivalentForeignKey(p.base.TableByID(table.ID), foreignKey) {
+				add(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable)
+			}
 		}
+	}
+	for i := 0; p.Work != nil && i < len(p.Work.ForeignKeys); i++ {
+		add(p.Work.ForeignKeys[i].ReferencedDatabase, p.Work.ForeignKeys[i].ReferencedTable)
 	}
 	for _, id := range ids {
 		if table := p.base.TableByID(id); table != nil {
@@ -199,6 +211,14 @@ func (p plan) listTables() []ddl.Name {
 		add(key.Database, p.base.Object(key.Kind, key.Database, key.Name).Table)
 	}
 	return names
+}
+
+// hasEquivalentForeignKey reports whether writers of the parent already visit old, which may be nil, wherever foreignKey requires it.
+func hasEquivalentForeignKey(old *catalog.Table, foreignKey *catalog.ForeignKey) bool {
+	return old != nil && slices.ContainsFunc(old.ForeignKeys, func(other *catalog.ForeignKey) bool {
+		return other.ReferencedDatabase == foreignKey.ReferencedDatabase && other.ReferencedTable == foreignKey.ReferencedTable &&
+			slices.Equal(other.ReferencedColumns, foreignKey.ReferencedColumns) && other.OnDelete == foreignKey.OnDelete && other.OnUpdate == foreignKey.OnUpdate
+	})
 }
 
 func (e *execution) lockTables(ctx context.Context, p plan) (release func(), err error) {
@@ -233,15 +253,22 @@ func isSameVersion(a, b *catalog.Table) bool {
 // publish commits the statement, planning it again whenever another change has intervened. The
 // caller holds the locks of first.
 func (e *execution) publish(ctx context.Context, first plan, listCounters counterFunction) (*ddl.Result, error) {
+	return e.publishThrough(ctx, first, listCounters, e.epoch.Submit)
+}
+
+func (e *execution) publishThrough(ctx context.Context, first plan, listCounters counterFunction, submit commit.SubmitFunc) (*ddl.Result, error) {
 	for current := first; ; {
 		if current.base.Version != e.epoch.State().Catalog.Version {
 			var err error
 			if current, err = e.makePlan(ctx); err != nil {
 				return nil, err
 			}
-			if !current.canReplace(first) {
+			if !current.canReplace(first) || e.InsertRows != nil && !current.hasSameTables(first) {
 				return nil, errRestart
 			}
+		}
+		if current.IsUnlogged {
+			return current.Result, e.epoch.Barrier(ctx)
 		}
 		transaction, scope := e.newTransaction(current), e.epoch.State().Record(ScopeRecordName)
 		if current.IsReplayed != e.isReplayed(scope) {
@@ -269,7 +296,7 @@ func (e *execution) publish(ctx context.Context, first plan, listCounters counte
 			}
 			transaction.Counters = append(transaction.Counters, logentry.CounterAdvance{ID: table.AutoIncrementCounterID, Value: value})
 		}
-		future, err := e.epoch.Submit(ctx, transaction)
+		future, err := submit(ctx, transaction)
 		if errors.Is(err, catalog.ErrVersionMismatch) && current.base.Version != e.epoch.State().Catalog.Version {
 			continue
 		}
@@ -299,15 +326,7 @@ func (e *execution) newTransaction(p plan) *logentry.Transaction {
 		transaction.Records = slices.Concat(transaction.Records, e.ListRecords(p.Result))
 	}
 	if transaction.Origin == logentry.OriginClient {
-		transaction.Statement = &logentry.Statement{
-			SQL: p.BinlogSQL, Database: e.Session.Database, SQLMode: e.getReplicaSQLMode(p), TimeZone: e.formatTimeZone(p),
-			Collation: e.Session.Collation, ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
-			LegacyTimestampDefaults: e.Session.LegacyTimestampDefaults,
-			AutoIncrementIncrement:  uint16(e.Session.AutoIncrementIncrement), AutoIncrementOffset: uint16(e.Session.AutoIncrementOffset),
-		}
-		if transaction.CommitTime.IsZero() && p.UsesTime {
-			transaction.CommitTime = e.Session.Time
-		}
+		e.addStatement(&transaction, p)
 	}
 	return &transaction
 }

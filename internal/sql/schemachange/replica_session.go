@@ -7,9 +7,34 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
+
+// addStatement gives a client's transaction the statement and the session with which a replica repeats p.
+func (e *execution) addStatement(transaction *logentry.Transaction, p plan) {
+	statement := &logentry.Statement{
+		SQL: p.FormatBinlogSQL(e.numbering.counter), Database: e.Session.Database, SQLMode: e.getReplicaSQLMode(p), TimeZone: e.formatTimeZone(p),
+		Collation: e.Session.Collation, ServerCollation: e.Session.ServerCollation, DisableForeignKeyChecks: e.Session.DisableForeignKeyChecks,
+		LegacyTimestampDefaults: e.Session.LegacyTimestampDefaults,
+		AutoIncrementIncrement:  uint16(e.Session.AutoIncrementIncrement), AutoIncrementOffset: uint16(e.Session.AutoIncrementOffset),
+	}
+	if p.IsBinlogSQLGenerated {
+		statement.SQLMode, statement.LegacyTimestampDefaults, statement.Collation = ddl.RemoveModes(statement.SQLMode, "NO_BACKSLASH_ESCAPES"), false, catalog.CollationDefault
+	}
+	if transaction.Statement = statement; !e.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		if transaction.CommitTime.IsZero() && p.UsesTime {
+			transaction.CommitTime = e.Session.Time
+		}
+		return
+	}
+	transaction.Binlog = &logentry.BinlogDetails{InvokerUser: e.Session.User, InvokerHost: e.Session.Host, NamesDatabase: p.TargetDatabase != ""}
+	if statement.Database = cmp.Or(p.TargetDatabase, statement.Database); p.UsesTime {
+		transaction.Binlog.StatementTime = e.Session.Time
+	}
+}
 
 // getReplicaSQLMode returns the sql_mode under which a replica repeats p.
 func (e *execution) getReplicaSQLMode(p plan) string {
@@ -32,7 +57,8 @@ func hasInvalidDateDefault(table *catalog.Table) bool {
 }
 
 // relaxStrictMode returns the session's sql_mode without the modes that only add errors. In strict mode, MySQL rejects the zero dates that a table
-// already has in its defaults and rows whenever it copies the table, and this storage has no reason to.
+// already has in its defaults and rows whenever it copies the table, and this storage has no reason to. Where an omitted mode
+// changes a stored value, requireSameValue fails the statement.
 func (e *execution) relaxStrictMode(p plan) string {
 	if len(p.Change.PutTables) == 0 || !e.Session.GetConversionMode().Strict {
 		return e.Session.SQLMode
@@ -43,7 +69,21 @@ func (e *execution) relaxStrictMode(p plan) string {
 	if !changesValues && slices.ContainsFunc(p.Change.PutTables, hasExpression) {
 		omitted = append(omitted, "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES")
 	}
-	return strings.Join(slices.DeleteFunc(strings.Split(e.Session.SQLMode, ","), func(mode string) bool { return slices.Contains(omitted, mode) }), ",")
+	return ddl.RemoveModes(e.Session.SQLMode, omitted...)
+}
+
+// requireSameValue returns expression with an error for each row on which logged, its form in the replica's sql_mode, has another value.
+func requireSameValue(column *catalog.Column, expression, logged compiledExpression) compiledExpression {
+	return func(row rowcodec.Row) (rowcodec.Value, error) {
+		value, err := expression(row)
+		if err != nil {
+			return nil, err
+		}
+		if other, err := logged(row); err != nil || !rowcodec.Equal(&column.Type, value, other) {
+			return nil, sqlerror.New(sqlerror.IncorrectValue, "Incorrect date value for column '%s': its expression reads a date that NO_ZERO_DATE or NO_ZERO_IN_DATE rejects", column.Name)
+		}
+		return value, nil
+	}
 }
 
 func hasExpression(table *catalog.Table) bool {
@@ -58,5 +98,5 @@ func (e *execution) formatTimeZone(p plan) string {
 	if e.Session.HasOffsetTransitions() && p.UsesTimeZone() {
 		return now.Location().String()
 	}
-	return now.Format("-07:00")
+	return ddl.FormatZoneOffset(now)
 }

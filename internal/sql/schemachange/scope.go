@@ -92,7 +92,7 @@ func (e *execution) checkScope(transaction *logentry.Transaction, encoded []byte
 				"table of that name; run `transload migrate finish` first", catalog.QuoteQualifiedName(excluded.Database, excluded.Name))
 		}
 	}
-	return nil
+	return scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action)
 }
 
 // checkEngines refuses a change that gives a table one of disabledEngines.

@@ -8,7 +8,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/ddl/convert"
-	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -25,12 +25,13 @@ type transformer struct {
 	// converters is aligned with work.Columns, and filled on first use.
 	converters []*convert.Converter
 	// expressions is aligned with work.Columns, and conditions with work.Conditions.
-	expressions, conditions []compiledExpression
-	deleteCondition         compiledExpression
+	expressions, conditions         []compiledExpression
+	deleteCondition, partitionIndex compiledExpression
 
-	rowCount          int64
-	lastAutoIncrement uint64
-	numbering         ddl.Numbering
+	rowCount int64
+	// lastValues has the largest AUTO_INCREMENT value so far, by the result of findPartitionIndex.
+	lastValues map[int64]uint64
+	numbering  ddl.Numbering
 
 	oldRow, row                 rowcodec.Row
 	values, primaryKey, scratch []byte
@@ -50,14 +51,14 @@ func isSequential(work *ddl.Work) bool {
 func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer, err error) {
 	work := p.Work
 	t = &transformer{work: work, session: &e.Session, converters: make([]*convert.Converter, len(work.Columns)), row: make(rowcodec.Row, len(work.Columns))}
-	session := e.Session
+	session, table := e.Session, work.New
 	compile := func(expression string, target *catalog.Column) (compiled compiledExpression) {
 		switch {
 		case expression == "" || err != nil:
 		case e.Evaluator == nil:
 			err = sqlerror.NewUnsupported("evaluating %s here", expression)
 		default:
-			compiled, err = e.Evaluator.Compile(ctx, session, work.New, expression, target)
+			compiled, err = e.Evaluator.Compile(ctx, session, table, expression, target)
 		}
 		return compiled
 	}
@@ -67,17 +68,20 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 	for _, condition := range work.Conditions {
 		t.conditions = append(t.conditions, compile(condition.Expression, conditionColumn))
 	}
+	if session.SQLMode = e.relaxStrictMode(p); e.Base.Origin == logentry.OriginClient && session.SQLMode != e.Session.SQLMode {
+		for position, source := range work.Columns {
+			if column := &work.New.Columns[position]; source.Expression != "" && !source.IsVirtual {
+				t.expressions[position] = requireSameValue(column, t.expressions[position], compile(source.Expression, column))
+			}
+		}
+	}
 	// A stored row whose partitioning expression divides by zero is in the partition of NULL, in every sql_mode.
-	session.SQLMode = strings.NewReplacer("ERROR_FOR_DIVISION_BY_ZERO", "", "TRADITIONAL", "").Replace(session.SQLMode)
+	session.SQLMode = strings.NewReplacer("ERROR_FOR_DIVISION_BY_ZERO", "", "TRADITIONAL", "").Replace(e.Session.SQLMode)
 	t.deleteCondition = compile(work.DeleteCondition, conditionColumn)
+	table = work.Old
+	t.partitionIndex = compile(work.PartitionIndexExpression, conditionColumn)
 	if work.NumbersRows && err == nil {
-		if !work.New.IsTemporary() {
-			t.lastAutoIncrement, err = e.epoch.Counter(work.New.AutoIncrementCounterID)
-		}
-		for _, counter := range p.Counters {
-			t.lastAutoIncrement = max(t.lastAutoIncrement, counter.Value)
-		}
-		t.numbering = work.NewNumbering(t.session, t.lastAutoIncrement)
+		t.startNumbering(e.numbering, p.Counters)
 	}
 	return t, err
 }
@@ -191,27 +195,6 @@ func (t *transformer) setValue(position int, value rowcodec.Value) error {
 		t.row[position] = source.NullReplacement
 		return source.NullError
 	}
-	return nil
-}
-
-func (t *transformer) numberRow() error {
-	table := t.work.New
-	position := table.FindAutoIncrementColumn()
-	column, value := &table.Columns[position], t.row[position]
-	if value != nil && (t.work.KeepsZero || strings.Trim(string(value), "\x00") != "") {
-		t.lastAutoIncrement = max(t.lastAutoIncrement, commit.GetAutoIncrementValue(&column.Type, value))
-		return nil
-	}
-	if t.work.NumberingError != nil {
-		return t.work.NumberingError
-	}
-	next, isValid := t.numbering.GetNextValue(t.lastAutoIncrement)
-	if _, maximum := rowcodec.GetIntegerRange(&column.Type); next > maximum || !isValid {
-		return sqlerror.New(1467, "Failed to read auto-increment value from storage engine")
-	}
-	start := len(t.values)
-	t.values, t.lastAutoIncrement = rowcodec.AppendUint(t.values, &column.Type, next), next
-	t.row[position] = t.values[start:]
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -51,9 +52,10 @@ func TestTransactionsCommitWhileAWatcherReceivesTheKeysOfALargeOne(t *testing.T)
 	})
 	defer watcher.Close()
 	waitForKeys = watcher.WaitForKeys
-	_, err := epoch.SubmitLarge(t.Context(), func(visit func([]logentry.RowChange) error) error {
+	visitRows := func(visit func([]logentry.RowChange) error) error {
 		return visit([]logentry.RowChange{{TableID: table.ID, Key: rowcodec.AppendRowIDKey(nil, table, 1), After: rowcodec.AppendRow(nil, table, nil)}})
-	})
+	}
+	_, err := epoch.SubmitLarge(t.Context(), commit.LargeTransaction{VisitRows: visitRows, Submit: epoch.Submit})
 	require.NoError(t, err)
 	require.NoError(t, <-isWaitDone)
 	require.Equal(t, 1, keyCount)

@@ -17,8 +17,10 @@ type BinlogDetails struct {
 	Settings []RowSettings
 	// StatementTime, unless zero, is the value of NOW(6) in the Statement.
 	StatementTime time.Time
-	// InvokerUser and InvokerHost are the account that executed the Statement, if its effect depends on that.
+	// InvokerUser and InvokerHost are the account that executed the Statement.
 	InvokerUser, InvokerHost string
+	// NamesDatabase tells that Statement.Database is the database that the statement creates, alters or drops.
+	NamesDatabase bool
 	// FollowsUpstream marks an empty transaction before which the binlog lacks transactions of the source.
 	FollowsUpstream bool
 }
@@ -91,6 +93,7 @@ func (t *Transaction) VisitRowGroups(nontransactionalIDs []uint32, visit func(ro
 
 func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 	dst = binary.AppendUvarint(dst, details.GTIDCount)
+	dst = binary.AppendUvarint(dst, selectFlag(details.NamesDatabase, 1))
 	dst = binary.AppendUvarint(dst, selectFlag(details.FollowsUpstream, 1))
 	dst = binary.AppendUvarint(dst, selectFlag(!details.StatementTime.IsZero(), uint64(details.StatementTime.UnixMicro())))
 	dst = appendBytes(appendBytes(dst, details.InvokerUser), details.InvokerHost)
@@ -100,7 +103,7 @@ func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 }
 
 func (d *Decoder) readBinlogDetails() *BinlogDetails {
-	details := &BinlogDetails{GTIDCount: d.readNumber(), FollowsUpstream: d.readNumber() != 0}
+	details := &BinlogDetails{GTIDCount: d.readNumber(), NamesDatabase: d.readNumber() != 0, FollowsUpstream: d.readNumber() != 0}
 	if microseconds := d.readNumber(); microseconds != 0 {
 		details.StatementTime = time.UnixMicro(int64(microseconds))
 	}

@@ -46,3 +46,8 @@ func keepsStringBytes(to, from *catalog.Type) bool {
 func KeepsKeys(to, from *catalog.Type) bool {
 	return KeepsBytes(to, from) && (to.Collation == from.Collation || !to.Kind.IsText())
 }
+
+// KeepsResults reports whether KeepsKeys holds and an expression reads the same text and collation from each value.
+func KeepsResults(to, from *catalog.Type) bool {
+	return KeepsKeys(to, from) && to.Collation == from.Collation && to.ZeroFill == from.ZeroFill && (!to.ZeroFill || to.Length == from.Length)
+}

@@ -46,7 +46,7 @@ func (p *parser) formatCall(name string, arguments []operand) operand {
 	case "instr/2":
 		name, arguments = "locate", []operand{arguments[1], first}
 	case "week/1":
-		arguments, p.statement.UsesDefaultWeekFormat = append(arguments, operand{text: strconv.Itoa(p.options.DefaultWeekFormat)}), true
+		arguments = append(arguments, operand{text: strconv.Itoa(p.options.DefaultWeekFormat)})
 	case "round/1":
 		arguments = append(arguments, operand{text: "0"})
 	}

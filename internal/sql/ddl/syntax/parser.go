@@ -104,7 +104,7 @@ func (p *parser) parseAlter() {
 	case p.AcceptAny("database", "schema") != "":
 		s.Object, s.Names = ObjectDatabase, []Name{{}}
 		if p.IsAt("default", "character", "collate", "read") || (p.IsAt("charset", "encryption") && !p.Peek().Is("default")) {
-			s.Names[0].Database = p.getDefaultDatabase()
+			s.Names[0].Database, s.ClausesStart = p.getDefaultDatabase(), p.Previous.EndOffset()
 		} else {
 			s.Names[0].Database = p.parseDatabaseName()
 		}

@@ -53,8 +53,10 @@ type Statement struct {
 	Select string
 	// Program is the content of a view, trigger or routine.
 	Program Program
-	// UsesDefaultWeekFormat tells that an expression contains Options.DefaultWeekFormat.
-	UsesDefaultWeekFormat bool
+	// WeekModeOffsets are the ends of the calls of WEEK that get Options.DefaultWeekFormat.
+	WeekModeOffsets []int
+	// ClausesStart and ClausesEnd enclose the list of clauses of ALTER TABLE. ClausesStart is also set if ALTER DATABASE omits the name.
+	ClausesStart, ClausesEnd int
 	// MethodValues are the values of the ALGORITHM and LOCK clauses.
 	MethodValues []lexer.Token
 	// ServerOptions names the clauses whose validity depends on the files or plugins of a MySQL server. The other fields omit them.

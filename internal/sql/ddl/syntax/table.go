@@ -146,11 +146,13 @@ func (p *parser) acceptAlgorithmOrLock() bool {
 }
 
 func (p *parser) parseAlterTable() {
+	p.statement.ClausesStart = p.Previous.EndOffset()
 	if !p.IsAtEnd() && !p.IsAt("partition") && !p.IsAt("remove") {
 		for isMore := true; isMore; isMore = p.Accept(",") {
 			p.parseAlterClause()
 		}
 	}
+	p.statement.ClausesEnd = p.Previous.EndOffset()
 	if p.Accept("remove", "partitioning") {
 		p.statement.Table.PartitionChange = &PartitionChange{Verb: "remove"}
 	} else {

@@ -1,0 +1,45 @@
+package lexer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Edit replaces the bytes [Start, End) of a statement with Text.
+type Edit struct {
+	Start, End int
+	Text       string
+}
+
+// NewInsertion returns the Edit that inserts text at offset.
+func NewInsertion(offset int, text string) Edit { return Edit{offset, offset, text} }
+
+// ApplyEdits returns text after edits, which must not overlap. Insertions at one offset keep their order.
+func ApplyEdits(text string, edits []Edit) string {
+	var result strings.Builder
+	offset := 0
+	for _, edit := range slices.SortedStableFunc(slices.Values(edits), func(a, b Edit) int { return cmp.Or(a.Start-b.Start, a.End-b.End) }) {
+		result.WriteString(text[offset:edit.Start] + edit.Text)
+		offset = edit.End
+	}
+	return result.String() + text[offset:]
+}
+
+// FindWeekModeOffsets returns the offset of the closing parenthesis of each WEEK(date) that starts before end, in an expression or query.
+func FindWeekModeOffsets(c Cursor, end int) (offsets []int) {
+	for ; c.Token.Kind != End && c.Token.Offset < end; c.Advance() {
+		// After these tokens, WEEK names a stored function or a derived table.
+		if !c.IsAt("week") || !c.Peek().Is("(") || slices.ContainsFunc([]string{".", ")", "as"}, c.Previous.Is) {
+			continue
+		}
+		call, hasMode := c, false
+		for call.Accept("week", "("); call.ParenthesisDepth > c.ParenthesisDepth && call.Token.Kind != End; call.Advance() {
+			hasMode = hasMode || call.ParenthesisDepth == c.ParenthesisDepth+1 && call.IsAt(",")
+		}
+		if offset, isCommonTable := call.Previous.Offset, call.IsAt("as") && call.Peek().Is("("); !hasMode && !isCommonTable {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
+}
