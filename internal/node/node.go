@@ -136,7 +136,7 @@ func (n *node) runWithStorage(use func() error) (err error) {
 	}
 	defer lock.Close()
 	// This precedes every write, since these files may be what has filled the disk.
-	if err := errors.Join(os.RemoveAll(n.getPath(spillDirectory)), os.RemoveAll(n.getPath(backupDirectory))); err != nil {
+	if err := errors.Join(os.RemoveAll(n.getPath(spillDirectory)), backup.RemoveCheckpoints(n.getPath(backupDirectory))); err != nil {
 		return err
 	}
 	binlogOptions := binlogserver.Options{

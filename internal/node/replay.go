@@ -47,10 +47,12 @@ func (n *node) replayBinlog(ctx context.Context, replay Replay) (result stream.R
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(epoch.Context(), func() { cancel(errors.Join(errors.New("the log of the replay has stopped"), log.Err())) })()
-	evaluator := engine.New(engine.Config{
+	sqlEngine := engine.New(engine.Config{
 		Pipeline: pipeline, Transactions: txn.NewManager(pipeline, n.memory.uncommittedChanges), Accounts: accounts.NewRegistry(n.machine),
 		MemoryLimit: n.memory.statements, PlanCacheSize: n.memory.plans, SpillDirectory: directory, Logger: n.Logger,
-	}).NewEvaluator()
-	options := stream.Options{Source: replay.Source, Evaluator: evaluator, MemoryBudget: n.MemoryBudget, Logger: n.Logger}
+	})
+	options := stream.Options{
+		Source: replay.Source, Evaluator: sqlEngine.NewEvaluator(), PasswordDefaults: sqlEngine.GetPasswordDefaults(), MemoryBudget: n.MemoryBudget, Logger: n.Logger,
+	}
 	return stream.Replay(ctx, epoch, backup, options, replay.ReplayTarget)
 }

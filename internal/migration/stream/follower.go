@@ -19,6 +19,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -47,6 +48,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// Received, if set, may have the next transactions.
 	Received *source.TransactionCache
+	// PasswordDefaults is the global policy under which Replay records password changes.
+	PasswordDefaults accounts.PasswordDefaults
 	// replay is nil unless Replay runs the Follower.
 	replay *ReplayTarget
 }

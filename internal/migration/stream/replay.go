@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -104,12 +105,13 @@ func (t *ReplayTarget) isStopTimeReached(transaction *binlog.Transaction) bool {
 
 // replayAccountStatement executes text as a client's statement, because a source's statement leaves the cluster's own accounts unchanged.
 func (r *resolver) replayAccountStatement(ctx context.Context, committed *logentry.Transaction, session accounts.Session, text string) error {
-	session.Account = accounts.Root
-	statement, _, err := accounts.Parse(session, text)
+	session.Account, session.PasswordDefaults = accounts.Root, r.options.PasswordDefaults
+	// In the binlog of an earlier release, a version comment may lack its end.
+	statement, _, err := accounts.Parse(session, lexer.BlankComments(text, session.Mode))
 	if err != nil {
 		return err
 	}
-	executed, err := accounts.NewTransaction(r.epoch.State(), session, statement)
+	executed, err := accounts.NewReplayedTransaction(r.epoch.State(), session, statement)
 	if err != nil {
 		return err
 	}

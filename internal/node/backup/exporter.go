@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +21,9 @@ const (
 	// idleTimeout releases the checkpoint of a client that has gone away; it pins disk space.
 	idleTimeout = 2 * time.Minute
 )
+
+// exportIDPattern matches the results of rand.Text.
+var exportIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // Export is a checkpoint that a node holds for a client. Its manifest has no checksums.
 type Export struct {
@@ -57,7 +62,21 @@ type Exporter struct {
 // NewExporter keeps checkpoints under directory, and deletes those of an earlier process.
 func NewExporter(directory string, createCheckpoint func(directory string) (logIndex uint64, err error)) (*Exporter, error) {
 	exporter := &Exporter{directory: directory, createCheckpoint: createCheckpoint, idleTimers: map[string]*time.Timer{}}
-	return exporter, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+	return exporter, errors.Join(RemoveCheckpoints(directory), os.MkdirAll(directory, 0o700))
+}
+
+// RemoveCheckpoints deletes the checkpoints of an earlier process from directory, which may also hold an operator's backups.
+func RemoveCheckpoints(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if exportIDPattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
 
 // Begin creates a checkpoint.

@@ -92,7 +92,8 @@ func Parse(session Session, text string) (statement *Statement, remainder string
 		}
 		p := &parser{Cursor: cursor, session: session, statement: &Statement{session: session}}
 		candidate.parse(p)
-		p.statement.text = text[:p.Previous.EndOffset()]
+		// The logged text ends at the last token and has rewritten clauses, so it could keep only one mark of a version comment.
+		p.statement.text = lexer.BlankComments(text[:p.Previous.EndOffset()], session.Mode)
 		remainder, ok := p.GetRemainder()
 		if !ok {
 			p.FailSyntax()

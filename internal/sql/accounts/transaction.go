@@ -37,6 +37,10 @@ func (s *Set) AddToTransaction(transaction *logentry.Transaction, previous []byt
 // NewTransaction returns the transaction that executes a client's statement on state, after checking the privileges
 // of session.Account. The binlog gets the statement with password hashes in place of passwords.
 func NewTransaction(state *statemachine.State, session Session, statement *Statement) (*logentry.Transaction, error) {
+	return newTransaction(state, session, statement, func(set *Set) *Access { return set.GetAccessWithRoles(session.Account, session.Roles) })
+}
+
+func newTransaction(state *statemachine.State, session Session, statement *Statement, getAccess func(*Set) *Access) (*logentry.Transaction, error) {
 	record := state.Record(RecordName)
 	set, err := Decode(record)
 	if err != nil {
@@ -45,7 +49,7 @@ func NewTransaction(state *statemachine.State, session Session, statement *State
 	// A prepared statement was parsed at an earlier time.
 	executed := *statement
 	executed.session = session
-	e, err := set.edit(&executed, set.GetAccessWithRoles(session.Account, session.Roles), state.Catalog)
+	e, err := set.edit(&executed, getAccess(set), state.Catalog)
 	if err != nil {
 		return nil, err
 	}
@@ -60,4 +64,9 @@ func NewTransaction(state *statemachine.State, session Session, statement *State
 		transaction.Statement = &logentry.Statement{SQL: e.loggedText, Database: session.Database, SQLMode: session.Mode.String()}
 	}
 	return transaction, newSet(e.accounts).AddToTransaction(transaction, record)
+}
+
+// NewReplayedTransaction is NewTransaction without the check of privileges, for a statement from the cluster's own binlog.
+func NewReplayedTransaction(state *statemachine.State, session Session, statement *Statement) (*logentry.Transaction, error) {
+	return newTransaction(state, session, statement, func(*Set) *Access { return NewUnrestrictedAccess() })
 }

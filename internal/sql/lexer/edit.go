@@ -1,6 +1,7 @@
 package lexer
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -42,4 +43,13 @@ func FindWeekModeOffsets(c Cursor, end int) (offsets []int) {
 		}
 	}
 	return offsets
+}
+
+// BlankComments returns text with spaces in place of its comments and of the marks around version comments. Every token keeps its offset.
+func BlankComments(text string, mode Mode) string {
+	result := bytes.Repeat([]byte{' '}, len(text))
+	for c := NewCursor(text, mode); c.Token.Kind != End; c.Advance() {
+		copy(result[c.Token.Offset:], c.Token.Text)
+	}
+	return string(result)
 }

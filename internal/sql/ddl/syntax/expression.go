@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -64,11 +65,15 @@ func (p *parser) parseParenthesizedExpression() *Expression {
 }
 
 func (p *parser) parseExpression() *Expression {
+	start := p.Cursor
 	tree, e := p.definition.ParseExpression(&p.Cursor), &Expression{}
 	if p.expression = e; p.Err() == nil {
 		root := p.printExpression(tree)
 		e.Text, e.IsBoolean, e.Literal = root.text, root.isBoolean, root.literal
 		_, e.IsColumn = tree.(*ast.ColumnName)
+	}
+	if slices.Contains(e.Functions, "week") {
+		p.statement.WeekModeOffsets = append(p.statement.WeekModeOffsets, lexer.FindWeekModeOffsets(start, p.Token.Offset)...)
 	}
 	return e
 }
