@@ -36,14 +36,11 @@ func (c *Catalog) HasUnstoredColumn() bool { return c.unstoredColumnTableCount >
 
 // IsComputedOnRead reports whether a reader must evaluate the column at position instead of using its cell.
 func (t *Table) IsComputedOnRead(position int) bool {
-	return !t.HasStoredValue(position) || t.dependsOnTimeZone(position)
+	return !t.HasStoredValue(position) || t.Columns[position].IsVirtual() && t.DependsOnTimeZone(position)
 }
 
-// dependsOnTimeZone reports whether the column at position is virtual and its value may depend on the reader's time_zone.
-func (t *Table) dependsOnTimeZone(position int) bool {
-	if !t.Columns[position].IsVirtual() {
-		return false
-	}
+// DependsOnTimeZone reports whether the value of the generated column at position may depend on time_zone.
+func (t *Table) DependsOnTimeZone(position int) bool {
 	return slices.ContainsFunc(t.AddVirtualInputs([]int{position}), func(virtual int) bool {
 		return t.MayDependOnTimeZone(t.Columns[virtual].Generated.Expression)
 	})

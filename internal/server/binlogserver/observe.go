@@ -99,5 +99,5 @@ func canEncode(t *logentry.Transaction, before *catalog.Catalog) bool {
 		// The Writes of a transaction with Rows are their index entries.
 		return t.Catalog == nil && len(t.DeleteSpans) == 0 && (len(t.Files) == 0 || t.RowFiles != nil) && (len(t.Writes) == 0 || len(t.Rows) > 0)
 	}
-	return !slices.ContainsFunc(t.Rows, func(row logentry.RowChange) bool { return before.TableByID(row.TableID) == nil })
+	return t.Binlog != nil || !slices.ContainsFunc(t.Rows, func(row logentry.RowChange) bool { return before.TableByID(row.TableID) == nil })
 }

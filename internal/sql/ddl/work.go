@@ -295,7 +295,7 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 	switch {
 	case column.Generated != nil:
 		if source.Converts || old.Generated == nil || old.Generated.Expression != column.Generated.Expression ||
-			!b.old.HasStoredValue(source.Position) || b.hasChangedInput(column.Generated.Expression) {
+			!b.old.HasStoredValue(source.Position) || b.recomputesColumn(position) {
 			source.Converts, source.Expression = false, column.Generated.Expression
 		}
 	case column.AutoIncrement && (!old.AutoIncrement || source.Converts):
@@ -308,6 +308,15 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 		b.planNullHandling(column, &source)
 	}
 	return source
+}
+
+// recomputesColumn reports whether the unchanged generated column at position may get other values. MySQL evaluates a STORED one
+// again exactly if it copies the table, in the session's time zone.
+func (b *tableBuilder) recomputesColumn(position int) bool {
+	generated := b.table.Columns[position].Generated
+	mayChange := b.hasChangedInput(generated.Expression) || b.isCopied && b.table.DependsOnTimeZone(position)
+	b.dependsOnAlgorithm = b.dependsOnAlgorithm || mayChange
+	return mayChange && (b.isCopied || !generated.Stored)
 }
 
 func keepsCells(column, old *catalog.Column) bool {
