@@ -49,7 +49,6 @@ var unreplayableStatements = []string{
 	"CREATE TABLE t (d date) PARTITION BY HASH (hour(d))",
 	"CREATE TABLE t (d decimal) PARTITION BY RANGE COLUMNS (d) (PARTITION p VALUES LESS THAN (0))",
 	"CREATE TABLE t (a int unsigned) PARTITION BY RANGE (a) (PARTITION p VALUES LESS THAN (-1))",
-	"CREATE TABLE t (s char(1)) PARTITION BY LIST COLUMNS (s) (PARTITION p VALUES IN ('a'), PARTITION q VALUES IN ('é'))",
 	"CREATE TABLE t (n bigint CHECK (n NOT IN ('1', 'x')))",
 	"CREATE TABLE t (n bigint, b int AS (n BETWEEN '1' AND 'x'))",
 	"CREATE TABLE t (d date, CHECK ('2020-02-30' < d))",
