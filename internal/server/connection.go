@@ -56,6 +56,8 @@ type connection struct {
 	loginCollation catalog.Collation
 	// isBeginDeferred is true while the client has an open transaction of which the leader does not know yet.
 	isBeginDeferred bool
+	// isAtChainBoundary is true from a chained start of a transaction until its first statement.
+	isAtChainBoundary bool
 	// remote is the session on the leader, or nil.
 	remote   *remoteSession
 	encoder  wire.ResultEncoder
@@ -145,7 +147,7 @@ func (c *connection) openSession() {
 // resetSession discards all state of the session, here and on the leader.
 func (c *connection) resetSession() {
 	c.closeRemoteSession()
-	c.isBeginDeferred = false
+	c.isBeginDeferred, c.isAtChainBoundary = false, false
 	c.prepared.closeAll()
 	c.session.close()
 }

@@ -35,8 +35,7 @@ func (c *connection) routeChain(ctx context.Context, parsed *statement) (isDone,
 	}
 	if err == nil {
 		prepareBegin()
-		c.isBeginDeferred = true
-		c.activity.end()
+		c.isBeginDeferred, c.isAtChainBoundary = true, true
 	}
 	return true, forwarded, err
 }

@@ -139,7 +139,7 @@ func (c *connection) serveUnlessDraining(payload []byte) bool {
 	if c.server.isDraining.Load() && wasIdle || !c.reply(c.runCommand(c.beginCommand(), payload)) {
 		return false
 	}
-	if !c.inTransaction() {
+	if !c.inTransaction() || c.isAtChainBoundary {
 		c.activity.end()
 	}
 	return true

@@ -101,7 +101,10 @@ func (s *Server) pauseLocally(ctx context.Context, scope PauseScope) error {
 
 // waitForRemoval delays the start of a transaction during PauseClients. If the node is removed, the connection closes meanwhile.
 func (c *connection) waitForRemoval(ctx context.Context, parsed *statement) error {
-	if pause := c.server.clientPause.Load(); pause == nil || (*pause).Err() != nil || c.inTransaction() || c.session.getObstacle() != "" || !c.session.needsLeader(parsed) {
+	if pause := c.server.clientPause.Load(); pause == nil || (*pause).Err() != nil || c.session.getObstacle() != "" {
+		return nil
+	}
+	if !c.isAtChainBoundary && (c.inTransaction() || !c.session.needsLeader(parsed)) {
 		return nil
 	}
 	return c.activity.beginAfterPause(ctx, c.server, &c.server.clientPause)

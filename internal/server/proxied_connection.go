@@ -179,7 +179,9 @@ func (c *proxiedConnection) GetStatusFlags() uint16 { return c.getStatusFlags() 
 func (c *proxiedConnection) GetObstacle() string { return c.session.getObstacle() }
 
 func (c *proxiedConnection) GetInventory() proxy.Inventory {
-	return c.session.describeState().BuildInventory(c.initialVariables)
+	state := c.session.describeState()
+	state.HasNextTransaction = state.HasNextTransaction && !c.isAtChainBoundary
+	return state.BuildInventory(c.initialVariables)
 }
 
 func (c *proxiedConnection) ResetSession() { c.resetConnection() }

@@ -46,6 +46,7 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 		return result, false, err
 	}
 	if c.isBeginDeferred && parsed.local == nil {
+		c.isAtChainBoundary = false
 		return c.routeAfterDeferredBegin(ctx, parsed)
 	}
 	if !c.isBeginDeferred && c.deferBegin(parsed) {

@@ -22,6 +22,8 @@ const (
 	// moveTimeout allows for thousands of sessions that move at once.
 	moveTimeout            = 30 * time.Second
 	errorAbortedConnection = 1152
+	// rollbackStatement does not depend on completion_type.
+	rollbackStatement = "ROLLBACK AND NO CHAIN NO RELEASE"
 )
 
 // ErrSessionEnded accompanies an error packet after which the connection closes.
@@ -191,6 +193,12 @@ func (s *Session) exportState() error {
 			return err
 		}
 		s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = true, true
+		// Without autocommit, MySQL can hold metadata locks in a transaction that it does not report. They would block the reverse stream.
+		if s.source.status&(mysql.SERVER_STATUS_AUTOCOMMIT|mysql.SERVER_STATUS_IN_TRANS) == 0 {
+			if err := executeStatements(ctx, s.source, rollbackStatement); err != nil {
+				return err
+			}
+		}
 		// An EOF packet has no room for state changes, so the source reports them in its next OK packet.
 		if !s.source.capabilities.Has(mysql.CLIENT_DEPRECATE_EOF) {
 			if err := executeStatements(ctx, s.source, "DO 0"); err != nil {
@@ -265,7 +273,7 @@ func (s *Session) importState(ctx context.Context, target backend) error {
 		return nil
 	}
 	if s.side == Cluster || s.source != nil {
-		_ = executeStatements(ctx, s.getBackend(s.side), "ROLLBACK AND NO CHAIN") // A failure also ends the empty transaction.
+		_ = executeStatements(ctx, s.getBackend(s.side), rollbackStatement) // A failure also ends the empty transaction.
 	}
 	return executeStatements(ctx, target, s.chain.listOpeningStatements()...)
 }
