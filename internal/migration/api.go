@@ -235,7 +235,7 @@ type StreamStatus struct {
 type ReverseStreamStatus struct {
 	Running         bool   `json:"running"`
 	LagTransactions uint64 `json:"lag_transactions"`
-	// IsRelaxed says that the source neither syncs nor orders its commits, in order to keep up.
+	// IsRelaxed says that the source neither syncs its binlog nor orders its commits, in order to keep up.
 	IsRelaxed bool   `json:"relaxed,omitempty"`
 	Error     string `json:"error,omitempty"`
 }

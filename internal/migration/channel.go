@@ -86,21 +86,26 @@ func (c channel) changeSource(ctx context.Context, target channelTarget, options
 
 // channelState is the state of a channel's receiver and applier.
 type channelState struct {
+	// isConfigured is false for a channel that does not exist, or whose creation was interrupted.
+	isConfigured, isReceiverStopped    bool
 	isReceiving, isApplying            bool
 	receiverErrorNumber, receiverError string
 	applierError                       string
 }
 
 func (c channel) readState(ctx context.Context) (channelState, error) {
-	row, err := c.conn.QueryRow(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
+	rows, err := c.conn.Query(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
 		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
-		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME) "+
+		"(SELECT MAX(LAST_ERROR_MESSAGE) FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
+		"(SELECT MAX(USER <> '') FROM performance_schema.replication_connection_configuration WHERE CHANNEL_NAME = r.CHANNEL_NAME) "+
 		"FROM performance_schema.replication_connection_status r JOIN performance_schema.replication_applier_status a USING (CHANNEL_NAME) "+
-		"WHERE CHANNEL_NAME = "+catalog.QuoteString(c.name), 6)
-	if err != nil {
-		return channelState{}, err
+		"WHERE CHANNEL_NAME = "+catalog.QuoteString(c.name))
+	if err != nil || len(rows) == 0 {
+		return channelState{isReceiverStopped: true}, err
 	}
+	row := rows[0]
 	state := channelState{isReceiving: row[0] == "ON", receiverErrorNumber: row[1], receiverError: row[2], isApplying: row[3] == "ON", applierError: row[4]}
+	state.isConfigured, state.isReceiverStopped = row[6] == "1", row[0] == "OFF"
 	if state.applierError == "" {
 		state.applierError = row[5]
 	}

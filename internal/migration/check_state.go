@@ -118,8 +118,8 @@ func listRowsRevisions(state *statemachine.State, current *record) map[uint32]st
 
 func readTableCheck(state *statemachine.State, table *catalog.Table, current *record) tableCheck {
 	skippedStatement := state.Record(stream.SkippedStatementRecordPrefix + table.Database)
-	if restart := state.Record(relaxedRestartRecordName); restart != nil { // It may have lost any statement.
-		skippedStatement = slices.Concat(skippedStatement, restart)
+	if request := state.Record(comparisonRequestRecordName); request != nil { // The source may have lost any statement.
+		skippedStatement = slices.Concat(skippedStatement, request)
 	}
 	return newTableCheck(state.Catalog, table, skippedStatement, current.Reverse != nil)
 }

@@ -25,11 +25,14 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	if err == nil {
 		err = session.stopEventScheduler(startContext, current) // A restart of the source starts it.
 	}
-	if err == nil {
-		_, err = t.detectRelaxedRestart(startContext, session, current)
-	}
 	if err == nil && current.Reverse != nil {
-		err = t.startReverseStream(startContext, session, current)
+		err = t.detectSourceRestart(startContext, session)
+		if err == nil {
+			err = t.startReverseStream(startContext, session, current)
+		}
+		if err == nil {
+			err = t.disableSourceEvents(startContext, session, current)
+		}
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -50,6 +53,12 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			if err == nil {
 				err = t.redirectReverseStream(ctx, session, current)
 			}
+			if err == nil && status.LagTransactions == 0 {
+				err = t.unmarkReplicatedAccounts(ctx, session)
+			}
+			if err == nil {
+				err = t.extendSchemaFence(ctx, session)
+			}
 		}
 		if err == nil {
 			err = t.serveReverseView(ctx, session)
@@ -67,14 +76,33 @@ func (t *term) restoreFence(ctx context.Context, session controlSession, current
 	if current.Fence.IsExternal {
 		return nil
 	}
-	if found, err := readFence(ctx, session.Conn); err != nil || found.WasSuperReadOnly {
+	found, err := readFence(ctx, session.Conn)
+	if err == nil && !found.WasSuperReadOnly {
+		t.logger.Warn("the old source has lost super_read_only; setting it again")
+		if err := t.restoreSchemaFence(ctx, session, current); err != nil {
+			t.logger.Error("the old source's databases could not be made read-only", "error", err)
+		}
+		err = newSourceServer(session.Conn).setSuperReadOnly(ctx, current.Source)
+	}
+	if err != nil || !session.Capabilities().HasReplication {
 		return err
 	}
-	t.logger.Warn("the old source has lost super_read_only; setting it again")
-	if err := t.restoreSchemaFence(ctx, session, current); err != nil {
-		t.logger.Error("the old source's databases could not be made read-only", "error", err)
+	if err := session.stopForeignChannels(ctx); err != nil {
+		t.logger.Error("a replication channel that bypasses the old source's fence could not be stopped", "error", err)
 	}
-	return newSourceServer(session.Conn).setSuperReadOnly(ctx, current.Source)
+	return nil
+}
+
+// extendSchemaFence covers the databases that the reverse stream has created. After a transient error, the next call tries again.
+func (t *term) extendSchemaFence(ctx context.Context, session controlSession) error {
+	current, err := readRecord(t.machine.State())
+	if err != nil {
+		return err
+	}
+	// The end of this task must not leave super_read_only off.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reverseStepTimeout)
+	defer cancel()
+	return session.completeSchemaFence(ctx, current)
 }
 
 func (t *term) restoreSchemaFence(ctx context.Context, session controlSession, expected record) error {

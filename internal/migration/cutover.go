@@ -38,7 +38,9 @@ func (m *Manager) Cutover(ctx context.Context, request CutoverRequest) (result C
 		}
 		needsAttempt, err := current.needsCutoverAttempt(request.AttemptNumber)
 		if needsAttempt {
-			if err = t.beginCutover(ctx, current, request); err != nil {
+			if err = t.beginCutover(ctx, current, request); t.hasAttemptAfter(current) {
+				err = nil // If a concurrent request began the attempt, this one joins it.
+			} else if err != nil {
 				t.logger.Warn("cutover did not begin", "cause", describeError(err))
 			}
 		}
@@ -73,11 +75,12 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 		return err
 	}
 	defer conn.Close()
-	method, err := readFence(ctx, conn)
-	if err != nil {
-		return err
+	var sourceStart string
+	if conn.Capabilities().HasReplication {
+		if sourceStart, err = readServerStart(ctx, conn); err != nil {
+			return err
+		}
 	}
-	method.IsExternal = request.ExternalFence
 	if startsReverseStream(conn, request) {
 		if request.ReverseAuthorityPath, err = selectReverseAuthority(ctx, conn, t.manager.config.SQLAddress, request); err != nil {
 			return err
@@ -85,8 +88,9 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 	}
 	checkedCatalogVersion := t.machine.State().Catalog.Version
 	notes, err := t.checkCutover(ctx, conn, checked, request)
-	if err == nil && !method.IsExternal {
-		if method.Schemas, err = planSchemaFence(ctx, conn, checked); method.Schemas != nil {
+	var method fence
+	if err == nil {
+		if method, err = planFence(ctx, conn, checked, request.ExternalFence); method.Schemas != nil {
 			notes = append(notes, schemaFenceNote)
 		}
 	}
@@ -115,10 +119,11 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 		if err := current.checkCutoverMayBegin(&checked); err != nil {
 			return err
 		}
-		current.Exclusions, current.Cutover, current.IsFinished = exclusions, nil, false
+		current.Exclusions, current.Cutover, current.IsFinished, current.Cleanup, current.CleanupFailure = exclusions, nil, false, nil, ""
 		current.SourceIsMySQL57 = conn.Dialect() == source.MySQL57
 		current.beginAttempt(PhaseCuttingOver, request.Timeout)
 		current.Attempt.StartsReverseStream, current.Attempt.Notes, current.ReverseAuthorityPath = startsReverseStream(conn, request), notes, request.ReverseAuthorityPath
+		current.Attempt.SourceStart, current.HasLeftoverFence = sourceStart, false
 		current.Fence, transaction.Gate = method, current.newGate(logentry.GateFrozen)
 		return nil
 	})
@@ -136,7 +141,7 @@ func (t *term) checkCutover(ctx context.Context, conn *source.Conn, current reco
 	if notes, err = newSourceServer(conn).checkCutover(ctx, request); err != nil || !startsReverseStream(conn, request) {
 		return notes, err
 	}
-	if err := t.checkReverseStream(ctx, conn, request.ReverseAuthorityPath); err != nil {
+	if err := t.checkReverseStream(ctx, current, request.ReverseAuthorityPath); err != nil {
 		return nil, fmt.Errorf("the source cannot follow the cluster after the cutover: %w. Fix that, or give up rollback with --no-reverse-stream", err)
 	}
 	return notes, nil
@@ -315,13 +320,26 @@ func (t *term) waitUntilApplied(ctx context.Context, final gtid.Set) error {
 }
 
 func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
-	return t.unfenceSource(ctx, current, func(session controlSession) error {
-		if err := session.startEventScheduler(ctx, current); err != nil {
-			return err
-		}
-		return t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
-			updated.Phase, updated.Attempt = PhaseFollowing, nil
-			return nil
-		})
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := session.liftFence(ctx, current, permanently); err != nil {
+		return err
+	}
+	failpoint.Trigger("after-unfence")
+	warnings, err := t.resumeSourceEvents(ctx, session, current)
+	var skips []logentry.RecordWrite
+	if err == nil && !current.Fence.WasSuperReadOnly {
+		skips, err = session.skipUnrecordedEventRuns(ctx, t.machine.State(), current)
+	}
+	if err != nil {
+		return err
+	}
+	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, skips
+		updated.AttemptFailure = strings.Join(append([]string{updated.AttemptFailure}, warnings...), ". ")
+		return nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/events"
@@ -26,76 +27,106 @@ import (
 // Events run only on the side that accepts writes. A cutover stops the source's scheduler and waits for the running events before it
 // fences the source, and the cluster continues after each event's last start. A rollback starts that scheduler again.
 
-// planEventSchedulerStop reports whether the cutover must stop the source's scheduler. If so, it waits for the events that are
-// running now, which would otherwise prolong the attempt.
+// planEventSchedulerStop reports whether the cutover must stop the source's scheduler. That does not depend on the present
+// events, because one can be created until the fence. It waits for those that are running now, which would otherwise prolong the attempt.
 func planEventSchedulerStop(ctx context.Context, conn *source.Conn, current record, method fence) (bool, error) {
 	if !conn.Capabilities().HasServerOptions { // The fence of a Transload server stops its events.
 		return false, nil
 	}
-	databases, err := listMigratedDatabases(ctx, conn, current)
+	isOn, err := isEventSchedulerOn(ctx, conn)
 	if err != nil {
 		return false, err
 	}
-	states, err := conn.ListEvents(ctx, databases)
-	if !slices.ContainsFunc(states, func(state source.EventState) bool { return state.Status == catalog.EventEnabled }) {
+	if !method.IsExternal {
+		return isOn || method.StopsEventScheduler, waitForRunningEvents(ctx, conn)
+	}
+	databases, err := listMigratedDatabases(ctx, conn, current)
+	if err != nil || !isOn {
 		return false, err
 	}
-	if row, err := conn.QueryRow(ctx, "SELECT @@global.event_scheduler", 1); err != nil || row[0] != "ON" {
+	if enabled, err := listEnabledEvents(ctx, conn, databases); err != nil || len(enabled) == 0 {
 		return false, err
 	}
-	if method.IsExternal && !method.WasSuperReadOnly {
+	if !method.WasSuperReadOnly {
 		return false, errors.New("the source's events could write after the cutover, and would run on both sides; " +
 			"set super_read_only on the source, or set event_scheduler to OFF there and to ON on the cluster after the cutover")
 	}
-	return !method.IsExternal, waitForRunningEvents(ctx, conn)
+	return false, waitForRunningEvents(ctx, conn)
+}
+
+func isEventSchedulerOn(ctx context.Context, conn *source.Conn) (bool, error) {
+	value, err := conn.ReadVariable(ctx, "event_scheduler")
+	return value == "ON", err
+}
+
+func listEnabledEvents(ctx context.Context, conn *source.Conn, databases []string) ([]source.EventState, error) {
+	states, err := conn.ListEvents(ctx, databases)
+	return slices.DeleteFunc(states, func(state source.EventState) bool { return state.Status != catalog.EventEnabled }), err
+}
+
+// listEventSessions returns the connection IDs of the running events.
+func listEventSessions(ctx context.Context, conn *source.Conn) ([]string, error) {
+	query := "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'"
+	if isInstrumented, err := conn.ReadVariable(ctx, "performance_schema"); err != nil {
+		return nil, err
+	} else if isInstrumented != "1" {
+		// An event has the host of its definer. A client has a port too, unless it uses the Unix socket.
+		query = "SELECT ID FROM information_schema.PROCESSLIST WHERE DB IS NOT NULL AND (INFO IS NOT NULL OR COMMAND <> 'Sleep') " +
+			"AND CAST(CONCAT(USER, '@', HOST) AS BINARY) IN (SELECT CAST(DEFINER AS BINARY) FROM information_schema.EVENTS)"
+	}
+	rows, err := conn.Query(ctx, query)
+	return slices.Concat(rows...), err
 }
 
 // waitForRunningEvents does not wait for the runs that start later.
 func waitForRunningEvents(ctx context.Context, conn *source.Conn) error {
-	const query, pollInterval = "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'", 5 * time.Millisecond
-	row, err := conn.QueryRow(ctx, "SELECT COALESCE(MAX(THREAD_ID), 0) FROM performance_schema.threads", 1)
-	var running [][]string
-	for err == nil {
-		var rows [][]string
-		if rows, err = conn.Query(ctx, query+" AND THREAD_ID <= "+catalog.QuoteString(row[0])); err == nil && len(rows) == 0 {
-			return nil
+	const pollInterval = 5 * time.Millisecond
+	running, err := listEventSessions(ctx, conn)
+	for err == nil && len(running) > 0 {
+		var latest []string
+		if err = poll.Sleep(ctx, pollInterval); err == nil {
+			latest, err = listEventSessions(ctx, conn)
+		}
+		if err == nil && slices.Contains(running, "") { // A thread that had just started had no ID yet.
+			running = latest
 		} else if err == nil {
-			running, err = rows, poll.Sleep(ctx, pollInterval)
+			running = slices.DeleteFunc(running, func(id string) bool { return !slices.Contains(latest, id) })
 		}
 	}
-	if ctx.Err() != nil && running != nil {
-		return fmt.Errorf("%w: session %s of the source is running an event; wait for it, or end it with KILL", context.Cause(ctx), running[0][0])
+	if ctx.Err() != nil && len(running) > 0 {
+		return fmt.Errorf("%w: session %s of the source is running an event; wait for it, or end it with KILL", context.Cause(ctx), running[0])
 	}
 	return err
 }
 
 // stopEventScheduler is idempotent.
 func (s controlSession) stopEventScheduler(ctx context.Context, current record) error {
+	return s.setEventScheduler(ctx, current, "OFF")
+}
+
+func (s controlSession) setEventScheduler(ctx context.Context, current record, value string) error {
 	if !current.Fence.StopsEventScheduler {
 		return nil
 	}
-	return s.Execute(ctx, "SET GLOBAL event_scheduler = OFF")
+	err := s.Execute(ctx, "SET GLOBAL event_scheduler = "+value)
+	if source.IsAccessDenied(err) { // The fence needs the same privilege, and reports that.
+		return nil
+	}
+	return err
 }
 
 // drainEvents precedes the fence, which would fail the writes of an event that counts as started.
 func (s controlSession) drainEvents(ctx context.Context, current record) error {
 	// A thread that the scheduler has just created registers itself within this time.
 	const threadStartTime = 50 * time.Millisecond
-	if err := s.stopEventScheduler(ctx, current); err != nil || !current.Fence.StopsEventScheduler {
+	if err := s.stopEventScheduler(ctx, current); err != nil || current.Fence.IsExternal || !s.Capabilities().HasServerOptions {
 		return err
 	}
-	return cmp.Or(poll.Sleep(ctx, threadStartTime), waitForRunningEvents(ctx, s.Conn))
-}
-
-func (s controlSession) startEventScheduler(ctx context.Context, current record) error {
-	if !current.Fence.StopsEventScheduler {
-		return nil
+	rows, err := s.Query(ctx, "SELECT 1 FROM information_schema.EVENTS LIMIT 1")
+	if err == nil && len(rows) > 0 {
+		err = poll.Sleep(ctx, threadStartTime)
 	}
-	err := s.Execute(ctx, "SET GLOBAL event_scheduler = ON")
-	if source.IsAccessDenied(err) { // Then it was not stopped either.
-		return nil
-	}
-	return err
+	return cmp.Or(err, waitForRunningEvents(ctx, s.Conn))
 }
 
 // eventHandover has the source's events. The binlog lacks their start times, and the change of status when they complete.
@@ -113,6 +144,7 @@ func readEventHandover(ctx context.Context, conn *source.Conn, databases []strin
 
 // addToTransaction replaces the events of the migrated databases in state.
 func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record) error {
+	current.HasEvents = true
 	if current.Fence.StopsEventScheduler {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
@@ -143,6 +175,12 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 			if progress, err = events.ReadProgress(state, previous); err != nil {
 				return err
 			}
+			if !previous.Schedule.IsRecurring() && events.HasRemainingRuns(state, previous, progress) {
+				progress = events.Progress{} // A run that the rollback interrupted has committed nothing.
+			}
+		}
+		if event.Schedule.IsRecurring() {
+			progress.Cursor = max(progress.Cursor, current.LastLateRunTime)
 		}
 		progress.Cursor, progress.LastExecuted = max(progress.Cursor, onSource.LastExecuted), max(progress.LastExecuted, onSource.LastExecuted)
 		transaction.Catalog.PutObjects, transaction.Records = append(transaction.Catalog.PutObjects, event), append(transaction.Records, progress.Encode(event))
@@ -194,12 +232,19 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 		if lastTime = max(lastTime, progress.Cursor); !events.HasRemainingRuns(state, event, progress) {
 			status = catalog.EventDisabled
 		}
-		if index := strings.LastIndex(onSource.Definer, "@"); status != onSource.Status && index >= 0 {
-			target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: onSource.Definer[:index], DefinerHost: onSource.Definer[index+1:]}
+		if status != onSource.Status {
+			definer := parseDefiner(onSource.Definer)
+			target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: definer.User, DefinerHost: definer.Host}
 			statements = append(statements, ddl.FormatAlterEventStatus(&target, status))
 		}
 	}
 	return statements, lastTime, err
+}
+
+// parseDefiner parses source.EventState.Definer.
+func parseDefiner(text string) accounts.Name {
+	index := strings.LastIndex(text, "@")
+	return accounts.Name{User: text[:max(index, 0)], Host: text[index+1:]}
 }
 
 // waitForClock keeps a source whose clock is behind from reaching a time that the cluster has run. Its error appears in the
@@ -216,28 +261,30 @@ func (s controlSession) waitForClock(ctx context.Context, lastTime int64) error 
 	})
 }
 
-// restoreEvents lets the source run its events again after a rollback. It is idempotent.
-func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.State, current record) (warnings []string, err error) {
+// restoreEvents gives the source's events their status after a rollback, and returns the lastTime of listEventRestorations. It is idempotent.
+func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.State, current record) (warnings []string, lastTime int64, err error) {
 	statements, lastTime, err := listEventRestorations(ctx, s.Conn, state, current)
-	if err == nil && lastTime > 0 {
-		err = s.waitForClock(ctx, lastTime)
-	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, statement := range statements {
 		// A refusal, for a missing privilege or an external fence, must not block the rollback.
-		err := s.Execute(ctx, statement)
-		if number := source.GetErrorNumber(err); number == sqlerror.OptionPrevents || number != 0 && !source.IsTransient(err) {
+		if err := s.Execute(ctx, statement); isRefusal(err) {
 			warnings = append(warnings, fmt.Sprintf("The source refused to restore an event (%s). Run this there: %s", describeError(err), statement))
 		} else if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return warnings, s.startEventScheduler(ctx, current)
+	return warnings, lastTime, nil
 }
 
-// skipUnrecordedEventRuns returns the writes that keep a later cutover from running a time before the end of the rollback.
+// isRefusal reports whether the source has answered a statement with an error that a retry would get too.
+func isRefusal(err error) bool {
+	number := source.GetErrorNumber(err)
+	return number == sqlerror.OptionPrevents || number != 0 && !source.IsTransient(err)
+}
+
+// skipUnrecordedEventRuns returns the writes that keep a later cutover from running a time before the end of an abort or rollback.
 // Under super_read_only, MySQL 5.7 starts events without setting LAST_EXECUTED, and they can commit once the fence is lifted.
 func (s controlSession) skipUnrecordedEventRuns(ctx context.Context, state *statemachine.State, current record) ([]logentry.RecordWrite, error) {
 	if s.Dialect() != source.MySQL57 {

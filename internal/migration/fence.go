@@ -1,13 +1,16 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
@@ -172,14 +175,38 @@ func (s controlSession) confirmExternalFence(ctx context.Context) error {
 	return err
 }
 
-func refuseReplicationAppliers(ctx context.Context, conn *source.Conn) error {
-	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME FROM performance_schema.replication_applier_status WHERE SERVICE_STATE = 'ON'")
+// listChannels returns, for each configured replication channel, whether its applier runs. It omits probeChannel, which receives nothing.
+func listChannels(ctx context.Context, conn *source.Conn) (isApplyingByName map[string]bool, err error) {
+	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME, SERVICE_STATE FROM performance_schema.replication_applier_status WHERE CHANNEL_NAME <> "+catalog.QuoteString(probeChannel))
 	if source.IsAccessDenied(err) {
-		return fmt.Errorf("%w; grant SELECT ON performance_schema.* to the source account", err)
+		return nil, fmt.Errorf("%w; grant SELECT ON performance_schema.* to the source account", err)
 	}
-	if err == nil && len(rows) > 0 {
-		return fmt.Errorf("the source applies replication channel %q, whose writes bypass super_read_only; run %s on it first",
-			rows[0][0], conn.Dialect().Translate("STOP REPLICA"))
+	isApplyingByName = map[string]bool{}
+	for _, row := range rows {
+		isApplyingByName[row[0]] = row[1] == "ON"
+	}
+	return isApplyingByName, err
+}
+
+// refuseReplicationChannels also refuses a stopped channel, which MySQL starts at its next restart, unless the fence is the operator's.
+func refuseReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
+	channels, err := listChannels(ctx, conn)
+	for name, isApplying := range channels {
+		if isApplying || (!isFenceExternal && name != reverseChannel) {
+			return fmt.Errorf("the source has replication channel %q, whose writes bypass super_read_only, and which a restart would start; run %s and %s FOR CHANNEL %s on it first",
+				name, conn.Dialect().Translate("STOP REPLICA"), conn.Dialect().Translate("RESET REPLICA ALL"), catalog.QuoteString(name))
+		}
+	}
+	return err
+}
+
+// stopForeignChannels stops the appliers other than that of the reverse stream.
+func (s controlSession) stopForeignChannels(ctx context.Context) error {
+	channels, err := listChannels(ctx, s.Conn)
+	for name, isApplying := range channels {
+		if isApplying && name != reverseChannel {
+			err = errors.Join(err, channel{s.Conn, name}.execute(ctx, "STOP REPLICA"))
+		}
 	}
 	return err
 }
@@ -189,9 +216,10 @@ func refuseReplicationAppliers(ctx context.Context, conn *source.Conn) error {
 // and waits for the prepared ones, which outlive their sessions.
 func (s controlSession) drainXATransactions(ctx context.Context) error {
 	row, err := s.QueryRow(ctx, "SHOW GLOBAL STATUS LIKE 'Com_xa_start'", 2)
-	if err != nil || row[1] == "0" {
-		// A transaction prepared before the source's last restart is found among the replicated ones.
+	if err != nil {
 		return err
+	} else if row[1] == "0" {
+		return s.waitForRecoveredXATransactions(ctx)
 	}
 	// INNODB_TRX is current if it shows this session's transaction executing this very query.
 	if err := s.Execute(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"); err != nil {
@@ -221,19 +249,41 @@ func (s controlSession) drainXATransactions(ctx context.Context) error {
 	}
 }
 
-// unfenceSource makes the source as writable as it was before the cutover, and then commits the next
-// phase through finish. It is retried until it succeeds, because neither side accepts writes.
-func (t *term) unfenceSource(ctx context.Context, current record, finish func(controlSession) error) error {
-	session, err := t.openControlSession(ctx, current)
-	if err != nil {
-		return err
+// waitForRecoveredXATransactions waits for those that were prepared before the source's last restart.
+func (s controlSession) waitForRecoveredXATransactions(ctx context.Context) error {
+	for {
+		count, err := s.CountPreparedXA(ctx)
+		if errors.Is(err, source.ErrXARecoverDenied) {
+			var rows [][]string
+			rows, err = s.Query(ctx, "SELECT 1 FROM information_schema.INNODB_TRX WHERE trx_mysql_thread_id = 0 AND trx_rows_modified > 0")
+			if count = len(rows); source.IsAccessDenied(err) {
+				return nil // The cutover still finds those that the stream has seen.
+			} else if source.GetErrorNumber(err) == errorNotConvertible {
+				count, err = 1, nil
+			}
+		}
+		if err != nil || count == 0 {
+			return err
+		}
+		if err := poll.Sleep(ctx, transactionCacheIdleTime); err != nil {
+			return fmt.Errorf("%w: XA transactions on the source are still prepared (see XA RECOVER)", context.Cause(ctx))
+		}
 	}
-	defer session.Close()
-	if err := session.liftFence(ctx, current, permanently); err != nil {
-		return err
+}
+
+// planFence returns how to fence the source and how to undo that.
+func planFence(ctx context.Context, conn *source.Conn, current record, isExternal bool) (fence, error) {
+	method, err := readFence(ctx, conn)
+	if method.IsExternal = isExternal; err != nil || isExternal {
+		return method, err
 	}
-	failpoint.Trigger("after-unfence")
-	return finish(session)
+	method.Schemas, err = planSchemaFence(ctx, conn, current)
+	// What an earlier attempt has left is not the operator's setting.
+	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
+		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
+		method.Schemas, method.StopsEventScheduler = cmp.Or(leftover.Schemas, method.Schemas), leftover.StopsEventScheduler
+	}
+	return method, err
 }
 
 // unfenceScope says whether liftFence keeps the persisted super_read_only. A schema fence is lifted in either case.

@@ -2,18 +2,40 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
+
+// sourceCleanup is the work on the source that remains after the end of the reverse stream.
+type sourceCleanup struct {
+	// OriginalValues are those of reverseTuning.
+	OriginalValues map[string]string `json:"original_values,omitempty"`
+	// IsDue is set by Finish. The record keeps the source's password until runCleanup has ended.
+	IsDue bool `json:"is_due,omitempty"`
+}
+
+func (r *record) isCleanupDue() bool { return r.Cleanup != nil && r.Cleanup.IsDue }
+
+// forgetReverseStream ends the reverse stream on the cluster's side.
+func (r *record) forgetReverseStream(transaction *logentry.Transaction, state *statemachine.State) error {
+	if r.Reverse != nil {
+		r.Cleanup = &sourceCleanup{OriginalValues: r.getOriginalValues()}
+	}
+	r.Reverse = nil
+	return changeAccounts(transaction, state, formatDropUser(reverseUser))
+}
 
 // Finish ends the reverse stream and forgets the source's password. After a cutover, the source stays fenced.
 func (m *Manager) Finish(ctx context.Context) (Status, error) {
 	var warnings []string
 	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
 		t.restoreDurabilityBeforeFinish(ctx)
-		var previous record
+		var previous, latest record
 		err := t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 			if (current.Phase != PhaseCompleted && current.Phase != PhaseRolledBack) || current.Attempt != nil {
 				return newPhaseError("finish", current.Phase)
@@ -23,9 +45,14 @@ func (m *Manager) Finish(ctx context.Context) (Status, error) {
 				current.Proxy = nil
 			}
 			current.FollowsAfterRollback, current.Paused, current.Failure = false, false, ""
-			current.Replica = nil
-			current.Source.Password, current.Reverse, current.Cutover.ReverseStream = "", nil, false
-			return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+			current.Replica, current.Cutover.ReverseStream = nil, false
+			err := current.forgetReverseStream(transaction, t.machine.State())
+			if current.Cleanup != nil {
+				current.Cleanup.IsDue = true
+			} else {
+				current.Source.Password = ""
+			}
+			return err
 		})
 		if err != nil {
 			return err
@@ -34,24 +61,26 @@ func (m *Manager) Finish(ctx context.Context) (Status, error) {
 		if t.reconcileTasks(); previous.Phase == PhaseCompleted && !previous.IsFinished {
 			warnings = t.describeDirectClients(ctx, previous)
 		}
-		if previous.Reverse == nil {
+		err = t.waitForState(ctx, func(state *statemachine.State) (bool, error) {
+			latest, err = readRecord(state)
+			return !latest.isCleanupDue(), err
+		})
+		switch {
+		case err != nil || latest.CleanupFailure == "":
+			return err
+		case previous.Reverse != nil || previous.isCleanupDue():
+			return errors.New(latest.CleanupFailure)
+		default:
+			warnings = append(warnings, "warning: "+latest.CleanupFailure)
 			return nil
 		}
-		if err := t.removeReverseChannel(ctx, previous); err != nil {
-			if previous.isSourceRelaxed() {
-				err = fmt.Errorf("%w. Unless the source restarts, also run %s", err, formatSetGlobal(previous.getOriginalValues()))
-			}
-			return fmt.Errorf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
-				"FOR CHANNEL '%s' there: %w", reverseChannel, err)
-		}
-		return nil
 	})
 	status.Warnings = warnings
 	return status, err
 }
 
-// restoreDurabilityBeforeFinish precedes the commit after which no later leader knows the source's password and settings.
-// removeReverseChannel repeats it, and reports a failure.
+// restoreDurabilityBeforeFinish precedes the commit after which a leader of an earlier release does not know the source's settings.
+// cleanUpSource repeats it, and reports a failure.
 func (t *term) restoreDurabilityBeforeFinish(ctx context.Context) {
 	current, _ := readRecord(t.machine.State()) // The commit reports this error.
 	if current.Phase != PhaseCompleted || !current.isSourceRelaxed() {
@@ -64,13 +93,51 @@ func (t *term) restoreDurabilityBeforeFinish(ctx context.Context) {
 	})
 }
 
-func (t *term) removeReverseChannel(ctx context.Context, previous record) error {
-	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+// runCleanup tries cleanUpSource for a bounded time, because the source may be gone, and then forgets its password.
+func (t *term) runCleanup(ctx context.Context, current record) error {
+	stepContext, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	session, err := t.openControlSession(ctx, previous)
+	cause := retry(stepContext, source.IsTransient, func(ctx context.Context) error { return t.cleanUpSource(ctx, current) })
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+		updated.Source.Password, updated.Cleanup = "", nil
+		if cause == nil {
+			return nil
+		}
+		updated.CleanupFailure = fmt.Sprintf("the migration is finished, but its channel remains on the source; run STOP REPLICA and RESET REPLICA ALL "+
+			"FOR CHANNEL '%s' there: %s", reverseChannel, describeError(cause))
+		if values := current.Cleanup.OriginalValues; values != nil {
+			updated.CleanupFailure += ". Unless the source restarts, also run " + formatSetGlobal(values)
+		}
+		return nil
+	})
+}
+
+func (t *term) cleanUpSource(ctx context.Context, current record) error {
+	if current.IsDetached {
+		// This cluster refuses the channel, so one that receives follows the original of the backup.
+		if state, err := readChannelState(ctx, current.Source); err != nil || state.isReceiving || !state.isConfigured {
+			return err
+		}
+	}
+	session, err := t.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	return session.endReverseStream(ctx, previous.getOriginalValues())
+	if err := session.endReverseStream(ctx, current.Cleanup.OriginalValues); err != nil || current.IsDetached {
+		return err
+	}
+	return session.completeSchemaFence(ctx, current)
+}
+
+func readChannelState(ctx context.Context, config source.Config) (channelState, error) {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return channelState{}, err
+	}
+	defer conn.Close()
+	return channel{conn, reverseChannel}.readState(ctx)
 }

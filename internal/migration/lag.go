@@ -11,7 +11,9 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	maxSampleAge = time.Second
 	// sampleTimeout replaces a connection on which the source does not answer.
 	sampleTimeout = 10 * time.Second
+	// backlogReadInterval is the number of samples after which a backlog of unknown age is looked up in the source's binlog.
+	backlogReadInterval = 10
 )
 
 // sample is what the source had executed at one time, and how far the stream was then.
@@ -53,10 +57,53 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {
 			return err
 		}
+		// A stream that runs shows the age of its backlog with its first commit.
+		if isDue := current.Paused || current.Failure != "" || count > 0; isDue && count%backlogReadInterval == 0 && !monitor.hasCompleteTime() {
+			monitor.setCompleteTime(t.readBacklogStart(ctx, current))
+		}
 		t.lagMonitor.Store(monitor)
 		if err := poll.Sleep(ctx, sampleInterval); err != nil {
 			return err
 		}
+	}
+}
+
+// readBacklogStart returns the commit time of the oldest transaction that is not applied, or zero if that is unknown.
+func (t *term) readBacklogStart(ctx context.Context, current record) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	state := t.machine.State()
+	if state.Gate.Mode == logentry.GateLoading && state.UpstreamGTIDSet().IsEmpty() {
+		return time.Time{} // The load has no position yet.
+	}
+	backlog, err := source.OpenBinlogStream(ctx, current.Source, state.UpstreamGTIDSet())
+	if err != nil {
+		return time.Time{}
+	}
+	defer backlog.Close()
+	for {
+		switch transaction, err := backlog.Next(); {
+		case source.GetErrorNumber(err) == binlog.ErrorNumberFatal:
+			return current.StartedAt // The transaction is purged.
+		case err != nil:
+			return time.Time{}
+		case transaction.Kind != binlog.KindHeartbeat:
+			return transaction.CommitTime
+		}
+	}
+}
+
+func (m *lagMonitor) hasCompleteTime() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.completeTime.IsZero()
+}
+
+func (m *lagMonitor) setCompleteTime(completeTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if completeTime.After(m.completeTime) {
+		m.completeTime = completeTime
 	}
 }
 

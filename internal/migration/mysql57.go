@@ -7,7 +7,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // No SQL statement makes MySQL 5.7 read-only across a restart, or shows its option file. So the operator
@@ -32,12 +31,6 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Cutov
 	}
 	return nil, errors.New("the source runs with persisted_globals_load=OFF, so a restart would unfence it; " +
 		"turn that on, or add super_read_only=ON to its options, set it, and use --external-fence")
-}
-
-// IsMySQL57Replica reports whether user is the account with which a MySQL 5.7 source follows the cluster.
-func IsMySQL57Replica(state *statemachine.State, user string) bool {
-	current, err := readRecord(state)
-	return err == nil && user == reverseUser && current.SourceIsMySQL57
 }
 
 // markExecuted adds set to the source's gtid_executed.

@@ -77,7 +77,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		case state.Gate.Mode == logentry.GateLoading:
 			return errors.New("cannot promote: the load is not complete")
 		}
-		if checked.getFenceGuarantee() != fencedContinuously && !checked.IsFinished {
+		if checked.getFenceGuarantee() != fencedContinuously {
 			if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 				return fmt.Errorf("cannot promote: %w", err)
 			}
@@ -137,6 +137,8 @@ func (t *term) promoteCluster(current *record, transaction *logentry.Transaction
 	applied := state.UpstreamGTIDSet()
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &applied, &logentry.Gate{Mode: logentry.GateOpen}
 	current.Phase, current.Attempt, current.AttemptFailure, current.Paused, current.Failure = PhaseCompleted, nil, cause, false, ""
+	// The external fence of an earlier cutover has ended with its rollback or abort.
+	current.Fence.IsExternal = false
 	// A reverse stream would overwrite rows that only the source has.
 	current.Reverse, current.Cutover = nil, &CutoverResult{
 		FinalGTIDSet: applied.String(),
@@ -172,6 +174,7 @@ func (t *term) abandonUnfencing(ctx context.Context) error {
 		if current.Phase == PhaseUnfencing {
 			current.Phase = PhaseFollowing
 		}
+		current.HasLeftoverFence = true
 		current.Attempt, current.AttemptFailure = nil, "an operator ran `transload migrate abort --source-is-stopped`; the source may still be fenced"
 		return nil
 	})

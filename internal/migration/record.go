@@ -63,6 +63,21 @@ type record struct {
 	FollowsAfterRollback bool `json:"follows_after_rollback,omitempty"`
 	// IsFinished means that the cluster no longer connects to the source.
 	IsFinished bool `json:"is_finished,omitempty"`
+	// Cleanup is not nil while the source may have the channel of a reverse stream that has ended.
+	Cleanup *sourceCleanup `json:"cleanup,omitempty"`
+	// CleanupFailure says what Finish has left on the source.
+	CleanupFailure string `json:"cleanup_failure,omitempty"`
+	// IsDetached means that the record comes from a backup, and that no operator has resumed it.
+	IsDetached bool `json:"is_detached,omitempty"`
+	// HasLeftoverFence means that an attempt has ended without lifting Fence.
+	HasLeftoverFence bool `json:"has_leftover_fence,omitempty"`
+	// SourceUUID is the server_uuid of the source at the start. It is empty if an earlier release wrote the record.
+	SourceUUID string `json:"source_uuid,omitempty"`
+	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
+	// The source does not record that as the event's start, so neither side may run a time up to this one.
+	LastLateRunTime int64 `json:"last_late_run_time,omitempty"`
+	// HasEvents is false if the catalog may lack the source's events, because an earlier release copied none.
+	HasEvents bool `json:"has_events,omitempty"`
 }
 
 // attempt is one try to move writes from one side to the other.
@@ -73,6 +88,8 @@ type attempt struct {
 	// StartsReverseStream and Notes go into the result of a cutover.
 	StartsReverseStream bool     `json:"starts_reverse_stream,omitempty"`
 	Notes               []string `json:"notes,omitempty"`
+	// SourceStart is the result of readServerStart before the attempt, or empty.
+	SourceStart string `json:"source_start,omitempty"`
 	// ClusterWasReadOnly means that super_read_only was set on the cluster before a rollback, so an abort keeps it.
 	ClusterWasReadOnly bool        `json:"cluster_was_read_only,omitempty"`
 	UnfenceStep        unfenceStep `json:"unfence_step,omitempty"`
@@ -110,6 +127,16 @@ type reverseStream struct {
 	Restrictions sourceRestrictions `json:"restrictions,omitzero"`
 	// Tuning is nil after a cutover with a member of an earlier release.
 	Tuning *reverseTuning `json:"tuning,omitempty"`
+	// ServerStart is the result of readServerStart for the last known process of the source. It is empty if an earlier release wrote the record.
+	ServerStart string `json:"server_start,omitempty"`
+	// IsUnlogged means that the source's binlog lacks the transactions of the reverse stream.
+	IsUnlogged bool `json:"is_unlogged,omitempty"`
+	// ApplierErrorDigest identifies the last error of the source's applier that has caused a comparison.
+	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
+	// NeedsAccountComparison means that the source may have lost changes of accounts.
+	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
+	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
+	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
 	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.
 	Failure string `json:"failure,omitempty"`
 }
@@ -194,6 +221,8 @@ func (r *record) hasAbortedAttempt(number uint64) bool {
 }
 
 func (a *attempt) getRemainingTime() time.Duration { return min(time.Until(a.Deadline), a.Timeout) }
+
+func (a *attempt) getStartTime() time.Time { return a.Deadline.Add(-a.Timeout) }
 
 func newPhaseError(operation string, phase Phase) error {
 	if phase == PhaseNone {

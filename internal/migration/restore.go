@@ -3,20 +3,21 @@ package migration
 import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
 // original, which may have moved on to any later phase. Such a cluster has a new server UUID.
 func (t *term) detachRestoredRecord() error {
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		if current.Phase == PhaseNone || current.ServerUUID == gtid.FormatUUID(t.machine.State().ServerUUID) {
+		if !current.isFromBackup(t.machine.State()) {
 			return errNoChange
 		}
 		const cause = "this cluster was restored from a backup, so it has left the source as it is"
 		switch {
 		case current.isCuttingOver():
 			current.Phase, current.Paused, transaction.Gate = PhaseFollowing, true, current.newGate(logentry.GateFollowing)
-			current.AttemptFailure = cause + "; the source may still be fenced"
+			current.AttemptFailure, current.HasLeftoverFence = cause+"; the source may still be fenced", true
 		case current.isMigrating():
 			current.Paused = true
 		case current.Phase == PhaseRollingBack || current.Phase == PhaseRestoringSource:
@@ -26,7 +27,17 @@ func (t *term) detachRestoredRecord() error {
 		if current.Cutover != nil && !current.isMigrating() {
 			current.Cutover.ReverseStream, current.IsFinished = false, true
 		}
-		current.Attempt, current.Reverse, current.Proxy, current.HasUsedProxy = nil, nil, nil, false
-		return nil
+		current.Attempt, current.Proxy, current.HasUsedProxy, current.IsDetached = nil, nil, false, true
+		if current.Cleanup != nil {
+			current.Cleanup.IsDue = false
+		}
+		if current.Reverse == nil {
+			return nil
+		}
+		return current.forgetReverseStream(transaction, t.machine.State())
 	})
+}
+
+func (r *record) isFromBackup(state *statemachine.State) bool {
+	return r.Phase != PhaseNone && r.ServerUUID != gtid.FormatUUID(state.ServerUUID)
 }

@@ -84,7 +84,18 @@ func (t *term) commitAccountChange(statements ...string) error {
 
 // checkReverseStream has the source really connect to this node as a replica. The probe asks for a
 // binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
-func (t *term) checkReverseStream(ctx context.Context, conn *source.Conn, authorityPath string) (err error) {
+func (t *term) checkReverseStream(ctx context.Context, current record, authorityPath string) (err error) {
+	// Concurrent requests would end each other's session.
+	if err := t.probeLock.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	defer t.probeLock.Release(1)
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	conn := session.Conn
 	if err := refuseClusterOnlyTables(t.machine.State()); err != nil {
 		return err
 	}
@@ -185,20 +196,28 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 		return err
 	}
 	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
-	// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
+	state, err := t.readReverseChannel(ctx, stream)
+	if err != nil {
+		return err
+	}
 	var options []string
-	err := stream.execute(ctx, "STOP REPLICA IO_THREAD")
-	if source.GetErrorNumber(err) == errorNoSuchChannel {
-		options = []string{"SOURCE_AUTO_POSITION = 1"}
-		if session.Dialect() != source.MySQL57 {
+	if state.isConfigured {
+		// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
+		err = errors.Join(stream.execute(ctx, "STOP REPLICA IO_THREAD"), stream.disablePrimaryKeyCheck(ctx))
+	} else {
+		if options = []string{"SOURCE_AUTO_POSITION = 1"}; session.Dialect() != source.MySQL57 {
 			options = append(options, noPrimaryKeyCheck)
 		}
-	} else if err != nil {
-		return err
-	} else if err := stream.disablePrimaryKeyCheck(ctx); err != nil {
+		err = stream.remove(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	restrictions, err := readSourceRestrictions(ctx, session.Conn, current.Selection)
+	if err != nil {
+		return err
+	}
+	logsUpdates, err := session.ReadVariable(ctx, "log_slave_updates") // MySQL has log_replica_updates only from 8.0.26.
 	if err != nil {
 		return err
 	}
@@ -206,7 +225,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 		if updated.Reverse == nil {
 			return errSuperseded
 		}
-		updated.Reverse.Restrictions = restrictions
+		updated.Reverse.Restrictions, updated.Reverse.IsUnlogged = restrictions, logsUpdates != "1"
 		return changeAccounts(transaction, t.machine.State(), listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
 	})
 	if err != nil {
@@ -227,10 +246,13 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 	if err := stream.changeSource(ctx, target, options...); err != nil {
 		return err
 	}
+	if _, err := t.readReverseChannel(ctx, stream); err != nil {
+		return err
+	}
 	if err := stream.execute(ctx, "START REPLICA"); err != nil {
 		return err
 	}
-	if err := stream.clearUntilCondition(ctx); err != nil {
+	if err := t.clearUntilCondition(ctx, stream); err != nil {
 		return err
 	}
 	for {
@@ -252,7 +274,7 @@ func (t *term) measureReverseStream(ctx context.Context, session controlSession)
 	if err != nil {
 		return nil, err
 	}
-	state, err := channel{session.Conn, reverseChannel}.readState(ctx)
+	state, err := t.readReverseChannel(ctx, channel{session.Conn, reverseChannel})
 	if err != nil {
 		return nil, err
 	}

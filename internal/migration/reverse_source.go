@@ -15,11 +15,16 @@ import (
 // reverseRedirectInterval bounds the rate of restarts of the channel, which never end if no node has the transactions.
 const reverseRedirectInterval = 2 * time.Second
 
+// stoppedChannelTimeout is the time for which an administrator can stop the channel, unless a rollback needs it.
+const stoppedChannelTimeout = 30 * time.Second
+
 // reverseSource is the choice of a node for the reverse stream. It belongs to the goroutine of switchTask.
 type reverseSource struct {
 	isOtherNode   bool
 	nextIndex     int
 	selectionTime time.Time
+	// runningTime is the last time at which neither thread of the channel was stopped.
+	runningTime time.Time
 }
 
 // selectReverseSource returns the SQL address that a source with executed should follow.
@@ -32,11 +37,11 @@ func (t *term) selectReverseSource(executed gtid.Set) string {
 			choice.nextIndex++
 		}
 	}
-	choice.isOtherNode, choice.selectionTime = address != config.SQLAddress, time.Now()
+	choice.isOtherNode, choice.selectionTime, choice.runningTime = address != config.SQLAddress, time.Now(), time.Now()
 	return address
 }
 
-// redirectReverseStream restarts the channel if its node has refused it, or if it should leave a node other than the leader.
+// redirectReverseStream restarts the channel if it is missing or stopped, if its node has refused it, or if it should leave a node other than the leader.
 func (t *term) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
 	if time.Since(t.reverseSource.selectionTime) < reverseRedirectInterval {
 		return nil
@@ -51,9 +56,15 @@ func (t *term) redirectReverseStream(ctx context.Context, session controlSession
 
 func (t *term) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
 	state, err := channel{conn, reverseChannel}.readState(ctx)
+	isStopped := state.isReceiverStopped || !state.isApplying
+	if !isStopped {
+		t.reverseSource.runningTime = time.Now()
+	}
 	switch {
 	case err != nil || state.applierError != "":
 		return false, err
+	case !state.isConfigured, isStopped && (t.rollbackWaiterCount.Load() > 0 || time.Since(t.reverseSource.runningTime) > stoppedChannelTimeout):
+		return true, nil
 	case !state.isReceiving:
 		return t.reverseSource.isOtherNode || state.isRefused(), nil
 	case !t.reverseSource.isOtherNode:

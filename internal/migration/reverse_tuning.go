@@ -24,8 +24,8 @@ import (
 //
 //   - The original values are committed before the first change, and restored and synced before the source is unfenced.
 //   - No change is persisted, so a restart undoes them all.
-//   - After a power loss, a relaxed source may list GTIDs whose rows it has lost. So any restart requires a comparison of all rows,
-//     also if its operator has relaxed redoSyncVariable.
+//   - The redo log, which has the rows and their GTIDs, is synced as before. So a power loss costs only transactions that
+//     the source then requests again. MySQL 5.7 has its GTIDs only in the binlog, and is not relaxed.
 
 const (
 	// maxReverseLag is the number of transactions above which a rollback does not begin, and the source is relaxed.
@@ -39,18 +39,35 @@ const (
 	// commitOrderVariable can be set only while no applier runs. It has no effect on a primary.
 	commitOrderVariable = "replica_preserve_commit_order"
 	// redoSyncVariable is 1 if the rows of a transaction are durable before its GTID is.
-	redoSyncVariable = "innodb_flush_log_at_trx_commit"
-	// relaxedRestartRecordName has "index:" and the log index at which the last restart of a relaxed source was detected.
-	relaxedRestartRecordName = recordPrefix + "relaxed_restart"
+	redoSyncVariable   = "innodb_flush_log_at_trx_commit"
+	binlogSyncVariable = "sync_binlog"
 )
 
-// getRelaxedSettings returns global variables. With these values, a crash of the process alone loses nothing.
-func getRelaxedSettings(conn *source.Conn) map[string]string {
-	settings := map[string]string{"sync_binlog": "1000", redoSyncVariable: "2"}
-	if conn.VersionNumber() >= firstVersionWithCommitOrder {
+// getRelaxedSettings returns the global variables of originalValues with the values for a source that lags.
+func getRelaxedSettings(conn *source.Conn, originalValues map[string]string) map[string]string {
+	// redoSyncVariable keeps its original value, which also restores it after a leader of an earlier release.
+	settings := maps.Clone(originalValues)
+	if conn.VersionNumber() >= firstVersionWithGTIDsInRedoLog {
+		settings[binlogSyncVariable] = "1000"
+	}
+	if _, exists := settings[commitOrderVariable]; exists {
 		settings[commitOrderVariable] = "0"
 	}
 	return settings
+}
+
+func readTunedSettings(ctx context.Context, conn *source.Conn) (values map[string]string, err error) {
+	names := []string{binlogSyncVariable, redoSyncVariable}
+	if conn.VersionNumber() >= firstVersionWithCommitOrder {
+		names = append(names, commitOrderVariable)
+	}
+	values = map[string]string{}
+	for _, name := range names {
+		if values[name], err = conn.ReadVariable(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
 }
 
 // reverseTuning tracks the durability of the old source.
@@ -60,12 +77,11 @@ type reverseTuning struct {
 	// OriginalValues has the source's own value of each variable that may be relaxed now, and is nil otherwise.
 	OriginalValues map[string]string `json:"original_values,omitempty"`
 	// ServerStart is the start time, in Unix seconds, of a process that may have commits that are not synced, or empty.
-	// OriginalValues belong to that process.
 	ServerStart string `json:"server_start,omitempty"`
 }
 
 func (r *record) canRelaxSource() bool {
-	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
+	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal && (!r.SourceIsMySQL57 || r.isSourceRelaxed())
 }
 
 func (r *record) getOriginalValues() map[string]string {
@@ -95,48 +111,12 @@ func computeAccountsDigest(state *statemachine.State, writes ...logentry.RecordW
 	return digest.Sum64()
 }
 
-// recordRestart follows the restart of a relaxed source. readTableCheck covers the tables, but nothing compares accounts.
-func (r *reverseStream) recordRestart(state *statemachine.State, transaction *logentry.Transaction) {
-	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: relaxedRestartRecordName, Value: fmt.Append(nil, "index:", state.AppliedIndex)})
-	r.Tuning.OriginalValues, r.Tuning.ServerStart = nil, ""
-	if r.Failure == "" && r.Tuning.AccountsDigest != computeAccountsDigest(state) {
-		r.Failure = "the source restarted while it did not sync its commits, so it may have lost changes of accounts"
-	}
-}
-
 func formatSetGlobal(values map[string]string) string {
 	var assignments []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		assignments = append(assignments, "GLOBAL "+name+" = "+values[name])
 	}
 	return "SET " + strings.Join(assignments, ", ")
-}
-
-func readServerStart(ctx context.Context, conn *source.Conn) (string, error) {
-	// MySQL derives both terms from the start of the statement.
-	row, err := conn.QueryRow(ctx, "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'", 1)
-	if err != nil {
-		return "", err
-	}
-	return row[0], nil
-}
-
-// detectRelaxedRestart must precede any use of the GTID set of a new session. It returns the latest record.
-func (t *term) detectRelaxedRestart(ctx context.Context, session controlSession, expected record) (record, error) {
-	current, err := readRecord(t.machine.State())
-	if err != nil || current.Reverse == nil || current.Reverse.Tuning == nil || current.Reverse.Tuning.ServerStart == "" {
-		return current, err
-	}
-	if start, err := readServerStart(ctx, session.Conn); err != nil || start == current.Reverse.Tuning.ServerStart {
-		return current, err
-	}
-	t.logger.Warn("the old source has restarted while it did not sync its commits; all tables must be compared before a rollback")
-	if err := t.updateReverseStream(expected, func(reverse *reverseStream, transaction *logentry.Transaction) {
-		reverse.recordRestart(t.machine.State(), transaction)
-	}); err != nil {
-		return current, err
-	}
-	return readRecord(t.machine.State())
 }
 
 // detectUnsyncedCommits records the process of a source whose own settings do not sync each commit.
@@ -224,7 +204,7 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, statu
 	if r.isRelaxed {
 		err = r.restoreSettings(ctx, expected, current.getOriginalValues())
 	} else {
-		err = r.relaxSettings(ctx, expected, current.isSourceRelaxed())
+		err = r.relaxSettings(ctx, expected, current.getOriginalValues())
 	}
 	if err != nil {
 		return fmt.Errorf("adapt the source's settings to its lag: %w", err)
@@ -244,25 +224,17 @@ func detectCommits(ctx context.Context, conn *source.Conn) (bool, error) {
 	return !after.Equal(before), err
 }
 
-func (r *reverseTuner) relaxSettings(ctx context.Context, expected record, isRecorded bool) (err error) {
-	values, relaxedSettings := map[string]string{}, getRelaxedSettings(r.session.Conn)
-	for name := range relaxedSettings {
-		if values[name], err = r.session.ReadVariable(ctx, name); err != nil {
-			return err
-		}
+// relaxSettings takes the recorded originalValues, which are nil for a source that is not relaxed yet.
+func (r *reverseTuner) relaxSettings(ctx context.Context, expected record, originalValues map[string]string) error {
+	values, err := readTunedSettings(ctx, r.session.Conn)
+	if err == nil && originalValues == nil {
+		originalValues = values
+		err = r.term.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) { reverse.Tuning.OriginalValues = values })
 	}
-	if !isRecorded {
-		start, err := readServerStart(ctx, r.session.Conn)
-		if err != nil {
-			return err
-		}
-		err = r.term.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
-			reverse.Tuning.OriginalValues, reverse.Tuning.ServerStart = values, start
-		})
-		if err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
+	relaxedSettings := getRelaxedSettings(r.session.Conn, originalValues)
 	if maps.Equal(values, relaxedSettings) {
 		return nil
 	}
@@ -283,5 +255,8 @@ func (r *reverseTuner) restoreSettings(ctx context.Context, expected record, ori
 // restartApplierWith may leave the applier stopped after an error, until the next startReverseStream.
 func (r *reverseTuner) restartApplierWith(ctx context.Context, values map[string]string) error {
 	stream := channel{r.session.Conn, reverseChannel}
-	return errors.Join(stream.execute(ctx, "STOP REPLICA SQL_THREAD"), r.session.applySettings(ctx, values), stream.execute(ctx, "START REPLICA SQL_THREAD"))
+	if err := r.term.stopApplier(ctx, stream); err != nil {
+		return err
+	}
+	return errors.Join(r.session.applySettings(ctx, values), stream.execute(ctx, "START REPLICA SQL_THREAD"))
 }

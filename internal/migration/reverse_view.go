@@ -37,7 +37,7 @@ func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.
 		if _, err = openSnapshot(ctx); err != nil {
 			view.Close()
 		}
-		return stream.restartApplier(sessionContext)
+		return t.restartApplier(sessionContext, stream)
 	})
 	return view, cmp.Or(requestError, err)
 }
@@ -73,7 +73,7 @@ func (t *term) serveReverseView(ctx context.Context, session controlSession) err
 
 // stopApplierAtView returns a view once the source has its transactions and can apply no later one.
 func (t *term) stopApplierAtView(ctx context.Context, stream channel) (*statemachine.View, error) {
-	if err := stream.execute(ctx, "STOP REPLICA SQL_THREAD"); err != nil {
+	if err := t.stopApplier(ctx, stream); err != nil {
 		return nil, err
 	}
 	// The source may follow a node that has applied more than this one.
@@ -96,16 +96,12 @@ func (t *term) stopApplierAtView(ctx context.Context, stream channel) (*statemac
 
 // clearUntilCondition restarts an applier that an interrupted stopApplierAtView has left with its condition,
 // which START REPLICA removes only from a stopped applier.
-func (c channel) clearUntilCondition(ctx context.Context) error {
-	rows, err := c.conn.Query(ctx, c.conn.Dialect().Translate("SHOW REPLICA STATUS FOR CHANNEL ")+catalog.QuoteString(c.name))
+func (t *term) clearUntilCondition(ctx context.Context, stream channel) error {
+	rows, err := stream.conn.Query(ctx, stream.conn.Dialect().Translate("SHOW REPLICA STATUS FOR CHANNEL ")+catalog.QuoteString(stream.name))
 	if err != nil || len(rows) == 0 || !slices.Contains(rows[0], untilCondition) {
 		return err
 	}
-	return c.restartApplier(ctx)
-}
-
-func (c channel) restartApplier(ctx context.Context) error {
-	return errors.Join(c.execute(ctx, "STOP REPLICA SQL_THREAD"), c.execute(ctx, "START REPLICA SQL_THREAD"))
+	return t.restartApplier(ctx, stream)
 }
 
 // waitUntilSourceHas returns when the reverse stream has applied required, or its applier has failed.

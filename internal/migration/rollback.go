@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -50,7 +52,11 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attempt
 	if needsAttempt, err := checked.needsRollbackAttempt(attemptNumber); !needsAttempt {
 		return err
 	}
-	if err := t.waitForReverseStream(ctx, timeout); err != nil {
+	t.rollbackWaiterCount.Add(1)
+	defer t.rollbackWaiterCount.Add(-1)
+	if err := t.waitForReverseStream(ctx, checked, timeout); errors.Is(err, errSuperseded) {
+		return nil // A concurrent request began an attempt, and this one joins it.
+	} else if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
 	if err := t.checkTablesBeforeFreeze(ctx, checked, timeout); err != nil {
@@ -66,21 +72,46 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attempt
 }
 
 // waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.
-func (t *term) waitForReverseStream(ctx context.Context, timeout time.Duration) error {
+// It measures the stream once more, so that the comparison after a recent restart or error of the source precedes the freeze.
+func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
-	return poll.WaitUntil(ctx, func() error {
-		switch status := t.reverseStatus.Load(); {
-		case status == nil:
-			return errors.New("the reverse stream has not started")
-		case !status.Running:
-			return errors.New("the reverse stream is not running: " + status.Error)
-		case status.LagTransactions > maxReverseLag:
-			return fmt.Errorf("the source is %d transactions behind the cluster", status.LagTransactions)
-		default:
-			return nil
+	ctx, cancelOnAttempt := cancelWhen(ctx, errSuperseded, func() bool { return t.hasAttemptAfter(checked) })
+	defer cancelOnAttempt()
+	err := poll.WaitUntil(ctx, func() error {
+		if err := checkReverseStatus(t.reverseStatus.Load()); err != nil {
+			return err
 		}
+		var measurementError error
+		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
+			_, measurementError = t.measureReverseStream(sessionContext, session)
+			return measurementError
+		})
+		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, err)
 	})
+	if t.hasAttemptAfter(checked) {
+		return errSuperseded
+	}
+	return err
+}
+
+// hasAttemptAfter reports whether an attempt has begun since the record was checked.
+func (t *term) hasAttemptAfter(checked record) bool {
+	current, err := readRecord(t.machine.State())
+	return err == nil && current.AttemptNumber != checked.AttemptNumber
+}
+
+func checkReverseStatus(status *ReverseStreamStatus) error {
+	switch {
+	case status == nil:
+		return errors.New("the reverse stream has not started")
+	case !status.Running:
+		return errors.New("the reverse stream is not running: " + status.Error)
+	case status.LagTransactions > maxReverseLag:
+		return fmt.Errorf("the source is %d transactions behind the cluster", status.LagTransactions)
+	default:
+		return nil
+	}
 }
 
 func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
@@ -108,8 +139,7 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 	}
 	defer session.Close()
 	failpoint.Trigger("rollback-before-drain")
-	latest, err := t.detectRelaxedRestart(ctx, session, current)
-	if err != nil {
+	if err := t.detectSourceRestart(ctx, session); err != nil {
 		return err
 	}
 	for isRestarted := false; ; {
@@ -118,7 +148,7 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 		case err != nil:
 			return err
 		case status.LagTransactions == 0:
-			return session.restoreDurability(ctx, latest.getOriginalValues())
+			return t.confirmReverseStreamEnd(ctx, session)
 		case !status.Running && isRestarted:
 			return errors.New("the reverse stream is not running: " + status.Error)
 		case !status.Running:
@@ -151,7 +181,7 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	if err := session.liftFence(ctx, current, untilRestart); err != nil {
+	if err := session.liftFenceWithoutEvents(ctx, current); err != nil {
 		return err
 	}
 	failpoint.Trigger("after-unfence")
@@ -162,25 +192,57 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 	})
 }
 
-// finishRollback removes the persisted fence and the idle channel, after the freeze, and starts the stream again.
+// liftFenceWithoutEvents makes the source writable until its next restart, which would also have started its scheduler.
+func (s controlSession) liftFenceWithoutEvents(ctx context.Context, current record) error {
+	// MySQL 5.7 has started such events under the fence already, which hasSchedulerStayedOff must see.
+	if s.Dialect() != source.MySQL57 {
+		if err := s.stopEventScheduler(ctx, current); err != nil {
+			return err
+		}
+	}
+	return s.liftFence(ctx, current, untilRestart)
+}
+
+// finishRollback follows the freeze, and starts the stream again. The persisted fence outlasts the events that
+// the cluster has completed, which a restart of the source would otherwise run again.
 func (t *term) finishRollback(ctx context.Context, current record) error {
-	return t.unfenceSource(ctx, current, func(session controlSession) error {
-		if err := session.endReverseStream(ctx, current.Attempt.OriginalValues); err != nil {
-			return err
-		}
-		warnings, err := session.restoreEvents(ctx, t.machine.State(), current)
-		if err != nil {
-			return err
-		}
-		skips, err := session.skipUnrecordedEventRuns(ctx, t.machine.State(), current)
-		if err != nil {
-			return err
-		}
-		return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-			updated.Attempt, updated.RollbackWarnings = nil, warnings
-			transaction.Records = append(transaction.Records, skips...)
-			followAfterRollback(updated, transaction, t.machine.State())
-			return nil
-		})
+	session, err := t.openControlSession(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := session.liftFenceWithoutEvents(ctx, current); err != nil {
+		return err
+	}
+	warnings, lastEventTime, err := session.restoreEvents(ctx, t.machine.State(), current)
+	if err == nil {
+		err = session.liftFence(ctx, current, permanently)
+	}
+	if err != nil {
+		return err
+	}
+	failpoint.Trigger("after-unfence")
+	if err := session.endReverseStream(ctx, current.Attempt.OriginalValues); err != nil {
+		return err
+	}
+	if err := session.waitForClock(ctx, lastEventTime); err != nil {
+		return err
+	}
+	skipWarnings, err := t.resumeSourceEvents(ctx, session, current)
+	if err != nil {
+		return err
+	}
+	skips, err := session.skipUnrecordedEventRuns(ctx, t.machine.State(), current)
+	if err != nil {
+		return err
+	}
+	if warnings = append(warnings, skipWarnings...); current.Fence.WasReadOnly && !current.Fence.IsExternal {
+		warnings = append(warnings, "The source keeps read_only = ON, which it had before the cutover.")
+	}
+	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+		updated.Attempt, updated.RollbackWarnings = nil, warnings
+		transaction.Records = append(transaction.Records, skips...)
+		followAfterRollback(updated, transaction, t.machine.State())
+		return nil
 	})
 }

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,6 +64,14 @@ func listReadOnlyDatabases(ctx context.Context, conn *source.Conn) (names []stri
 	return names, err
 }
 
+// completeSchemaFence makes each migrated database of a fenced source read-only, if the fence includes that.
+func (s controlSession) completeSchemaFence(ctx context.Context, current record) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	return errors.Join(s.setSchemaFence(ctx, current, true), s.ensureSuperReadOnly(ctx, current.Source))
+}
+
 // setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and
 // leaves read_only as it is. The caller must then turn it on again, if the source is to stay fenced.
 func (s controlSession) setSchemaFence(ctx context.Context, current record, isReadOnly bool) error {
@@ -112,7 +121,7 @@ func (s controlSession) setSchemaFence(ctx context.Context, current record, isRe
 		}
 		failpoint.Trigger("after-alter-schema")
 	}
-	return nil
+	return s.Execute(ctx, "SET SESSION sql_log_bin = 1")
 }
 
 // endLockHolders gives the client sessions that hold a metadata lock in databases a grace period to

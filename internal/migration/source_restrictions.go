@@ -60,14 +60,17 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	return limits, err
 }
 
-// CheckAccountChange refuses the transaction of an account statement that the old source would refuse.
-func CheckAccountChange(state *statemachine.State, transaction *logentry.Transaction) error {
+// CheckAccountChange refuses the transaction of an account statement that the old source would refuse, and adapts any other to the reverse stream.
+func CheckAccountChange(state *statemachine.State, session accounts.Session, transaction *logentry.Transaction) error {
 	current, err := readRecord(state)
 	if err != nil || current.Reverse == nil || transaction.Statement == nil {
 		return err
 	}
 	if current.SourceIsMySQL57 {
 		return sqlerror.NewUnsupported("account statements before `transload migrate finish`, because the old source is MySQL 5.7")
+	}
+	if reachesSource, err := current.Reverse.routeAccountChange(state, session, transaction); err != nil || !reachesSource {
+		return err
 	}
 	const reason = "before `transload migrate finish`, because the old source would refuse it"
 	restrictions := current.Reverse.Restrictions

@@ -35,7 +35,7 @@ func newSourceServer(conn *source.Conn) sourceServer {
 type mysqlServer struct{ conn *source.Conn }
 
 func (s mysqlServer) checkCutover(ctx context.Context, request CutoverRequest) ([]string, error) {
-	if err := refuseReplicationAppliers(ctx, s.conn); err != nil {
+	if err := refuseReplicationChannels(ctx, s.conn, request.ExternalFence); err != nil {
 		return nil, err
 	}
 	notes, err := checkFencePersistence(ctx, s.conn, request)
@@ -59,16 +59,13 @@ func (s mysqlServer) setSuperReadOnly(ctx context.Context, config source.Config)
 
 func (s mysqlServer) completeFence(ctx context.Context, current record) error {
 	session := controlSession{s.conn}
-	if err := refuseReplicationAppliers(ctx, s.conn); err != nil {
+	if err := refuseReplicationChannels(ctx, s.conn, current.Fence.IsExternal); err != nil {
 		return err
 	}
-	if err := session.drainXATransactions(ctx); err != nil || current.Fence.Schemas == nil {
+	if err := session.drainXATransactions(ctx); err != nil {
 		return err
 	}
-	if err := session.setSchemaFence(ctx, current, true); err != nil {
-		return err
-	}
-	return session.ensureSuperReadOnly(ctx, current.Source)
+	return session.completeSchemaFence(ctx, current)
 }
 
 func (s mysqlServer) listUnfenceStatements(scope unfenceScope) []string {

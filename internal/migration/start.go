@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
@@ -98,6 +100,9 @@ func (m *Manager) Start(ctx context.Context, request StartRequest) (Status, erro
 		for _, finding := range report.Findings {
 			warnings = append(warnings, finding.String())
 		}
+		if requested.SourceUUID, _, err = readSourceIdentity(ctx, requested.Source); err != nil {
+			return err
+		}
 		err = t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 			if current.RunNumber != checked.RunNumber {
 				return errors.New("cannot start: another migration was started during the checks")
@@ -107,11 +112,11 @@ func (m *Manager) Start(ctx context.Context, request StartRequest) (Status, erro
 			}
 			requested.Selection = requested.FoldNames(report.NameCase)
 			requested.Version, requested.Phase, requested.StartedAt = recordVersion, PhaseLoading, time.Now().UTC()
-			requested.RunNumber, requested.AttemptNumber = current.RunNumber+1, current.AttemptNumber
+			requested.RunNumber, requested.AttemptNumber, requested.HasEvents = current.RunNumber+1, current.AttemptNumber, true
 			*current = requested
 			transaction.Conditions.NoTables, transaction.ResetGTIDs = true, &gtid.Set{}
 			transaction.Gate = current.newGate(logentry.GateLoading)
-			return nil
+			return load.MarkLocalAccounts(transaction, t.machine.State())
 		})
 		if errors.Is(err, statemachine.ErrNotEmpty) {
 			return newNotEmptyError(t.machine.State())
@@ -219,6 +224,8 @@ func (t *term) resume(ctx context.Context, config source.Config, modify func(*re
 		if err := stream.CheckPosition(ctx, config, position); err != nil {
 			return err
 		}
+	} else if err := t.checkSourceIdentity(ctx, checked, config); err != nil {
+		return err
 	}
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		if current.AttemptNumber != checked.AttemptNumber {
@@ -231,8 +238,35 @@ func (t *term) resume(ctx context.Context, config source.Config, modify func(*re
 		if current.Phase == PhaseRolledBack {
 			followAfterRollback(current, transaction, t.machine.State())
 		}
-		current.Source, current.Paused, current.Failure = config, false, ""
+		current.HasLeftoverFence = current.HasLeftoverFence && config.Address == current.Source.Address
+		current.Source, current.Paused, current.Failure, current.IsDetached = config, false, "", false
 		current.RunNumber++
 		return nil
 	})
+}
+
+// checkSourceIdentity replaces the check of the position while that is empty, which any server would contain.
+func (t *term) checkSourceIdentity(ctx context.Context, current record, config source.Config) error {
+	uuid, executed, err := readSourceIdentity(ctx, config)
+	isRelated := uuid == current.SourceUUID || strings.Contains(executed.String(), current.SourceUUID)
+	if current.SourceUUID == "" {
+		isRelated = config.Address == current.Source.Address
+	}
+	if err == nil && !isRelated {
+		return fmt.Errorf("%s is neither the server that the cluster was loaded from, nor has it a transaction of that server; "+
+			"run `transload migrate abort --discard` and then `transload migrate start` to load again", config)
+	}
+	return err
+}
+
+func readSourceIdentity(ctx context.Context, config source.Config) (uuid string, executed gtid.Set, err error) {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return "", executed, err
+	}
+	defer conn.Close()
+	if uuid, err = conn.ReadVariable(ctx, "server_uuid"); err == nil {
+		executed, err = conn.ReadExecutedGTIDSet(ctx)
+	}
+	return uuid, executed, err
 }

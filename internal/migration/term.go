@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/migration/rehearsal"
@@ -41,6 +42,10 @@ type term struct {
 	lagMonitor    atomic.Pointer[lagMonitor]
 	reverseStatus atomic.Pointer[ReverseStreamStatus]
 	reverseSource reverseSource
+	// probeLock admits one checkReverseStream at a time.
+	probeLock *semaphore.Weighted
+	// rollbackWaiterCount is the number of rollback requests that are in their checks.
+	rollbackWaiterCount atomic.Int32
 	// needsLowerReverseLag is true while a rollback waits for that.
 	needsLowerReverseLag atomic.Bool
 	// freezeDuration is that of the cutover that this term completed.
@@ -50,7 +55,7 @@ type term struct {
 func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {
 	t := &term{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.throttle = rate.NewLimiter(rate.Inf, 1)
+	t.throttle, t.probeLock = rate.NewLimiter(rate.Inf, 1), semaphore.NewWeighted(1)
 	t.rehearsal.Store(rehearsal.New())
 	t.initializeChecks()
 	return t
@@ -84,13 +89,16 @@ func (t *term) reconcileTasks() {
 	defer t.tasksMutex.Unlock()
 	current, _ := readRecord(t.machine.State()) // run has decoded it once, and only this term writes it.
 	var copyKey, monitorKey, switchKey taskKey
-	if t.ctx.Err() == nil && current.isMigrating() {
+	if t.ctx.Err() == nil && current.isMigrating() && !current.IsDetached {
 		if monitorKey.number = current.RunNumber; !current.Paused && current.Failure == "" {
 			copyKey.number = current.RunNumber
 		}
 	}
 	if t.ctx.Err() == nil && (current.Attempt != nil || (current.Phase == PhaseCompleted && !current.IsFinished)) {
 		switchKey = taskKey{current.Phase, current.AttemptNumber}
+	}
+	if t.ctx.Err() == nil && current.isCleanupDue() {
+		switchKey = taskKey{PhaseNone, current.AttemptNumber}
 	}
 	t.setThrottle(current.MaxBytesPerSecond)
 	t.switchTask.ensure(t, switchKey, func(ctx context.Context) error { return t.runSwitchPhase(ctx, current) })
@@ -102,6 +110,9 @@ func (t *term) reconcileTasks() {
 
 // runSwitchPhase does the work of one phase of a cutover or rollback.
 func (t *term) runSwitchPhase(ctx context.Context, current record) error {
+	if current.isCleanupDue() {
+		return t.runCleanup(ctx, current)
+	}
 	switch current.Phase {
 	case PhaseCuttingOver:
 		return t.runCutoverAttempt(ctx, current)

@@ -95,6 +95,7 @@ func enableWrites(current *record, transaction *logentry.Transaction, cluster dr
 		// The condition keeps DDL on other databases from committing between Skipped and the scope that refuses it.
 		transaction.Conditions.CatalogVersion = &cluster.catalogVersion
 		current.Reverse = &reverseStream{Password: reversePassword, Skipped: cluster.executed.Subtract(final), Tuning: cluster.tuning}
+		current.Reverse.ServerStart, current.Reverse.HasExactLocalAccounts = current.Attempt.SourceStart, true
 	}
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &logentry.Gate{Mode: logentry.GateOpen}
 	current.Phase, current.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: final.String(), Notes: current.Attempt.Notes}
@@ -135,7 +136,7 @@ func beginRollbackAttempt(current *record, transaction *logentry.Transaction, ch
 		return errors.New("cannot roll back: the migration was finished during the checks")
 	}
 	current.beginAttempt(PhaseRollingBack, timeout)
-	current.Attempt.ClusterWasReadOnly = mode == logentry.GateReadOnly
+	current.Attempt.ClusterWasReadOnly, current.Attempt.SourceStart = mode == logentry.GateReadOnly, current.Reverse.ServerStart
 	transaction.Gate = &logentry.Gate{Mode: logentry.GateReadOnly}
 	return nil
 }

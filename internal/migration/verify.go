@@ -115,13 +115,18 @@ func recordEqualRows(transaction *logentry.Transaction, state *statemachine.Stat
 }
 
 func (t *term) newVerifyOptions(current record) verify.Options {
-	options := verify.Options{Source: current.Source, Selection: current.Selection, Exclusions: current.Exclusions, Throttle: t.throttle, ViewAt: t.openViewAt}
+	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: t.throttle, ViewAt: t.openViewAt}
+	options.MayLackEvents = !current.HasEvents
 	options.ReadFreeBytes = func() (uint64, error) {
 		usage, err := vfs.Default.GetDiskUsage(t.manager.config.DataDirectory)
 		return usage.AvailBytes, err
 	}
 	if current.Reverse != nil {
 		options.IsReverse, options.ViewAt = true, t.openReverseViewAt
+		// current may precede the start of the reverse stream, which sets IsUnlogged.
+		if latest, _ := readRecord(t.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
+			options.Followed = t.machine
+		}
 	}
 	return options
 }

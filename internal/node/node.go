@@ -275,8 +275,8 @@ func (n *node) newSQLServer(listener net.Listener) (*server.Server, error) {
 		Listener: listener, TLS: n.ClientTLS, Engine: n.engine, Accounts: registry, Pipeline: n.pipeline, Cluster: n.consensus,
 		Binlog: binlog, Proxy: n.proxy, Admin: adminServer.Execute, BootstrapPassword: password, MaxForwardedSessions: n.maxForwardedSessions,
 		MaxConnections: n.MaxConnections, SlowQueryThreshold: n.SlowQueryThreshold, Logger: n.Logger, CheckAccountChange: migration.CheckAccountChange,
-		IsMySQL57Replica: migration.IsMySQL57Replica,
-		DrainTimeout:     2 * n.consensus.GetElectionTimeout(), History: n.history, Transactions: transactions, SlowQueryLog: n.slowQueryLog,
+		PrepareReplica: migration.PrepareReplica,
+		DrainTimeout:   2 * n.consensus.GetElectionTimeout(), History: n.history, Transactions: transactions, SlowQueryLog: n.slowQueryLog,
 	})
 }
 

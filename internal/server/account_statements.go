@@ -77,7 +77,7 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 	for {
 		transaction, err := accounts.NewTransaction(epoch.State(), accountSession, parsed)
 		if check := s.server.config.CheckAccountChange; err == nil && check != nil {
-			err = check(epoch.State(), transaction)
+			err = check(epoch.State(), accountSession, transaction)
 		}
 		if err != nil {
 			// The refusal depends on pending state, so it is valid only once that state has committed.

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/binlogserver"
@@ -17,7 +16,8 @@ import (
 // replica implements binlogserver.Replica.
 type replica struct {
 	*connection
-	isMySQL57 bool
+	// convertEvent may be nil.
+	convertEvent func([]byte) error
 }
 
 func (r replica) GetUserVariable(name string) (string, bool) {
@@ -27,8 +27,8 @@ func (r replica) GetUserVariable(name string) (string, bool) {
 
 func (r replica) WriteEvent(event []byte) error {
 	packet := append(append(r.writer.BeginPacket(), 0), event...)
-	if r.isMySQL57 {
-		if err := binlog.ConvertForMySQL57(packet[len(packet)-len(event):]); err != nil {
+	if r.convertEvent != nil {
+		if err := r.convertEvent(packet[len(packet)-len(event):]); err != nil {
 			return err
 		}
 	}
@@ -48,8 +48,14 @@ func (c *connection) dumpBinlog(ctx context.Context, command []byte) error {
 	}
 	c.process.begin("Binlog Dump GTID", "")
 	config := &c.server.config
-	isMySQL57 := config.IsMySQL57Replica != nil && config.IsMySQL57Replica(config.Pipeline.Machine().State(), c.login.User)
-	err := config.Binlog.Dump(ctx, command, replica{c, isMySQL57})
+	target := replica{connection: c}
+	var err error
+	if config.PrepareReplica != nil {
+		target.convertEvent, err = config.PrepareReplica(config.Pipeline.Machine().State(), c.login.User)
+	}
+	if err == nil {
+		err = config.Binlog.Dump(ctx, command, target)
+	}
 	if _, isForReplica := sqlerror.As(err); isForReplica {
 		return fatalError{err}
 	}

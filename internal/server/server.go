@@ -87,10 +87,10 @@ type Config struct {
 	// Admin executes `TRANSLOAD ADMIN <operation> <request in hexadecimal>` on the node that receives it, for an
 	// account with SUPER. The result is one row with one BLOB column. ctx ends when the client disconnects.
 	Admin func(ctx context.Context, operation string, request []byte) ([]byte, error)
-	// IsMySQL57Replica reports whether the binlog must be converted for the replica that logs in as user. It may be nil.
-	IsMySQL57Replica func(state *statemachine.State, user string) bool
-	// CheckAccountChange may refuse the transaction of an account statement. It may be nil.
-	CheckAccountChange func(*statemachine.State, *logentry.Transaction) error
+	// PrepareReplica may refuse the replica that logs in as user, or return a function that changes each of its events in place. It may be nil.
+	PrepareReplica func(state *statemachine.State, user string) (convertEvent func([]byte) error, err error)
+	// CheckAccountChange may refuse or change the transaction of an account statement. It may be nil.
+	CheckAccountChange func(*statemachine.State, accounts.Session, *logentry.Transaction) error
 	// BootstrapPassword becomes root's password if this node leads a cluster that has no accounts. While the node
 	// has no accounts, it also lets root log in for TRANSLOAD ADMIN.
 	BootstrapPassword  string

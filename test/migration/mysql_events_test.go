@@ -9,11 +9,13 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
@@ -134,4 +136,115 @@ func TestRollbackNamesTheEventsThatItMayNotEnable(t *testing.T) {
 	require.NotNil(t, match)
 	k.execute(match[1])
 	k.requireSameEvents()
+}
+
+func TestRestartedOldSourceRunsNoEvent(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	// These settings delay the persisted fence at a start.
+	k.execute("SET PERSIST innodb_log_buffer_size = 268435456, key_buffer_size = 268435456", eventRuns,
+		"CREATE EVENT frequent ON SCHEDULE EVERY 1 SECOND DO "+formatRunInsert("frequent"), "CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.waitForCondition(k.source, "COUNT(*) = 0 FROM information_schema.EVENTS WHERE STATUS = 'ENABLED'")
+	server.Kill()
+	require.NoError(t, server.Restart(t.Context()))
+	require.NotContains(t, k.RunCLI("migrate", "rollback"), "ALTER")
+	k.requireSameEvents()
+	k.waitForCondition(k.source, "(SELECT server FROM runs ORDER BY id DESC LIMIT 1) <=> @@server_uuid")
+}
+
+// pauseAtFailpoint runs the command arguments, and calls run while the only node is stopped at the failpoint name.
+func (k *takeover) pauseAtFailpoint(name string, run func(), arguments ...string) (output string, err error) {
+	k.armFailpoint(name, failpoint.StopAction)
+	waitForCommand := k.startCLI(arguments...)
+	k.waitForFailpoint(name)
+	run()
+	require.NoError(k.t, k.Nodes[0].Signal(syscall.SIGCONT))
+	return waitForCommand()
+}
+
+func TestEventThatIsCreatedDuringTheCutoverRuns(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute(eventRuns)
+	k.follow()
+	output, err := k.pauseAtFailpoint("cutover-before-fence", func() {
+		k.execute("CREATE EVENT job ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN DO SLEEP(3); "+formatRunInsert("job")+"; END", "DO SLEEP(0.3)")
+	}, "migrate", "cutover")
+	require.NoError(t, err, output)
+	k.waitForCondition(k.connect(k.Leader()), "COUNT(*) = 1 FROM runs")
+}
+
+func TestTimesThatAnAbortOrRollbackSkipsRunOnceOnTheSource(t *testing.T) {
+	for name, options := range map[string][]string{"8.4": nil, "5.7": {mysqltest.MySQL57, "--event-scheduler=ON"}} {
+		t.Run(name, func(t *testing.T) {
+			k := newMySQLTakeover(t, 1, options...)
+			k.execute(eventRuns, "CREATE DATABASE unmigrated")
+			k.follow("--databases", database)
+			formatDailyEvent := func(name string) string {
+				return "CREATE EVENT " + name + " ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 2 SECOND DO " +
+					strings.Replace(formatRunInsert(name), "INTO runs", "INTO shop.runs", 1)
+			}
+			cutover := []string{"migrate", "cutover", "--source-restarts-read-only"}
+			k.waitForChecks()
+			_, err := k.pauseAtFailpoint("cutover-before-fence", func() {
+				k.execute(formatDailyEvent("aborted"), formatDailyEvent("unmigrated.other"))
+				k.executeUnlogged("ALTER TABLE runs ADD KEY differing (id)")
+				k.execute("ALTER TABLE runs COMMENT 'altered'", "DO SLEEP(3)")
+			}, cutover...)
+			require.Error(t, err)
+			k.waitForCondition(k.source, "COUNT(*) = 2 FROM runs")
+			k.executeUnlogged("ALTER TABLE runs DROP KEY differing")
+			k.execute("ALTER TABLE runs COMMENT ''")
+			k.RunCLI(cutover...)
+			expected := "aborted,unmigrated.other"
+			if options == nil { // DDL on events is refused while MySQL 5.7 follows.
+				expected = "aborted,rolled_back,unmigrated.other"
+				clustertest.Execute(t, k.connect(k.Leader()), formatDailyEvent("rolled_back"))
+			}
+			output, err := k.pauseAtFailpoint("rollback-after-drain", func() { k.execute("DO SLEEP(3)") }, "migrate", "rollback")
+			require.NoError(t, err, output)
+			k.RunCLI(cutover...)
+			cluster := k.connect(k.Leader())
+			clustertest.Execute(t, cluster, "DO SLEEP(2)")
+			k.waitForCondition(cluster, "GROUP_CONCAT(name ORDER BY name) = '"+expected+"' FROM runs")
+		})
+	}
+}
+
+func TestEventThatMySQL57StartsUnderTheFenceOfAnAbortedCutoverRunsOnce(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MySQL57, "--event-scheduler=ON")
+	k.execute(eventRuns, "CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS '2037-01-01' DO BEGIN DO GET_LOCK('gate', 100); "+formatRunInsert("hourly")+"; END")
+	k.follow()
+	gate := k.openSession(k.source)
+	clustertest.Execute(t, gate, "DO GET_LOCK('gate', 0)")
+	k.waitForChecks()
+	_, err := k.pauseAtFailpoint("cutover-before-fence", func() {
+		// A restart with super_read_only in the option file has the effect of the second statement.
+		k.execute("ALTER EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL 5 SECOND", "SET GLOBAL super_read_only = ON, GLOBAL event_scheduler = ON")
+		k.waitForCondition(k.source, "COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'DO GET_LOCK(''gate%'")
+		k.executeUnlogged("CREATE TABLE differing (id INT PRIMARY KEY, extra INT)")
+		k.execute("SET GLOBAL super_read_only = OFF", "CREATE TABLE IF NOT EXISTS differing (id INT PRIMARY KEY)")
+	}, "migrate", "cutover", "--source-restarts-read-only")
+	require.Error(t, err)
+	clustertest.Execute(t, gate, "DO RELEASE_LOCK('gate')")
+	k.waitForCondition(k.source, "COUNT(*) FROM runs")
+	k.execute("DROP TABLE differing")
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	cluster := k.connect(k.Leader())
+	clustertest.Execute(t, cluster, "DO SLEEP(3)")
+	require.Equal(t, "1", queryValue(t, cluster, "SELECT COUNT(*) FROM runs"))
+}
+
+func TestRollbackDisablesACompletedEventBeforeItRemovesThePersistedFence(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute(eventRuns)
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	clustertest.Execute(t, k.connect(k.Leader()), "CREATE EVENT payout ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN "+formatRunInsert("payout")+"; DO SLEEP(300); END")
+	k.waitForCondition(k.source, "COUNT(*) FROM runs")
+	k.executeUnlogged("ALTER EVENT payout ENABLE") // As an event that the cutover could not disable.
+	k.execute("SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON")
+	k.RunCLI("migrate", "rollback")
+	require.Regexp(t, "^ALTER .* DISABLE$", queryValue(t, k.source,
+		"SELECT argument FROM mysql.general_log WHERE argument LIKE 'ALTER % EVENT %' OR argument LIKE 'RESET PERSIST%' ORDER BY event_time LIMIT 1"))
 }

@@ -5,10 +5,13 @@ package migration_test
 import (
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -44,4 +47,60 @@ func TestReverseStreamFollowsAnotherNodeWhileTheLeaderLacksItsTransactions(t *te
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
 	k.requireOnlySourceWritable()
+}
+
+func TestRollbackComparesRowsAfterAnApplierError(t *testing.T) {
+	const workers = " FROM performance_schema.replication_applier_status_by_worker WHERE LAST_ERROR_NUMBER <> 0"
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.executeUnlogged("INSERT INTO entries VALUES (1, 'a')")
+	clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO entries VALUES (1, 'a'), (2, 'b')")
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.ReverseStream != nil && strings.Contains(status.ReverseStream.Error, "Duplicate entry")
+	})
+	k.execute("STOP REPLICA", "SET gtid_next = '"+queryValue(t, k.source, "SELECT APPLYING_TRANSACTION"+workers)+"'", "BEGIN", "COMMIT",
+		"SET gtid_next = AUTOMATIC", "START REPLICA")
+	k.requireRefusal("`shop`.`entries`: row (id=2) is only in the cluster", "migrate", "rollback")
+	k.requireOnlyClusterWritable()
+}
+
+func TestCutoverAndRollbackRepairTheirOwnChannels(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.execute("CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = "+queryValue(t, k.source, "SELECT @@port")+
+		", SOURCE_USER = 'transload_probe' FOR CHANNEL 'transload_probe'", "START REPLICA")
+	for _, damage := range [][]string{
+		{"STOP REPLICA"}, {"STOP REPLICA SQL_THREAD"}, {"STOP REPLICA", "RESET REPLICA ALL"},
+		// An interrupted creation leaves a channel without a source.
+		{"STOP REPLICA", "RESET REPLICA ALL", "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1 FOR CHANNEL 'transload'"},
+	} {
+		k.RunCLI("migrate", "cutover")
+		k.execute(damage...)
+		clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO entries (note) VALUES ('a')")
+		k.RunCLI("migrate", "rollback")
+		k.requireSameData()
+	}
+}
+
+func TestStatementsOnLocalAccountsBypassTheOldSource(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	clustertest.Execute(t, clustertest.Connect(t, k.Leader().Endpoint, ""), "CREATE USER monitor, temporary", "CREATE ROLE observer")
+	k.follow()
+	cluster := k.connect(k.Leader())
+	k.RunCLI("migrate", "cutover")
+	clustertest.Execute(t, cluster, "CREATE USER clerk", "ALTER USER clerk ACCOUNT LOCK", "ALTER USER monitor IDENTIFIED BY 'secret'",
+		"SET PASSWORD FOR monitor = 'other'", "GRANT SELECT ON entries TO observer", "GRANT observer TO monitor", "SET DEFAULT ROLE observer TO monitor",
+		"REVOKE observer FROM monitor", "RENAME USER monitor TO watcher", "GRANT PROCESS ON *.* TO watcher", "DROP USER temporary")
+	for _, statement := range []string{"GRANT observer TO clerk", "DROP USER clerk, watcher", "CREATE USER other DEFAULT ROLE observer"} {
+		require.ErrorContains(t, sqlclient.Execute(t.Context(), cluster, statement), "which the old source lacks", statement)
+	}
+	k.RunCLI("migrate", "rollback")
+	const query = "SELECT GROUP_CONCAT(user, account_locked ORDER BY user) FROM mysql.user WHERE user IN ('clerk', 'watcher', 'temporary')"
+	require.Equal(t, "clerkY", queryValue(t, k.source, query))
+	k.RunCLI("migrate", "cutover")
+	require.Equal(t, "clerkY,watcherN", queryValue(t, cluster, query))
 }

@@ -22,10 +22,9 @@ const (
 	durableSettings   = "1,1,1"
 )
 
-// relaxSource gives the source slow syncs until the leader has changed its settings, and it has caught up.
-func (k *takeover) relaxSource() {
+// makeSourceLag gives the source slow syncs, and a backlog above the leader's limit.
+func (k *takeover) makeSourceLag() {
 	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 40000")
-	defer k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	var writers sync.WaitGroup
 	for range 16 {
 		writers.Go(func() {
@@ -33,10 +32,16 @@ func (k *takeover) relaxSource() {
 		})
 	}
 	writers.Wait()
+}
+
+// relaxSource makes the source lag until the leader has changed its settings, and it has caught up.
+func (k *takeover) relaxSource() {
+	k.makeSourceLag()
+	defer k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	k.waitForStatus(func(status migration.Status) bool {
 		return status.ReverseStream != nil && *status.ReverseStream == migration.ReverseStreamStatus{Running: true, IsRelaxed: true}
 	})
-	require.Equal(k.t, "1000,2", queryValue(k.t, k.source, syncSettingsQuery))
+	require.Equal(k.t, "1000,1", queryValue(k.t, k.source, syncSettingsQuery))
 }
 
 func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
@@ -45,7 +50,7 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 	k.relaxSource()
-	require.Equal(t, "1000,2,0", queryValue(t, k.source, settingsQuery))
+	require.Equal(t, "1000,1,0", queryValue(t, k.source, settingsQuery))
 	clustertest.Restart(t, k.Nodes[0])
 	k.armFailpoint("before-unfence", failpoint.StopAction)
 	waitForRollback := k.startCLI("migrate", "rollback")
@@ -65,13 +70,15 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 }
 
-func TestLaggingMySQL57IsRelaxedUntilRollback(t *testing.T) {
+func TestLaggingMySQL57StaysDurable(t *testing.T) {
 	k, _ := newRestartableTakeover(t, 1, mysqltest.MySQL57)
 	k.follow()
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
-	k.relaxSource()
-	k.RunCLI("migrate", "rollback")
+	k.makeSourceLag()
+	k.execute("DO SLEEP(3)")
 	require.Equal(t, "1,1", queryValue(t, k.source, syncSettingsQuery))
+	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
+	k.RunCLI("migrate", "rollback", "--timeout", "2m")
 	k.requireSameData()
 }
 
@@ -97,12 +104,25 @@ func TestRestartOfARelaxedSourceRequiresAComparison(t *testing.T) {
 	k.executeUnlogged("DELETE FROM entries ORDER BY id DESC LIMIT 1")
 	crashSource()
 	k.requireRefusal("`shop`.`entries`", "migrate", "rollback")
-
-	clustertest.Execute(t, k.connect(k.Leader()), "CREATE USER clerk")
-	k.relaxSource()
-	crashSource()
-	k.requireRefusal("changes of accounts", "migrate", "rollback", "--timeout", "5s")
 	k.requireOnlyClusterWritable()
+}
+
+func TestRestartOfASourceWithoutSyncsRequiresEqualAccounts(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE ROLE reader", "GRANT SELECT ON shop.* TO reader", "SET GLOBAL innodb_flush_log_at_trx_commit = 2")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	cluster := k.connect(k.Leader())
+	creation := []string{"CREATE USER clerk IDENTIFIED BY 'secret'", "GRANT reader TO clerk", "GRANT UPDATE (note), INSERT ON shop.entries TO clerk"}
+	clustertest.Execute(t, cluster, append([]string{"CREATE USER owner", "GRANT ALL ON *.* TO owner"}, creation...)...)
+	k.waitForCondition(k.source, "COUNT(*) FROM mysql.tables_priv WHERE user = 'clerk'")
+	k.executeUnlogged("REVOKE INSERT ON shop.entries FROM clerk")
+	server.Kill()
+	require.NoError(t, server.Restart(t.Context()))
+	k.requireRefusal("changes of account 'clerk'", "migrate", "rollback")
+	k.requireOnlyClusterWritable()
+	clustertest.Execute(t, cluster, append([]string{"DROP USER IF EXISTS clerk"}, creation...)...)
+	k.RunCLI("migrate", "rollback")
 }
 
 func TestLeaderCrashDuringFinishLeavesTheSourceDurable(t *testing.T) {
@@ -116,6 +136,7 @@ func TestLeaderCrashDuringFinishLeavesTheSourceDurable(t *testing.T) {
 	clustertest.Restart(t, k.Nodes[0])
 	_, _ = waitForFinish() // Its outcome is unknown.
 	require.Regexp(t, "^1,1,", queryValue(t, k.source, settingsQuery))
+	k.waitForCondition(k.source, "COUNT(*) = 0 AND @@replica_preserve_commit_order FROM performance_schema.replication_connection_configuration")
 }
 
 func TestRestartOfASourceThatItsOperatorHasRelaxedRequiresAComparison(t *testing.T) {

@@ -287,6 +287,8 @@ func TestSwitchToPromotedReplica(t *testing.T) {
 
 	k.requireRefusal("whose writes bypass super_read_only", "migrate", "cutover")
 	k.execute("STOP REPLICA")
+	k.requireRefusal("RESET REPLICA ALL", "migrate", "cutover")
+	k.execute("RESET REPLICA ALL FOR CHANNEL ''")
 	k.RunCLI("migrate", "cutover")
 	k.requireOnlyClusterWritable()
 }

@@ -52,8 +52,9 @@ func ReadServerState(ctx context.Context, conn *source.Conn) (*ServerState, erro
 	return server, nil
 }
 
-// AddToTransaction makes transaction replace the settings and accounts that were taken from the source earlier. It removes an account
-// only if that was carried and the source has dropped it. The transaction is refused if the cluster's accounts change after state.
+// AddToTransaction makes transaction replace the settings and accounts that were taken from the source earlier. It removes the accounts
+// that came from the source, by a copy or through the stream, and that it no longer has.
+// The transaction is refused if the cluster's accounts change after state.
 func (s *ServerState) AddToTransaction(transaction *logentry.Transaction, state *statemachine.State) error {
 	transaction.Records = append(transaction.Records, s.Settings.Records...)
 	if len(s.AccountNames) == 0 {
@@ -70,9 +71,11 @@ func (s *ServerState) AddToTransaction(transaction *logentry.Transaction, state 
 	}
 	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return s.carried.Lookup(name) == nil })
 	var dropped []accounts.Name
-	for _, name := range record.Names {
-		if s.AccountFailures[name] == nil && s.carried.Lookup(name) == nil {
-			dropped = append(dropped, name)
+	for _, account := range set.List() {
+		// Merge keeps local accounts. The releases that did not mark those recorded no PasswordChangedAt either.
+		mayBeLocal := account.IsReserved() || (account.PasswordChangedAt.IsZero() && !slices.Contains(record.Names, account.Name))
+		if !mayBeLocal && s.AccountFailures[account.Name] == nil && s.carried.Lookup(account.Name) == nil {
+			dropped = append(dropped, account.Name)
 		}
 	}
 	transaction.Records = append(transaction.Records, encodeRecord(carriedAccountsRecordName, carriedAccountsRecord{recordVersion, names}))
@@ -81,6 +84,17 @@ func (s *ServerState) AddToTransaction(transaction *logentry.Transaction, state 
 		return nil
 	}
 	return set.AddToTransaction(transaction, previous)
+}
+
+// MarkLocalAccounts makes transaction, which starts a migration, mark all accounts as local if none has ever come from a source.
+func MarkLocalAccounts(transaction *logentry.Transaction, state *statemachine.State) error {
+	previous := state.Record(accounts.RecordName)
+	set, err := accounts.Decode(previous)
+	isUnmarked := func(account *accounts.Account) bool { return !account.IsReserved() && !account.IsLocal }
+	if err != nil || state.Record(carriedAccountsRecordName) != nil || !slices.ContainsFunc(set.List(), isUnmarked) {
+		return err
+	}
+	return set.MarkLocal(true, isUnmarked).AddToTransaction(transaction, previous)
 }
 
 // AddAccountsAndSettings adds the source's current ServerState to transaction. What cannot be carried is left out; the preflight

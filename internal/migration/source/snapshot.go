@@ -27,6 +27,8 @@ type SnapshotOptions struct {
 	AdaptsCompression bool
 	// ReceiveBufferBytes bounds the memory of ReceivedTransactions.
 	ReceiveBufferBytes int64
+	// UnwatchedUUID is a server whose transactions the source may apply without logging them. The caller detects their DDL.
+	UnwatchedUUID [16]byte
 }
 
 // Snapshot is a set of connections whose transactions all see exactly the transactions of GTIDSet.
@@ -93,7 +95,7 @@ func (s *Snapshot) open(ctx context.Context) error {
 		return err
 	}
 	isCompressed = isCompressed && (!hasTwins || linkRate < watcherCompressionThreshold)
-	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options.ReceiveBufferBytes)
+	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options)
 	return err
 }
 

@@ -23,6 +23,7 @@ type definitionWatcher struct {
 	done          chan struct{}
 	serverVersion int
 	nameCase      catalog.NameCase
+	unwatchedUUID [16]byte
 
 	controlMutex sync.Mutex
 	control      *Conn
@@ -37,7 +38,7 @@ type definitionWatcher struct {
 	buffer           transactionBuffer
 }
 
-func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set, isCompressed bool, bufferBytes int64) (*definitionWatcher, error) {
+func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set, isCompressed bool, options SnapshotOptions) (*definitionWatcher, error) {
 	connector := startConnector(ctx, config, 1)
 	defer connector.closeUnused()
 	ctx, cancel := context.WithCancel(ctx)
@@ -59,7 +60,8 @@ func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Se
 	}
 	w := &definitionWatcher{
 		cancel: cancel, done: make(chan struct{}), control: control, seen: position.Clone(), nameCase: nameCase,
-		history: newDDLHistory(), serverVersion: stream.ServerVersion(), buffer: transactionBuffer{limitBytes: bufferBytes},
+		history: newDDLHistory(), serverVersion: stream.ServerVersion(), buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
+		unwatchedUUID: options.UnwatchedUUID,
 	}
 	w.advanced = sync.NewCond(&w.mutex)
 	go func() {
@@ -135,7 +137,7 @@ func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subjec
 	})()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for !w.seen.ContainsSet(executed) {
+	for logged := executed.Subtract(executed.FilterByUUID(w.unwatchedUUID)); !w.seen.ContainsSet(logged); {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -213,7 +213,7 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 		}
 		if isRedefined, err := snapshot.IsRedefined(ctx, table); err != nil {
 			return err
-		} else if isRedefined {
+		} else if isRedefined || v.hasFollowedDDL(table, func(table *catalog.Table) uint32 { return table.Version }) {
 			continue
 		} else if readError != nil {
 			return readError

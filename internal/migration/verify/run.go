@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -97,6 +98,9 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 		if options.TableIDs == nil {
 			snapshotOptions.NeedsLockedCopy = options.IncludesTable
 		}
+		if options.Followed != nil {
+			snapshotOptions.UnwatchedUUID = options.Followed.State().ServerUUID
+		}
 		opened, err := source.OpenSnapshot(ctx, options.Source, snapshotOptions)
 		if err != nil {
 			return gtid.Set{}, err
@@ -121,10 +125,13 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if options.Followed != nil && options.TableIDs == nil && options.Followed.State().Catalog.Version != view.Catalog.Version {
+		return fmt.Errorf("schema: %w", source.ErrDefinitionChanged)
+	}
 	v.report.SnapshotCount++
 	v.report.GTIDSet = snapshot.GTIDSet.String()
 	if options.TableIDs == nil {
-		v.report.compareSchemas(schema, view.Catalog, selection, options.Exclusions)
+		v.report.compareSchemas(schema, view.Catalog, selection, options.MayLackEvents)
 		if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
 			return err
 		}
@@ -147,6 +154,23 @@ func (v *verifier) checkPosition(view *statemachine.View, snapshotSet gtid.Set) 
 	}
 	if !isEqual {
 		return fmt.Errorf("the cluster's view has GTID set %s, expected the snapshot's %s", viewSet, snapshotSet)
+	}
+	return nil
+}
+
+// hasFollowedDDL reports whether the cluster, while the source follows it, has dropped table or changed its result of getVersion.
+func (v *verifier) hasFollowedDDL(table *catalog.Table, getVersion func(*catalog.Table) uint32) bool {
+	if v.options.Followed == nil {
+		return false
+	}
+	latest := v.options.Followed.State().Catalog.TableByID(table.ID)
+	return latest == nil || getVersion(latest) != getVersion(table)
+}
+
+// checkFollowedRows is source.Snapshot.ConfirmUnchanged for the DDL of the reverse stream.
+func (v *verifier) checkFollowedRows(table *catalog.Table) error {
+	if v.hasFollowedDDL(table, (*catalog.Table).GetRowsVersion) {
+		return fmt.Errorf("table %s: %w", table.QualifiedName(), source.ErrDefinitionChanged)
 	}
 	return nil
 }
@@ -187,7 +211,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 	group.Go(func() error { return sumIndexes(ctx, v.comparisons, v.workerCount) })
 	group.Go(func() error {
 		return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery)
+			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
 		})
 	})
 	return group.Wait()

@@ -49,9 +49,11 @@ func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Ta
 	c.checkIndexesIfSummed()
 }
 
-func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery) error {
+// compareRangeQuery discards its findings if confirmUnchanged fails after the reads.
+func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, confirmUnchanged func(*catalog.Table) error) error {
 	comparison := rangeQueryComparison{reader: c.reader, table: c.table}
-	if err := comparison.compare(ctx, rangeQuery); err != nil {
+	readError := comparison.compare(ctx, rangeQuery)
+	if err := cmp.Or(confirmUnchanged(c.table), readError); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -29,12 +28,15 @@ const (
 type Options struct {
 	Source source.Config
 	source.Selection
-	// Exclusions are the values of --exclude.
-	Exclusions []string
+	// MayLackEvents accepts events that only the source has, because an earlier release copied none. A cutover copies them.
+	MayLackEvents bool
 	// TableIDs, unless nil, restricts the comparison to the rows of those tables.
 	TableIDs map[uint32]bool
 	// IsReverse means that the source follows the cluster.
 	IsReverse bool
+	// Followed is the cluster's state machine if the source follows it without log_replica_updates, and nil otherwise.
+	// Its catalog then replaces the source's binlog in showing the DDL after a snapshot.
+	Followed *statemachine.Machine
 	// Throttle grants bytes read from the source. Nil is unlimited.
 	Throttle *rate.Limiter
 	// ViewAt calls openSnapshot and returns a view of the cluster at exactly the set that it returns.
@@ -164,12 +166,11 @@ func (r *TableResult) ListDifferences() (lines []string) {
 }
 
 // compareSchemas names the objects that only one side has.
-func (r *Report) compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selection source.Selection, exclusions []string) {
+func (r *Report) compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selection source.Selection, mayLackEvents bool) {
 	onSource := map[string]bool{}
 	for _, definition := range schema.Definitions {
 		onSource[definition.Describe()] = true
-		// A migration that an earlier release started lacks its excluded events.
-		if !definition.ExistsIn(cluster) && (definition.Kind != string(catalog.ObjectEvent) || !preflight.IsEventExcluded(exclusions, definition.Database, definition.Name)) {
+		if !definition.ExistsIn(cluster) && (definition.Kind != string(catalog.ObjectEvent) || !mayLackEvents) {
 			r.addSchemaDifferences(definition.GetTableName(), definition.Describe()+" is missing in the cluster")
 		}
 	}

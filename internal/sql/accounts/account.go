@@ -64,7 +64,7 @@ type Account struct {
 	HourlyLimits HourlyLimits   `json:"hourly_limits,omitzero"`
 	// Metadata is the JSON object of COMMENT and ATTRIBUTE, or empty.
 	Metadata string `json:"metadata,omitempty"`
-	// IsLocal marks an account that a client of this cluster created. A source's statements neither change nor drop it.
+	// IsLocal marks an account that a client of this cluster created, and that no source has. A source's statements neither change nor drop it.
 	IsLocal bool `json:"is_local,omitempty"`
 	// MaxConnections limits the account's connections to each node. Zero is no limit.
 	MaxConnections int     `json:"max_connections,omitempty"`

@@ -25,6 +25,8 @@ type editor struct {
 	hasLoggedSpecification bool
 	// isLocal marks a statement that stays out of the binlog, and namesOrdinaryAccount one that must not.
 	isLocal, namesOrdinaryAccount bool
+	// names are the accounts that the statement names.
+	names []Name
 	// schema has the objects that a client may grant privileges on. It is nil for a replicated statement.
 	schema *catalog.Catalog
 }
@@ -68,6 +70,7 @@ func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
 // includes reports whether the statement applies to name.
 func (e *editor) includes(name Name) bool {
 	e.isLocal, e.namesOrdinaryAccount = e.isLocal || name.IsReserved(), e.namesOrdinaryAccount || !name.IsReserved()
+	e.names = append(e.names, name)
 	return !e.replicated || !name.IsReserved()
 }
 

@@ -1,11 +1,4 @@
-"""MIG-9: a dump that was made with --where is refused.
-
-Trigger: mysqldump --where together with --skip-comments, an option that the loader otherwise supports. Control: with comments.
-Expected: `start`, the load or the cutover refuses, or the cluster has all rows.
-Actual: the filtered rows are missing, and the cutover succeeds.
-Cause (proven): internal/migration/dump/script.go:130 detects --where only by the comment "-- WHERE:". A dump without comments is
-accepted (internal/migration/dump/dump.go:18), and its tables are not compared before the cutover.
-"""
+"""A cutover does not succeed without the rows that mysqldump --where --skip-comments has omitted."""
 import subprocess
 
 from harness import DIRECTORY, IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario

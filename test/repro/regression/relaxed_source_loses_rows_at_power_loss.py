@@ -1,12 +1,5 @@
-"""CUT-8, CUT-10: a rollback returns every acknowledged write to the old source.
-
-Trigger: the old source once lags, so the leader turns off its syncs; then it loses power. The script
-emulates that: the binlog keeps the last writes, and InnoDB's files, which were not synced, lose them.
-Control: only the process is killed. With --lose-binlog, the binlog loses them instead; that passes.
-Expected: the rollback succeeds with equal rows, as it would have with the operator's own settings.
-Actual: the source has the GTIDs without the rows. The comparison notices, so the rollback is refused
-until each table is replaced by hand. docs/guarantees.md lists this limit.
-Cause (proven): internal/migration/reverse_tuning.go:212 relaxes the source without the operator's consent.
+"""A rollback succeeds with all rows after a lag and a crash of the old source. If the leader has turned off the syncs of the redo log,
+the crash also takes the last writes from InnoDB's files.
 """
 import shutil
 import sys

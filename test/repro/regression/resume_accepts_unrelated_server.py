@@ -1,12 +1,4 @@
-"""P6, P3, MIG-20: a migration continues only from a server that has the loaded data.
-
-Trigger: the source's gtid_executed is empty during the load, as on an idle server whose GTIDs were just turned on.
-The operator runs `migrate abort`, and then `migrate start` with another, unrelated server.
-Control: the first server has executed a transaction.
-Expected: a refusal, or the second server's rows.
-Actual: nothing is loaded; `wait` and `cutover` succeed with the first server's rows plus the second one's later changes.
-Cause (proven): internal/migration/start.go:218 skips the position check for an empty set, and no server UUID is recorded.
-"""
+"""A migration whose position is empty does not continue from an unrelated server."""
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 

@@ -1,15 +1,5 @@
-"""CUT-11, CUT-10, CUT-3: `migrate finish` removes the reverse channel and restores the source's syncs.
-
-Trigger: the leader crashes after the commit of `migrate finish`, before it has reached the source.
-A held link to the source keeps that window open. Control: the same held link, no crash.
-With --relaxed, the old source has lagged before, so the leader has turned off its syncs,
-and the leader's connections to it drop.
-Expected: the channel is gone and the settings are restored, or the command says what remains.
-Actual: the command follows the leader change and exits 0, as does a repetition. The channel
-remains, and with --relaxed so do sync_binlog=1000 and innodb_flush_log_at_trx_commit=2.
-Cause (proven): internal/migration/finish.go:27 forgets the password and the reverse stream in the
-commit that precedes the cleanup, so the next leader returns at line 37. Line 62 discards the
-error of the earlier attempt to restore the syncs.
+"""After a leader crash in `migrate finish`, the source has no channel and its own settings, or the command says what remains.
+--relaxed makes the source lag first.
 """
 import sys
 import time

@@ -1,13 +1,4 @@
-"""P8, CUT-4, CUT-11: the fence survives a restart of the source, also after `migrate finish`.
-
-Trigger: the source runs without an option file. After the cutover the cluster creates a database,
-which the reverse stream copies; `migrate finish`; the source restarts with the same command.
-Control: the table is created in a database that existed at the cutover.
-Expected: the source refuses writes to the table.
-Actual: both sides accept writes to it, for good. docs/migration.md mentions the missing fence; the
-limits of P8 in docs/guarantees.md do not, and `finish` prints no warning.
-Cause (proven): internal/migration/cutover.go:89 plans the schema fence once, before the cutover.
-"""
+"""A source without an option file refuses writes, after a restart, to a database that was created after the cutover."""
 import signal
 
 import pymysql
@@ -24,11 +15,7 @@ def scenario() -> None:
     cluster.follow(source)
     cluster.run("migrate", "cutover")
     database, node = "d" if IS_CONTROL else "tenant", cluster.nodes[0]
-    try:
-        node.query(f"CREATE DATABASE IF NOT EXISTS {database}")
-    except pymysql.MySQLError as error:
-        print("refused:", error)
-        return
+    node.query(f"CREATE DATABASE IF NOT EXISTS {database}")
     node.query(f"CREATE TABLE {database}.t (id INT PRIMARY KEY, side TEXT)", f"INSERT INTO {database}.t VALUES (1, 'cluster')")
     wait_until(lambda: source.query(f"SELECT * FROM {database}.t"), "the reverse stream")
     print(cluster.run("migrate", "finish").stdout)

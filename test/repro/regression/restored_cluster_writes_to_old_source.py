@@ -1,13 +1,4 @@
-"""BACKUP-6: a restored cluster never touches the source by itself, and "the reverse stream is forgotten" (docs/migration.md).
-
-Trigger: the runbook's backup is taken after the cutover. The cluster is lost before `migrate finish`, and is restored at the same
-address. The old source then has the only copy of the writes since the backup. Control: it is restored at another address.
-Expected: the old source keeps its rows.
-Actual: its channel logs in to the restored cluster and applies that cluster's writes, which overwrite the newer rows. The restored
-cluster's status shows no reverse stream.
-Cause (proven by the control): internal/migration/restore.go:29 drops the record of the reverse stream, but unlike Finish and
-Promote it keeps the account transload_reverse.
-"""
+"""The old source applies no write of a cluster that is restored at the address of the original."""
 import shutil
 import subprocess
 import time

@@ -1,13 +1,4 @@
-"""UPG-1, CUT-8: an unfinished migration of an earlier release continues to its cutover, and can be rolled back.
-
-Trigger: release d233862 (or 95ef8f9) migrates a source that has an event. The node is upgraded before or after the cutover, and
-the operator runs `migrate verify`, as the runbook says. Control: the source has no event.
-Expected: `cutover` works and brings the event, as CHANGELOG.md says; after a cutover, `rollback` works.
-Actual: `verify` reports "EVENT `d`.`e` is missing in the cluster" each time. From then on `cutover` and `rollback` are refused,
-with a remedy for tables.
-Cause (proven by the control): nothing copies the events after an upgrade, and internal/migration/verify/verify.go:170 excuses a
-missing one only if it was named in --exclude, which those releases did not ask for.
-"""
+"""A migration that release d233862 started, without the source's events, passes `verify`, and can cut over and roll back."""
 import os
 import signal
 import time
@@ -30,7 +21,7 @@ def scenario() -> None:
         node.command[0] = cluster.binary = TRANSLOAD
         cluster.start()
         time.sleep(3)
-        cluster.run("migrate", "verify", check=False)
+        cluster.run("migrate", "verify")
         result = cluster.run("migrate", command, check=False)
         if result.returncode:
             failures.append(f"{command} is refused: {result.stderr.strip()}")

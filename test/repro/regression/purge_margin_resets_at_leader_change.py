@@ -1,12 +1,4 @@
-"""OPS-8, MIG-22: TransloadPurgeMarginLow fires when the source may purge unapplied transactions within an hour, and `lag_seconds`
-is an upper bound.
-
-Trigger: the migration is paused with an unapplied transaction, and then the leader changes. Control: the leader stays.
-Expected: the margin keeps falling, and stays below the alert's 3,600 s.
-Actual: the lag starts again at zero and the margin at the whole retention, so the alert ends and the purge comes unannounced.
-Cause (proven by the control): internal/migration/lag.go:123 takes the time of a new leader's first sample as the age of a backlog
-of which it has applied nothing.
-"""
+"""The lag and the purge margin of a paused migration keep the age of its backlog across a leader change."""
 import time
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario

@@ -1,14 +1,4 @@
-"""CUT-8, CUT-10: a rollback is possible while the old source has every transaction.
-
-Trigger: the old source once lags by 1,000 transactions, so the leader turns off its syncs; a password
-is changed on the cluster; the old source catches up and is restarted cleanly, with SIGTERM.
-Control: the same without the lag.
-Expected: the rollback succeeds, since a clean shutdown loses nothing and `verify` finds no difference.
-Actual: the reverse stream is marked as failed, and every rollback is refused for good.
-docs/migration.md states this rule; docs/guarantees.md limits rollback only after a power loss.
-Cause (proven): internal/migration/reverse_tuning.go:102 treats any restart as a power loss, and
-sets a permanent failure instead of comparing the accounts. The operator cannot decline the relaxation.
-"""
+"""A rollback succeeds after a changed password, a lag and a restart of the old source."""
 import signal
 
 from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until

@@ -1,11 +1,4 @@
-"""BACKUP-6: a restored cluster "never touches the source by itself" (docs/migration.md).
-
-Trigger: a backup from the phase `following` is restored and started. Control: it is restored and not started.
-Expected: the source gets no connection.
-Actual: the restored cluster logs in with the migration's account and sends ten queries a second, indefinitely.
-Cause (proven): internal/migration/term.go:88 starts the lag monitor for a paused migration, which is all that
-internal/migration/restore.go:21 makes of it.
-"""
+"""A cluster that is restored from a backup of a running migration sends nothing to the source."""
 import subprocess
 import time
 

@@ -1,0 +1,176 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/events"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// MySQL never runs the times of a recurring event that pass while its scheduler is off. When writes stay on the source or return to
+// it, the last such time therefore becomes a one-time event with the same body, which drops itself.
+
+// minimumLateRunInterval is the interval, in seconds, below which the next regular run replaces a missed one.
+const minimumLateRunInterval = 60
+
+// interruptedRunSeconds is the age up to which a run that a rollback has interrupted before its first commit is repeated.
+const interruptedRunSeconds = 300
+
+// recurringEvent is an enabled event of the source.
+type recurringEvent struct {
+	*catalog.Object
+	// cursor is a time after which neither side has run the event, and the attempt has kept the source from doing so.
+	cursor int64
+}
+
+// resumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
+func (t *term) resumeSourceEvents(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+	recurring, warnings, err := t.listRecurringEvents(ctx, session, current)
+	// More times may pass during the creation of a late run.
+	for hasCreated := len(recurring) > 0; err == nil && hasCreated; {
+		var now int64
+		now, err = session.readStableTime(ctx, recurring)
+		hasCreated = false
+		for index := 0; index < len(recurring) && err == nil; index++ {
+			event := &recurring[index]
+			missedTime, exists := events.FindMissedTime(event.Schedule, event.cursor, now)
+			if !exists {
+				continue
+			}
+			event.cursor, hasCreated = missedTime, true
+			if err = t.createLateRun(ctx, session, current, event.Object, missedTime); isRefusal(err) {
+				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
+					time.Unix(missedTime, 0).UTC(), describeError(err))), nil
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return warnings, session.setEventScheduler(ctx, current, "ON")
+}
+
+// hasSchedulerStayedOff reports whether the source has started no event since the attempt stopped its scheduler. A restart starts that.
+func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current record) (bool, error) {
+	if isOn, err := isEventSchedulerOn(ctx, s.Conn); err != nil || isOn {
+		return false, err
+	}
+	// MySQL 8 starts no event without setting LAST_EXECUTED.
+	start, err := readServerStart(ctx, s.Conn)
+	return start == current.Attempt.SourceStart || s.Dialect() == source.MySQL8, err
+}
+
+// listRecurringEvents returns the events that can get a late run, in any database.
+func (t *term) listRecurringEvents(ctx context.Context, session controlSession, current record) (recurring []recurringEvent, warnings []string, err error) {
+	latest, err := readRecord(t.machine.State())
+	if err != nil || !current.Fence.StopsEventScheduler || current.Fence.WasSuperReadOnly {
+		return nil, nil, err
+	}
+	if hasStayedOff, err := session.hasSchedulerStayedOff(ctx, current); err != nil || !hasStayedOff {
+		return nil, nil, err
+	}
+	states, schema, err := readEnabledEvents(ctx, session.Conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	isSystemZoneUTC, err := session.IsSystemTimeZoneUTC(ctx)
+	state, earliestTime := t.machine.State(), current.Attempt.getStartTime().Unix()
+	if current.Phase == PhaseRolledBack {
+		earliestTime -= interruptedRunSeconds
+	}
+	for _, onSource := range states {
+		event := schema.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
+		if event == nil || (onSource.TimeZone == "SYSTEM" && !isSystemZoneUTC) {
+			warnings = append(warnings, "Event "+catalog.QuoteQualifiedName(onSource.Database, onSource.Name)+" has skipped any run that was due during the attempt")
+			continue
+		}
+		if !event.Schedule.IsRecurring() {
+			continue // MySQL runs it late.
+		}
+		cursor := onSource.AlteredAt - 1
+		// A rollback alters the source's event, so the cluster's says since when it is active.
+		if inCluster := state.Catalog.Object(event.Kind, event.Database, event.Name); inCluster != nil {
+			committedCursor, err := events.FindCommittedCursor(state, inCluster)
+			if err != nil {
+				return nil, nil, err
+			}
+			cursor = max(committedCursor, inCluster.Schedule.ActiveSince-1)
+		}
+		if months, seconds := event.Schedule.Interval.GetLength(); months > 0 || seconds >= minimumLateRunInterval {
+			recurring = append(recurring, recurringEvent{event, max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)})
+		}
+	}
+	return recurring, warnings, err
+}
+
+// readEnabledEvents returns the enabled events of all databases, and a catalog with those that the cluster can parse.
+func readEnabledEvents(ctx context.Context, conn *source.Conn) ([]source.EventState, *catalog.Catalog, error) {
+	databases, err := conn.ListDatabases(ctx, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	states, err := listEnabledEvents(ctx, conn, databases)
+	if err != nil {
+		return nil, nil, err
+	}
+	definitions, err := conn.ReadEventDefinitions(ctx, states)
+	if err != nil {
+		return nil, nil, err
+	}
+	change := &catalog.Change{}
+	for _, name := range databases {
+		change.PutDatabases = append(change.PutDatabases, &catalog.Database{Name: name, Collation: catalog.CollationDefault})
+	}
+	base, err := catalog.New().Apply(change)
+	if err != nil {
+		return nil, nil, err
+	}
+	return states, load.PlanSchema(base, definitions).Catalog, nil
+}
+
+// readStableTime returns the source's time, in Unix seconds, early enough in a second for the scheduler to start within it.
+// It avoids the first time of an event, which MySQL itself still runs in that second.
+func (s controlSession) readStableTime(ctx context.Context, recurring []recurringEvent) (int64, error) {
+	const latestMicrosecond, pollInterval = 700_000, 50 * time.Millisecond
+	for {
+		row, err := s.QueryRow(ctx, fmt.Sprint("SELECT UNIX_TIMESTAMP(), MICROSECOND(NOW(6)) < ", latestMicrosecond), 2)
+		if err != nil {
+			return 0, err
+		}
+		now, err := strconv.ParseInt(row[0], 10, 64)
+		if err != nil || row[1] == "1" && !slices.ContainsFunc(recurring, func(event recurringEvent) bool { return event.Schedule.Start == now }) {
+			return now, err
+		}
+		if err := poll.Sleep(ctx, pollInterval); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// createLateRun first commits that missedTime has run, so a failure can skip that time but not repeat it.
+func (t *term) createLateRun(ctx context.Context, session controlSession, current record, event *catalog.Object, missedTime int64) error {
+	err := t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+		updated.LastLateRunTime = max(updated.LastLateRunTime, missedTime)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("transload_late_%d_%x", missedTime, xxhash.Sum64String(event.Name)))
+	err = session.Execute(ctx, "SET @sql_mode = @@sql_mode, @time_zone = @@time_zone, @collation = @@collation_connection",
+		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
+		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DO "+event.Body)
+	return cmp.Or(session.Execute(ctx, "SET sql_mode = @sql_mode, time_zone = @time_zone, collation_connection = @collation"), err)
+}

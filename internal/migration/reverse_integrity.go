@@ -1,0 +1,120 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// A GTID on the old source does not prove that it has the transaction's rows. An applier that fails halfway can record the GTID,
+// a restart empties MEMORY tables, and a power loss can take rows that were not synced. Each such event therefore makes
+// every table pending, so that a rollback compares it first.
+
+// comparisonRequestRecordName has "index:" and the log index at which the last such event was detected.
+const comparisonRequestRecordName = recordPrefix + "relaxed_restart"
+
+func (t *term) requestComparison(transaction *logentry.Transaction, cause string) {
+	t.logger.Warn("all tables must be compared before a rollback", "cause", cause)
+	transaction.Records = append(transaction.Records,
+		logentry.RecordWrite{Name: comparisonRequestRecordName, Value: fmt.Append(nil, "index:", t.machine.State().AppliedIndex)})
+}
+
+// readServerStart returns the start time of the source's process, in Unix seconds.
+func readServerStart(ctx context.Context, conn *source.Conn) (string, error) {
+	// MySQL derives both terms from the start of the statement.
+	row, err := conn.QueryRow(ctx, "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'", 1)
+	if err != nil {
+		return "", err
+	}
+	return row[0], nil
+}
+
+// detectSourceRestart must precede any use of the GTID set of a new session.
+func (t *term) detectSourceRestart(ctx context.Context, session controlSession) error {
+	start, err := readServerStart(ctx, session.Conn)
+	if err != nil {
+		return err
+	}
+	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		reverse := current.Reverse
+		if reverse == nil || reverse.ServerStart == start {
+			return errNoChange
+		}
+		t.requestComparison(transaction, "the old source has restarted, or an earlier release has monitored it")
+		if tuning := reverse.Tuning; tuning != nil {
+			mayHaveLostCommits := tuning.ServerStart != "" && tuning.ServerStart != start
+			if mayHaveLostCommits && tuning.AccountsDigest != computeAccountsDigest(t.machine.State()) {
+				reverse.NeedsAccountComparison = true
+			}
+			if mayHaveLostCommits || reverse.ServerStart != "" {
+				tuning.OriginalValues, tuning.ServerStart = nil, ""
+			}
+		}
+		reverse.ServerStart = start
+		return nil
+	})
+}
+
+// readReverseChannel returns the state of the channel, and records an error of its applier. It must precede each
+// statement that starts the applier or removes the channel, which clears that error.
+func (t *term) readReverseChannel(ctx context.Context, stream channel) (channelState, error) {
+	state, err := stream.readState(ctx)
+	if err != nil || state.applierError == "" {
+		return state, err
+	}
+	digest := xxhash.Sum64String(state.applierError)
+	return state, t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		if current.Reverse == nil || current.Reverse.ApplierErrorDigest == digest {
+			return errNoChange
+		}
+		t.requestComparison(transaction, "the old source's applier has failed")
+		current.Reverse.ApplierErrorDigest = digest
+		return nil
+	})
+}
+
+// stopApplier returns once the applier has ended its transactions, and an error in them is recorded.
+func (t *term) stopApplier(ctx context.Context, stream channel) error {
+	if err := stream.execute(ctx, "STOP REPLICA SQL_THREAD"); err != nil {
+		return err
+	}
+	_, err := t.readReverseChannel(ctx, stream)
+	return err
+}
+
+func (t *term) restartApplier(ctx context.Context, stream channel) error {
+	if err := t.stopApplier(ctx, stream); err != nil {
+		return err
+	}
+	return stream.execute(ctx, "START REPLICA SQL_THREAD")
+}
+
+// confirmReverseStreamEnd follows the moment at which the source has the GTID of each transaction of the fenced cluster.
+func (t *term) confirmReverseStreamEnd(ctx context.Context, session controlSession) error {
+	state := t.machine.State()
+	current, err := readRecord(state)
+	if err != nil {
+		return err
+	}
+	// A write to such a table records the GTID, and the applier may fail only afterward.
+	if slices.ContainsFunc(state.Catalog.AllTables(), func(table *catalog.Table) bool { return !table.HasTransactionalEngine() }) {
+		if err := t.restartApplier(ctx, channel{session.Conn, reverseChannel}); err != nil {
+			return err
+		}
+	}
+	if err := t.unmarkReplicatedAccounts(ctx, session); err != nil {
+		return err
+	}
+	if current.Reverse != nil && current.Reverse.NeedsAccountComparison {
+		if err := t.compareAccounts(ctx, session); err != nil {
+			return err
+		}
+	}
+	return session.restoreDurability(ctx, current.getOriginalValues())
+}

@@ -1,0 +1,46 @@
+package accounts
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+// MarkLocal returns s with IsLocal set to isLocal in the accounts that isSelected accepts.
+func (s *Set) MarkLocal(isLocal bool, isSelected func(*Account) bool) *Set {
+	byName := maps.Clone(s.byName)
+	for name, account := range s.byName {
+		if account.IsLocal != isLocal && isSelected(account) {
+			byName[name] = account.clone()
+			byName[name].IsLocal = isLocal
+		}
+	}
+	return newSet(byName)
+}
+
+// ListNamedAccounts returns the accounts of s that text names. It is the logged text of an account statement that s accepts.
+func (s *Set) ListNamedAccounts(session Session, text string) (named []*Account, err error) {
+	statement, _, err := Parse(session, text)
+	if err != nil || statement == nil {
+		return nil, err
+	}
+	e, err := s.MarkLocal(false, func(*Account) bool { return true }).edit(statement, NewUnrestrictedAccess(), nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, account := range s.accounts {
+		if slices.Contains(e.names, account.Name) || e.accounts[account.Name] == nil {
+			named = append(named, account)
+		}
+	}
+	return named, nil
+}
+
+// HasSameAccess reports whether a and other have the same password, lock and grants.
+func (a *Account) HasSameAccess(other *Account) bool {
+	// ALL stands for another list of dynamic privileges on each server.
+	hasAll := a.getPrivileges(Object{Level: GlobalLevel})|GrantOption == globalPrivileges
+	return bytes.Equal(a.Credential, other.Credential) && a.Locked == other.Locked && a.RequiresTLS == other.RequiresTLS &&
+		haveSameElements(a.Grants, other.Grants) && haveSameElements(a.Roles, other.Roles) &&
+		(hasAll || a.AllDynamic || other.AllDynamic || maps.Equal(a.Dynamic, other.Dynamic))
+}
