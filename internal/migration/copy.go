@@ -75,7 +75,7 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	err := load.Run(ctx, t.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: t.throttle,
 		CheckTable: preflight.CheckRecopiedTable, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
-		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received,
+		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter

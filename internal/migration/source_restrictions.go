@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -77,6 +80,9 @@ func CheckAccountChange(state *statemachine.State, session accounts.Session, tra
 	if restrictions.LacksNativePassword && strings.Contains(transaction.Statement.SQL, "IDENTIFIED WITH '"+accounts.NativePlugin+"'") {
 		return sqlerror.NewUnsupported("%s %s", accounts.NativePlugin, reason)
 	}
+	if strings.Contains(transaction.Statement.SQL, reverseUser) {
+		return sqlerror.NewUnsupported("a statement on the account %s before `transload migrate finish`, because the old source connects with it", reverseUser)
+	}
 	if !restrictions.ValidatesPasswords {
 		return nil
 	}
@@ -104,4 +110,28 @@ func addsEmptyPassword(encodedBefore, encodedAfter []byte) (bool, error) {
 		isRole := account.Locked && account.PasswordExpired
 		return len(account.Credential) == 0 && !isRole
 	}), nil
+}
+
+// CheckLoggedProgram refuses the statement of a view or stored program that the old source cannot parse. A source that does not answer
+// in time refuses nothing, so that the cluster does not depend on it.
+func CheckLoggedProgram(ctx context.Context, state *statemachine.State, sqlMode, text string) error {
+	const timeout, errorParseInDigest = 3 * time.Second, 3676
+	current, err := readRecord(state)
+	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(state.ServerUUID) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := source.Connect(ctx, current.Source)
+	if err == nil {
+		defer conn.Close()
+		// The parser needs some default database, and resolves no name in it.
+		err = conn.Execute(ctx, "USE information_schema", "SET @statement = "+catalog.QuoteString(text), "SET sql_mode = "+catalog.QuoteString(sqlMode),
+			"SET @digest = STATEMENT_DIGEST(@statement)")
+	}
+	if source.GetErrorNumber(err) == errorParseInDigest {
+		_, cause, _ := strings.Cut(err.Error(), "digest function: ")
+		return ddl.NewReplayError("a statement that MySQL cannot parse (%s)", cause)
+	}
+	return nil
 }

@@ -217,7 +217,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	return errors.Join(ignoreShutdown(ctx, group.Wait()), n.consensus.Err())
 }
 
-// releaseAbandonedIndexes frees, in each term of leadership, what interrupted schema changes have left.
+// releaseAbandonedIndexes frees, in each term of leadership, what interrupted schema changes have left. It then replaces the
+// indexes whose keys are outdated.
 func (n *node) releaseAbandonedIndexes(ctx context.Context) {
 	for {
 		epoch, err := n.pipeline.WaitForEpoch(ctx)
@@ -227,6 +228,7 @@ func (n *node) releaseAbandonedIndexes(ctx context.Context) {
 		if err := schemachange.ReleaseAbandonedIDs(ctx, epoch); err != nil {
 			n.Logger.Warn("unfinished indexes are kept until the next schema change", "error", err)
 		}
+		n.engine.UpdateComputedKeys(ctx, epoch)
 		select {
 		case <-ctx.Done():
 			return
@@ -252,8 +254,8 @@ func (n *node) newSQLServer(listener net.Listener) (*server.Server, error) {
 	n.engine = engine.New(engine.Config{
 		Pipeline: n.pipeline, Transactions: transactions, Accounts: registry, PurgedGTIDSet: binlog.PurgedGTIDSet,
 		Port: listener.Addr().(*net.TCPAddr).Port, MaxConnections: n.MaxConnections, CheckReadOnlyChange: migration.CheckReadOnlyChange,
-		SlowQueryThreshold: n.SlowQueryThreshold,
-		BinlogRetention:    n.BinlogRetention, MemoryLimit: n.memory.statements, PlanCacheSize: n.memory.plans,
+		SlowQueryThreshold: n.SlowQueryThreshold, CheckLoggedProgram: migration.CheckLoggedProgram,
+		BinlogRetention: n.BinlogRetention, MemoryLimit: n.memory.statements, PlanCacheSize: n.memory.plans,
 		SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.migration = migration.NewManager(migration.Config{

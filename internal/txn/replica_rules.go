@@ -119,3 +119,8 @@ func countRows(ctx context.Context, epoch *commit.Epoch, table *catalog.Table) (
 	}
 	return count, iterator.Close()
 }
+
+// RequiresVirtualCells reports whether a member runs a release that reads the cell of a virtual column instead of computing it.
+func (t *Transaction) RequiresVirtualCells() bool {
+	return t.scope != nil && !t.scope.table.epoch.AreMembersUpgraded()
+}

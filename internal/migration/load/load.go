@@ -26,6 +26,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -54,6 +55,8 @@ type Options struct {
 	CatchUp func(ctx context.Context, until gtid.Set, filter stream.Filter) error
 	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
 	CheckTable func(ctx context.Context, conn *source.Conn, selection source.Selection, previous, table *catalog.Table, summary source.TableSummary) (string, error)
+	// Evaluator, if set, computes the indexed virtual columns that depend on the time zone.
+	Evaluator schemachange.Evaluator
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.
 	Received *source.TransactionCache
 	// ReadCounts, if set, is kept current for ReadProgress.

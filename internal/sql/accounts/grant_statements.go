@@ -160,12 +160,16 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 	return nil
 }
 
+// deniedInPerformanceSchema are the privileges that MySQL grants to nobody in that database.
+const deniedInPerformanceSchema = References | Index | Alter | CreateTemporaryTables | Execute | CreateView | ShowView | CreateRoutine | AlterRoutine | Event | Trigger
+
 // checkObjectExists refuses a grant on a table, column or routine that does not exist, unless it includes CREATE.
 func (e *editor) checkObjectExists(clause privilegeClause) error {
 	object := clause.object
 	switch {
 	case e.replicated:
-	case strings.EqualFold(object.Database, "information_schema"):
+	case strings.EqualFold(object.Database, "information_schema"),
+		strings.EqualFold(object.Database, "performance_schema") && slices.ContainsFunc(clause.listGrants(), func(grant Grant) bool { return grant.Privileges&deniedInPerformanceSchema != 0 }):
 		return e.actor.newDatabaseError(object.Database)
 	case object.Level == ProcedureLevel && e.schema.Object(catalog.ObjectProcedure, object.Database, object.Name) == nil,
 		object.Level == FunctionLevel && e.schema.Object(catalog.ObjectFunction, object.Database, object.Name) == nil:
@@ -278,6 +282,9 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 		for _, name := range names {
 			if err := e.checkSystemUser(name); err != nil {
 				return err
+			}
+			if name.User == "" && !e.replicated {
+				return sqlerror.New(3876, "Cannot grant roles to an anonymous user.")
 			}
 			if slices.ContainsFunc((&Set{byName: e.accounts}).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
 				return sqlerror.New(4027, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -107,6 +108,9 @@ func (e *editor) configureAccount(account *Account, specification userSpecificat
 	account.PasswordExpired = account.PasswordExpired && !specification.identified
 	for _, option := range options {
 		option(account)
+	}
+	if account.User == "" && account.PasswordExpired && !e.replicated {
+		return sqlerror.New(3016, "The password for anonymous user cannot be expired.")
 	}
 	return e.setCredential(account, specification)
 }

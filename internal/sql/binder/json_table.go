@@ -33,27 +33,27 @@ func parseJSONPath(text string) jsonpath.Path {
 }
 
 // bindJSONLevel appends columns, and those of their nested paths, to definition.
-func (b *binder) bindJSONLevel(definition *expression.JSONTable, path string, columns []ast.JSONColumn) expression.JSONTableLevel {
+func (s *scope) bindJSONLevel(definition *expression.JSONTable, path string, columns []ast.JSONColumn) expression.JSONTableLevel {
 	level := expression.JSONTableLevel{Path: parseJSONPath(path)}
 	for i := range columns {
 		if current := &columns[i]; len(current.Nested) > 0 {
-			level.Nested = append(level.Nested, b.bindJSONLevel(definition, current.Path, current.Nested))
+			level.Nested = append(level.Nested, s.bindJSONLevel(definition, current.Path, current.Nested))
 		} else {
 			level.ColumnIndexes = append(level.ColumnIndexes, len(definition.Columns))
-			definition.Columns = append(definition.Columns, b.bindJSONColumn(current))
+			definition.Columns = append(definition.Columns, s.bindJSONColumn(current))
 		}
 	}
 	return level
 }
 
-func (b *binder) bindJSONColumn(node *ast.JSONColumn) expression.JSONTableColumn {
+func (s *scope) bindJSONColumn(node *ast.JSONColumn) expression.JSONTableColumn {
 	bound := expression.JSONTableColumn{
 		Column:    catalog.Column{Name: node.Name, Type: catalog.Type{Kind: catalog.KindBigInt}, Nullable: true},
 		IsOrdinal: node.IsOrdinal, TestsExistence: node.TestsExistence,
 	}
 	if !node.IsOrdinal {
-		bound.Type, bound.Path = must(ddl.ParseType(node.Type, b.ctx.Collation)), parseJSONPath(node.Path)
-		bound.OnEmpty, bound.OnError = b.bindJSONFallback(&bound, node.OnEmpty), b.bindJSONFallback(&bound, node.OnError)
+		bound.Type, bound.Path = must(ddl.ParseType(node.Type, s.getTextCollation())), parseJSONPath(node.Path)
+		bound.OnEmpty, bound.OnError = s.bindJSONFallback(&bound, node.OnEmpty), s.bindJSONFallback(&bound, node.OnError)
 	}
 	return bound
 }

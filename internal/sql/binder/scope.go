@@ -98,6 +98,9 @@ func (s *scope) bindName(name *ast.ColumnName) (plan.Expression, *column) {
 	case name.Table.Name != "" && len(s.visible.tables) == 0 && s.outer == nil:
 		fail(sqlerror.UnknownTable, "Unknown table '%s' in %s", name.Table.Name, s.clause)
 	}
+	if found := s.findExpandedColumn(name); found != nil {
+		return s.readColumn(s, found), found
+	}
 	failUnknown(name, s.clause)
 	return nil, nil
 }

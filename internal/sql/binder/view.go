@@ -138,3 +138,36 @@ func nameViewColumns(view *catalog.Object, columns []Column) []Column {
 	}
 	return columns
 }
+
+// findExpandedColumn resolves an unknown name by its position in the stored expansion of a view's wildcard. The first releases
+// generated other names for the columns without an alias, and their views have those names.
+func (s *scope) findExpandedColumn(name *ast.ColumnName) *column {
+	if len(s.views) == 0 || s.item == nil || s.item.syntax != name || name.Table.Name == "" {
+		return nil
+	}
+	var names []string
+	var position int
+	for _, selected := range s.block.items {
+		if selected == s.item {
+			position = len(names)
+		}
+		if other, isName := selected.syntax.(*ast.ColumnName); isName && other.Table == name.Table {
+			names = append(names, catalog.QuoteQualifiedName(other.Table.Name, other.Name))
+		}
+	}
+	index := slices.IndexFunc(s.visible.tables, func(candidate *table) bool {
+		return candidate.matches(name.Table) && len(candidate.columns) == len(names)
+	})
+	if index < 0 || !strings.Contains(s.views[len(s.views)-1].Body, strings.Join(names, ", ")) {
+		return nil
+	}
+	// The earlier name is the item's whole text: of any length, and with its parentheses, plus sign, introducer or adjacent strings.
+	found, isLiteral := s.visible.tables[index].columns[position], false
+	if found.source != nil && !found.source.hasAlias {
+		_, isLiteral = found.source.syntax.(*ast.Literal)
+	}
+	if !found.hasOwnName && !isValidColumnName(name.Name) || isLiteral && strings.Contains(name.Name, found.Name) || strings.EqualFold(strings.Trim(name.Name, "(+ )"), found.Name) {
+		return found
+	}
+	return nil
+}

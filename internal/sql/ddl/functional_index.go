@@ -84,7 +84,7 @@ func (b *tableBuilder) hasSameComputedKey(old, part *catalog.IndexPart) bool {
 	if old.Key == nil || part.Key == nil {
 		return old.Key == part.Key
 	}
-	return old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, position int) bool {
+	return !b.session.RecomputesKeys && old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, position int) bool {
 		return b.sources[position] == source && b.old.Columns[source].Type.Equal(&b.table.Columns[position].Type)
 	})
 }

@@ -102,7 +102,7 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	if err := cmp.Or(p.err, p.deferredErr); err != nil {
 		return nil, err
 	}
-	p.result.UsesUnloggedSettings = len(statement.WeekModeOffsets) > 0 || p.result.Work != nil && len(p.result.Work.ListExpressions()) > 0
+	p.result.UsesUnloggedSettings = p.result.UsesUnloggedSettings || len(statement.WeekModeOffsets) > 0 || p.result.Work != nil && len(p.result.Work.ListExpressions()) > 0
 	p.result.Change = catalog.Diff(current, p.catalog)
 	return &p.result, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
 )
 
 const maxUserLength, maxHostLength = 32, 255
@@ -125,6 +126,10 @@ func (p *planner) putView() {
 		view.SecurityInvoker = existing.SecurityInvoker
 	}
 	p.checkView(view, program.Algorithm)
+	if view.Body = parser.AddWeekModes(view.Body, parser.ParseMode(view.SQLMode, p.session.NameCase), p.session.DefaultWeekFormat); view.Body != program.Body {
+		p.result.UsesUnloggedSettings = true
+		p.result.BinlogSQL = "CREATE OR REPLACE " + formatView(view, program.Algorithm, p.formatLoggedDefiner(view), catalog.QuoteQualifiedName(view.Database, view.Name))
+	}
 	if p.session.ExpandWildcards != nil {
 		view.Body = p.session.ExpandWildcards(view)
 	}
@@ -133,12 +138,15 @@ func (p *planner) putView() {
 }
 
 func formatCreateView(view *catalog.Object, algorithm string) string {
+	return "CREATE " + formatView(view, algorithm, formatDefiner(view), catalog.QuoteIdentifier(view.Name))
+}
+
+func formatView(view *catalog.Object, algorithm, definer, quotedName string) string {
 	security := "DEFINER"
 	if view.SecurityInvoker {
 		security = "INVOKER"
 	}
-	text := "CREATE ALGORITHM=" + cmp.Or(algorithm, "UNDEFINED") + " " + formatDefiner(view) + " SQL SECURITY " + security +
-		" VIEW " + catalog.QuoteIdentifier(view.Name)
+	text := "ALGORITHM=" + cmp.Or(algorithm, "UNDEFINED") + " " + definer + " SQL SECURITY " + security + " VIEW " + quotedName
 	if len(view.ColumnNames) > 0 {
 		text += " (" + catalog.JoinIdentifiers(view.ColumnNames, ",") + ")"
 	}

@@ -72,6 +72,8 @@ type Session struct {
 	IsReplayed bool
 	// IsFromCluster tells that a statement of OriginStream comes from the binlog of a cluster, which has the same order of rows.
 	IsFromCluster bool
+	// RecomputesKeys makes ALTER TABLE compute the indexed virtual columns and the keys of functional indexes again.
+	RecomputesKeys bool
 	// HasOldMember tells that a member of an earlier release would show an index with IsForPartitions to users, and
 	// would store a table without its IndexChanges.
 	HasOldMember bool
@@ -100,9 +102,12 @@ func (s *Session) hasMode(names ...string) bool {
 
 func (s *Session) isClient() bool { return s.Origin == OriginClient }
 
-func (s *Session) isStrict() bool {
-	return s.hasMode("STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL")
-}
+var strictModes = []string{"STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL"}
+
+func (s *Session) isStrict() bool { return s.hasMode(strictModes...) }
+
+// RemoveStrictModes returns a value of sql_mode that is not strict.
+func RemoveStrictModes(sqlMode string) string { return RemoveModes(sqlMode, strictModes...) }
 
 func (s *Session) includes(name Name) bool {
 	return s.Includes == nil || s.Includes(name)

@@ -316,7 +316,7 @@ func (b *tableBuilder) recomputesColumn(position int) bool {
 	generated := b.table.Columns[position].Generated
 	mayChange := b.hasChangedInput(generated.Expression) || b.isCopied && b.table.DependsOnTimeZone(position)
 	b.dependsOnAlgorithm = b.dependsOnAlgorithm || mayChange
-	return mayChange && (b.isCopied || !generated.Stored)
+	return mayChange && (b.isCopied || !generated.Stored) || b.session.RecomputesKeys && !generated.Stored && !b.table.IsComputedOnRead(position)
 }
 
 func keepsCells(column, old *catalog.Column) bool {

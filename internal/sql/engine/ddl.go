@@ -116,6 +116,9 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), accounts.AddRoutineGrants(transaction, state, s.account))
 		},
 		Validate: func(result *ddl.Result) error {
+			if err := s.checkLoggedProgram(ctx, epoch.State(), classification, result); err != nil {
+				return err
+			}
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
 				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.refuseRecursiveViews(ctx, epoch.State().Catalog, result.Change))
 			}

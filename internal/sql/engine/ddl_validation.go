@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/sysvar"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -87,6 +88,14 @@ func (b definitionBinder) checkFunctionalPart(table *catalog.Table, text string)
 		return sqlerror.New(3757, "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.")
 	}
 	return nil
+}
+
+func (s *Session) checkLoggedProgram(ctx context.Context, state *statemachine.State, classification *ddl.Classification, result *ddl.Result) error {
+	check, hasBody := s.engine.config.CheckLoggedProgram, classification.Object == catalog.ObjectView || classification.Object.IsStoredProgram()
+	if check == nil || !result.IsReplayed || !hasBody || classification.Action == ddl.ActionDrop {
+		return nil
+	}
+	return check(ctx, state, s.settings.sqlMode, result.BinlogSQL)
 }
 
 // refuseRecursiveViews binds each view of change in the catalog that has it.

@@ -81,6 +81,22 @@ func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog,
 	return body
 }
 
+// formatPortableBody returns the query of view in a form that, as MySQL's, needs neither the sql_mode nor the default database of
+// its creation. A dump records neither.
+func formatPortableBody(schema *catalog.Catalog, view *catalog.Object) string {
+	database := choose(view.DefaultDatabase == view.Database, "", view.DefaultDatabase)
+	return parser.FormatPortableQuery(view.Body, parser.ParseMode(view.SQLMode, schema.NameCase), database, func(name string) bool {
+		name = strings.ToLower(name)
+		return !builtin.IsFunction(name) && sessionFunctions[name] == nil && schema.Object(catalog.ObjectFunction, database, name) != nil
+	})
+}
+
+// formatPortableView returns the CREATE statement of view with the result of formatPortableBody.
+func formatPortableView(schema *catalog.Catalog, view *catalog.Object) string {
+	start := strings.LastIndex(view.SQL, view.Body)
+	return view.SQL[:start] + formatPortableBody(schema, view) + view.SQL[start+len(view.Body):]
+}
+
 // FindUnsupportedDefinitions calls report for each table of schema whose rows no statement can change, and for each view and
 // stored program that is known to be refused when it is used. kind is "TABLE" or a catalog.ObjectKind.
 func (e *Engine) FindUnsupportedDefinitions(ctx context.Context, schema *catalog.Catalog, report func(kind, database, name string, cause error)) {

@@ -4,6 +4,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,9 @@ type Config struct {
 	PurgedGTIDSet func() gtid.Set
 	// CheckReadOnlyChange refuses a change of read_only in a state, or returns the conditions of its commit. It may be nil.
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
-	BinlogRetention     time.Duration
+	// CheckLoggedProgram refuses the statement of a view or stored program that the old source cannot parse. It may be nil.
+	CheckLoggedProgram func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
+	BinlogRetention    time.Duration
 	// Port and MaxConnections are the values of the variables of those names.
 	Port, MaxConnections int
 	// SlowQueryThreshold, unless zero, is the default of long_query_time.

@@ -49,7 +49,7 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	if dependencies.HasExpressions {
 		if r.sessionMode != s.settings.sqlMode {
 			// The row may have been written with IGNORE, which a binlog does not carry.
-			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveModes(s.settings.sqlMode, "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL")
+			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveStrictModes(s.settings.sqlMode)
 		}
 		settings = logentry.RowSettings{TimeZone: dependencies.FormatTimeZone(s.values.TimeZone, before, after), SQLMode: r.loggedMode}
 	}

@@ -39,6 +39,8 @@ type cursor struct {
 
 	// definition is nil unless the text is a schema change.
 	definition *Definition
+	// rewriter is nil unless the text of a stored query is being rewritten.
+	rewriter *rewriter
 	// query collects the properties of the query that is being parsed.
 	query         *ast.Query
 	subqueryDepth int

@@ -65,7 +65,12 @@ func (c *cursor) parseOperators(lowest precedence) ast.Expression {
 	if lowest <= precedenceNot && !c.mode.HighNotPrecedence && c.Accept("not") {
 		return c.continueOperators(newOperation(ast.OperatorNot, c.parseOperators(precedenceNot)), lowest, precedenceNot)
 	}
-	return c.continueOperators(c.parseUnary(), lowest, precedenceConcatenation)
+	start := c.Token.Offset
+	first := c.parseUnary()
+	if c.rewriter != nil && c.mode.PipesAsConcat {
+		first = c.rewriteConcatenation(first, start)
+	}
+	return c.continueOperators(first, lowest, precedenceConcatenation)
 }
 
 func (c *cursor) getInfixOperator() infixOperator {
@@ -202,6 +207,9 @@ func (c *cursor) parseUnary() ast.Expression {
 		return c.parseCollations(c.parsePrimary())
 	}
 	operator := c.Advance()
+	if operator.Is("not") {
+		c.rewriteOperator(operator, " ! ")
+	}
 	if operator.Text == "-" && (c.Token.Kind == lexer.Integer || c.Token.Kind == lexer.Decimal && strings.Trim(c.Token.Text, "0.") != "") {
 		return c.parseCollations(c.parseNegativeNumber(operator))
 	}

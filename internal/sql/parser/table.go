@@ -2,6 +2,7 @@ package parser
 
 import (
 	"cmp"
+
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 )
@@ -135,12 +136,19 @@ func (c *cursor) parseDerivedTableAlias(query ast.QueryExpression) *ast.DerivedT
 
 // newTable takes name and alias as they are written.
 func (c *cursor) newTable(name ast.Name, partitions []string, alias string) *ast.Table {
-	return &ast.Table{Name: c.foldTableName(name), Partitions: partitions, Alias: c.foldName(alias), Label: cmp.Or(alias, name.Name)}
+	table := &ast.Table{Name: c.foldTableName(name), Partitions: partitions, Alias: c.foldName(alias), Label: cmp.Or(alias, name.Name)}
+	if c.rewriter != nil {
+		c.rewriter.tableOffsets[table] = c.rewriter.lastTableOffset
+	}
+	return table
 }
 
 func (c *cursor) parseTableName() ast.Name {
 	if !c.isAtIdentifier() {
 		c.FailSyntax()
+	}
+	if c.rewriter != nil {
+		c.rewriter.lastTableOffset = c.Token.Offset
 	}
 	return c.parseName()
 }

@@ -48,8 +48,10 @@ func ParseMode(text string) Mode {
 // Settings are the session variables that values depend on. An expression that was bound under
 // one Mode, Collation or DivisionScaleIncrement must be bound again when that changes.
 type Settings struct {
-	Mode     Mode
-	TimeZone *time.Location
+	// HasLocalGlobalTimeZone tells that the global time_zone is not UTC.
+	HasLocalGlobalTimeZone bool
+	Mode                   Mode
+	TimeZone               *time.Location
 	// LegacyTimestampDefaults is true if explicit_defaults_for_timestamp is off.
 	LegacyTimestampDefaults bool
 	// Collation is collation_connection.

@@ -1,0 +1,148 @@
+package parser
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/lexer"
+)
+
+// rewriter collects the edits of a query while it is parsed. The names of the query's columns stay the same.
+type rewriter struct {
+	// edits has no duplicates, although the parser may visit a part of the text twice.
+	edits []lexer.Edit
+	// convertsOperators requests edits for PIPES_AS_CONCAT and HIGH_NOT_PRECEDENCE.
+	convertsOperators bool
+	// tableOffsets has the offset of each table's name, and lastTableOffset that of the last one.
+	tableOffsets    map[*ast.Table]int
+	lastTableOffset int
+}
+
+func parseForRewrite(text string, mode Mode, r *rewriter) (ast.Node, error) {
+	c := newCursor(text, mode)
+	c.rewriter, r.tableOffsets = r, map[*ast.Table]int{}
+	query := c.parseQuery()
+	return query.Tree, c.Err()
+}
+
+// AddWeekModes returns the query in text with weekMode in each WEEK(date). It returns an invalid query as it is.
+func AddWeekModes(text string, mode Mode, weekMode int) string {
+	var r rewriter
+	for _, offset := range lexer.FindWeekModeOffsets(lexer.NewCursor(text, mode.Mode), len(text)) {
+		r.edits = append(r.edits, lexer.NewInsertion(offset, fmt.Sprintf(", %d", weekMode)))
+	}
+	if len(r.edits) == 0 {
+		return text
+	}
+	tree, err := parseForRewrite(text, mode, &r)
+	if err != nil {
+		return text
+	}
+	return r.applyEdits(text, tree)
+}
+
+// FormatPortableQuery returns the query in text in a form that needs neither mode nor, unless it is empty, the default database.
+// It returns an invalid query as it is.
+func FormatPortableQuery(text string, mode Mode, database string, isStoredFunction func(name string) bool) string {
+	r := rewriter{convertsOperators: true}
+	tree, err := parseForRewrite(text, mode, &r)
+	if err != nil {
+		return text
+	}
+	qualifier := catalog.QuoteIdentifier(database) + "."
+	for c := lexer.NewCursor(text, mode.Mode); c.Token.Kind != lexer.End; c.Advance() {
+		switch token := c.Token; {
+		case token.Kind == lexer.QuotedIdentifier && token.Text[0] == '"':
+			r.edits = append(r.edits, replaceToken(token, catalog.QuoteIdentifier(token.Unquote(mode.Mode))))
+		case token.Kind == lexer.String && mode.NoBackslashEscapes && strings.Contains(token.Text, `\`):
+			r.edits = append(r.edits, replaceToken(token, strings.ReplaceAll(token.Text, `\`, `\\`)))
+		}
+		isName := c.Token.Kind == lexer.QuotedIdentifier || c.Token.Kind == lexer.Word && !c.Token.IsReserved()
+		if database != "" && isName && c.Peek().Is("(") && !c.Previous.Is(".") && isStoredFunction(c.Token.Unquote(mode.Mode)) {
+			r.edits = append(r.edits, lexer.NewInsertion(c.Token.Offset, qualifier))
+		}
+	}
+	if database != "" {
+		r.qualifyTables(tree, qualifier, nil)
+	}
+	return r.applyEdits(text, tree)
+}
+
+func replaceToken(token lexer.Token, text string) lexer.Edit {
+	return lexer.Edit{Start: token.Offset, End: token.EndOffset(), Text: text}
+}
+
+// qualifyTables inserts qualifier before each unqualified table in root other than commonTables.
+func (r *rewriter) qualifyTables(root ast.Node, qualifier string, commonTables []string) {
+	isDefinition := map[ast.Node]bool{}
+	if query, isQuery := root.(ast.QueryExpression); isQuery && query.GetClauses().With != nil {
+		with := query.GetClauses().With
+		for _, table := range with.Tables {
+			visible := commonTables
+			if commonTables = append(slices.Clip(commonTables), table.Name); with.Recursive {
+				visible = commonTables
+			}
+			r.qualifyTables(table.Query, qualifier, visible)
+			isDefinition[table.Query] = true
+		}
+	}
+	ast.Walk(root, func(node ast.Node) bool {
+		if table, isTable := node.(*ast.Table); isTable && table.Name.Database == "" && !slices.Contains(commonTables, table.Name.Name) {
+			r.edits = append(r.edits, lexer.NewInsertion(r.tableOffsets[table], qualifier))
+		}
+		_, isQuery := node.(ast.QueryExpression)
+		if isQuery && node != root && !isDefinition[node] {
+			r.qualifyTables(node, qualifier, commonTables)
+		}
+		return !isQuery || node == root
+	})
+}
+
+// applyEdits also gives an alias to each edited select item whose name is its text.
+func (r *rewriter) applyEdits(text string, tree ast.Node) string {
+	const maxNameLength = 64
+	var aliases []lexer.Edit
+	ast.Walk(tree, func(node ast.Node) bool {
+		block, isBlock := node.(*ast.Select)
+		for i := 0; isBlock && i < len(block.Items); i++ {
+			item := block.Items[i]
+			_, isColumn := item.Value.(*ast.ColumnName)
+			// A view replaces an invalid or repeated name.
+			isReplaced := item.Name == "" || utf8.RuneCountInString(item.Name) > maxNameLength || strings.HasSuffix(item.Name, " ") ||
+				slices.ContainsFunc(block.Items[:i], func(other ast.SelectItem) bool { return strings.EqualFold(other.Name, item.Name) })
+			isEdited := slices.ContainsFunc(r.edits, func(edit lexer.Edit) bool { return edit.Start >= item.Start && edit.End <= item.End })
+			if isEdited && !item.HasAlias && !isColumn && !isReplaced {
+				aliases = append(aliases, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(item.Name)))
+			}
+		}
+		return true
+	})
+	return lexer.ApplyEdits(text, append(r.edits, aliases...))
+}
+
+// rewriteOperator replaces the token of an operator, and reports whether that edit is new.
+func (c *cursor) rewriteOperator(operator lexer.Token, text string) bool {
+	r, edit := c.rewriter, replaceToken(operator, text)
+	if r == nil || !r.convertsOperators || slices.Contains(r.edits, edit) {
+		return false
+	}
+	r.edits = append(r.edits, edit)
+	return true
+}
+
+// rewriteConcatenation parses the || operators after first, which begins at the offset start, and turns them into CONCAT.
+func (c *cursor) rewriteConcatenation(first ast.Expression, start int) ast.Expression {
+	var isNew bool
+	for c.Token.Is("||") {
+		isNew = c.rewriteOperator(c.Advance(), ",")
+		first = newOperation("concat", first, c.parseUnary())
+	}
+	if isNew {
+		c.rewriter.edits = append(c.rewriter.edits, lexer.NewInsertion(start, " concat("), lexer.NewInsertion(c.Previous.EndOffset(), ")"))
+	}
+	return first
+}

@@ -1,0 +1,87 @@
+package schemachange
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+var errStaleKey = errors.New("a stored key differs from the value of its expression")
+
+// HasComputedKeys reports whether an index of table holds values of the SQL engine's functions.
+func HasComputedKeys(table *catalog.Table) bool {
+	for position, column := range table.Columns {
+		if column.IsVirtual() && !table.IsComputedOnRead(position) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(table.Indexes, (*catalog.Index).HasComputedKey)
+}
+
+// RecomputeKeys rebuilds the indexed virtual columns and functional indexes of table if the functions of this release give a row other
+// values. It sets the statement of request, and nothing reaches the binlog.
+func RecomputeKeys(ctx context.Context, epoch *commit.Epoch, request Request, table *catalog.Table) (isRebuilt bool, err error) {
+	request.SQL, request.Session.Origin, request.Session.RecomputesKeys = "ALTER TABLE "+table.QualifiedName(), ddl.OriginStream, true
+	e := &execution{Request: request, epoch: epoch}
+	// A row has the value of its writer's sql_mode.
+	var transformers []*transformer
+	var p plan
+	for _, e.Session.SQLMode = range []string{request.Session.SQLMode, sqlvalue.DefaultSQLMode, ""} {
+		if p, err = e.makePlan(ctx); err != nil || p.Work == nil {
+			return false, err
+		}
+		t, err := e.newTransformer(ctx, p)
+		if err != nil {
+			return false, err
+		}
+		transformers = append(transformers, t)
+	}
+	view, err := e.openView(ctx, p.Work.Old)
+	if err != nil {
+		return false, err
+	}
+	err = visitSpan(ctx, view, getIndexSpan(p.Work.Old.Primary), func(key, encoded []byte) error {
+		if !slices.ContainsFunc(transformers, func(t *transformer) bool { return t.keepsStoredValues(encoded) }) {
+			return errStaleKey
+		}
+		return checkComputedEntries(view, p.Work.Old, key, transformers[0].oldRow)
+	})
+	if view.Close(); !errors.Is(err, errStaleKey) {
+		return false, err
+	}
+	_, err = Execute(ctx, epoch, request)
+	return err == nil, err
+}
+
+func (t *transformer) keepsStoredValues(encoded []byte) bool {
+	table := t.work.Old
+	_, err := t.transformRow(table, encoded)
+	for position := 0; err == nil && position < len(table.Columns); position++ {
+		if !table.IsComputedOnRead(position) && !rowcodec.Equal(&table.Columns[position].Type, t.oldRow[position], t.row[position]) {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// checkComputedEntries returns errStaleKey if a functional index lacks the entry of row.
+func checkComputedEntries(reader storage.Reader, table *catalog.Table, primaryKey []byte, row rowcodec.Row) error {
+	for _, index := range table.Indexes {
+		if !index.HasComputedKey() {
+			continue
+		}
+		key, _ := rowcodec.AppendIndexEntry(nil, table, index, row, primaryKey)
+		if _, isFound, err := reader.Get(nil, key); err != nil || !isFound {
+			return cmp.Or(err, errStaleKey)
+		}
+	}
+	return nil
+}
