@@ -44,11 +44,14 @@ func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection so
 func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
 	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
 	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
-		"@@global.default_week_format, CONVERT_TZ('2020-01-01', '+00:00', 'Europe/Berlin') IS NULL", 5)
+		"@@global.default_week_format", 4)
 	if err != nil {
 		return limits, err
 	}
-	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat, &limits.LacksTimeZoneTables)
+	// An account without access to this table leaves the property unknown.
+	zoneRows, err := conn.Query(ctx, "SELECT 1 FROM mysql.time_zone_name LIMIT 1")
+	limits.LacksTimeZoneTables = err == nil && len(zoneRows) == 0
+	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat)
 	if err != nil || len(selection.Databases)+len(selection.ExcludedTables) == 0 {
 		return limits, err
 	}
@@ -126,8 +129,7 @@ func CheckLoggedProgram(ctx context.Context, state *statemachine.State, sqlMode,
 	if err == nil {
 		defer conn.Close()
 		// The parser needs some default database, and resolves no name in it.
-		err = conn.Execute(ctx, "USE information_schema", "SET @statement = "+catalog.QuoteString(text), "SET sql_mode = "+catalog.QuoteString(sqlMode),
-			"SET @digest = STATEMENT_DIGEST(@statement)")
+		err = conn.Execute(ctx, "USE mysql", "SET sql_mode = "+catalog.QuoteString(sqlMode), fmt.Sprintf("SET @digest = STATEMENT_DIGEST(_utf8mb4 x'%x')", text))
 	}
 	if source.GetErrorNumber(err) == errorParseInDigest {
 		_, cause, _ := strings.Cut(err.Error(), "digest function: ")

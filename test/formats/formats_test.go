@@ -50,6 +50,7 @@ var dataQueries = []string{
 var allQueries = append([]string{
 	"SELECT @@gtid_executed, @@gtid_purged, @@server_uuid",
 	"SELECT * FROM shop.archive",
+	"SELECT * FROM shop.hits, shop.logins",
 	"SELECT id FROM shop.parcels FORCE INDEX (by_code) WHERE label ->> '$.code' = 'é'",
 	"SELECT id FROM shop.parcels FORCE INDEX (by_day) WHERE DATE(sent) = '2027-01-08' AND weight * 2 = 3",
 	"SELECT id FROM shop.visits PARTITION (earlier)",
@@ -138,6 +139,11 @@ func writeFixture(t *testing.T, path string) {
 	clustertest.Execute(t, pool, `CREATE TABLE shop.visits (id INT, day DATE, PRIMARY KEY (id, day))
 		PARTITION BY RANGE (YEAR(day)) (PARTITION earlier VALUES LESS THAN (2027), PARTITION later VALUES LESS THAN MAXVALUE)`,
 		"INSERT INTO shop.visits VALUES (1, '2027-01-08'), (2, '2026-12-31')")
+	// These entries have format 8: a table with its rows, and rows with a time zone under two GTIDs.
+	clustertest.Execute(t, pool, "CREATE TABLE shop.hits ENGINE = MyISAM SELECT 1 AS id",
+		"CREATE TABLE shop.logins (instant TIMESTAMP NULL, day DATE AS (DATE(instant)) STORED)",
+		"CREATE TRIGGER shop.add_login AFTER INSERT ON shop.hits FOR EACH ROW INSERT INTO shop.logins (instant) VALUES ('2027-01-08')",
+		"INSERT INTO shop.hits VALUES (2)")
 	// These writes cancel out, so the answers of the backup stay valid.
 	clustertest.Execute(t, pool, "INSERT INTO notes VALUES ('logged')", "DELETE FROM notes WHERE line = 'logged'")
 

@@ -120,7 +120,8 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 	if received := f.options.Received.Take(position); received != nil {
 		return received, nil
 	}
-	if err := CheckPosition(streamContext, f.options.Source, position); err != nil {
+	// A replay may end before the transactions that the binlog lacks; see planReplay.
+	if err := CheckPosition(streamContext, f.options.Source, position); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
 	return openAdaptiveStream(streamContext, &f.options, position)

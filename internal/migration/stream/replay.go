@@ -52,7 +52,7 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
 	err = New(epoch, options).Run(ctx)
 	if errors.Is(err, ErrPurged) {
-		return ReplayResult{}, fmt.Errorf("%s purged transactions during the replay; raise its --retention, or use a later backup", options.Source.Address)
+		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
 	if err != nil && !errors.Is(err, errStopTimeReached) {
 		return ReplayResult{}, err
@@ -80,7 +80,9 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 	if err != nil {
 		return until, err
 	}
-	if missing := purged.Subtract(backup.ExecutedGTIDSet()); !missing.IsEmpty() {
+	// The transactions of the cluster's own source may follow the target. The server ends the stream where they do not.
+	missing := purged.Subtract(backup.ExecutedGTIDSet())
+	if !missing.IsEmpty() && (target == ReplayTarget{} || !missing.FilterByUUID(last.UUID).IsEmpty()) {
 		return until, fmt.Errorf("the binlog of %s has a gap after the backup: it lacks %s; use another node or a later backup", config.Address, missing)
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
@@ -89,12 +91,12 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 		return executed, err
 	case backup.ExecutedGTIDSet().Contains(*stop):
 		return until, fmt.Errorf("the backup already has transaction %s; use an earlier backup", stop)
-	case !executed.Contains(*stop):
+	case !executed.Contains(*stop) || missing.Contains(*stop):
 		return until, fmt.Errorf("%s has no transaction %s; it has executed %s", config.Address, stop, executed)
 	default:
 		var omitted gtid.Set
 		omitted.AddInterval(stop.Source, gtid.Interval{First: stop.Number, Last: gtid.MaxNumber})
-		return executed.Subtract(omitted), nil
+		return executed.Subtract(omitted).Subtract(missing), nil
 	}
 }
 

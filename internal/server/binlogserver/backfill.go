@@ -99,9 +99,6 @@ func (l *Log) writeBackfillFile(content io.Reader, serverUUID [16]byte, successo
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errIncompleteCopy, err)
 	}
-	rotate := binlog.NewEncoder(GetServerID(serverUUID)).EncodeRotate(record.Size, time.UnixMicro(record.LastCommitTime), successor.getName())
-	record.Size += int64(len(rotate))
-	_, _ = output.Write(rotate) // Flush returns the error.
 	return &file{fileRecord: record, successor: successor, writeTime: time.Now()}, errors.Join(output.Flush(), handle.SyncData())
 }
 
@@ -134,6 +131,11 @@ func copyTransactions(output *bufio.Writer, content io.Reader, serverUUID [16]by
 			record.LastCommitTime = max(record.LastCommitTime, event.CommitTime.UnixMicro())
 		}
 		_, _ = output.Write(events.event)
+	}
+	// The copy must be a prefix of content, so that each of its positions is valid there. It may thus end without a Rotate event.
+	if header, _, err := events.readVerifiedEvent(readBufferSize); err == nil && header.Type == binlog.EventRotate {
+		_, _ = output.Write(events.event)
+		record.Size += int64(header.Size)
 	}
 	return record, nil
 }

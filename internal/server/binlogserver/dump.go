@@ -127,7 +127,7 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 	if extra := replicaSet.FilterByUUID(log.serverUUID).Subtract(own); !extra.IsEmpty() {
 		return 0, newFatalError("Replica has more GTIDs than the source has, using the source's SERVER_UUID: '%.300s'", extra)
 	}
-	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet); !missing.IsEmpty() {
+	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet).Subtract(getTrailingUpstreamSet(state)); !missing.IsEmpty() {
 		return 0, newPurgedError(missing)
 	}
 	for i, candidate := range slices.Backward(log.files) {

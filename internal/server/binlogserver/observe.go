@@ -89,12 +89,18 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 	}
 	active := l.getActiveFile()
 	active.LastCommitTime, active.writeTime = max(active.LastCommitTime, commitTime), time.Now()
-	l.nextNumber += t.CountGTIDs()
+	if l.nextNumber += t.CountGTIDs(); active.Size >= maxFileSize {
+		// The end of the log must fit in the 32 bits of a dump command.
+		return l.rotate()
+	}
 	return nil
 }
 
 // canEncode reports whether a replica can repeat t from either its statement or its rows.
 func canEncode(t *logentry.Transaction, before *catalog.Catalog) bool {
+	if t.Binlog != nil && t.Binlog.FollowsUpstream {
+		return true
+	}
 	if t.Statement == nil {
 		// The Writes of a transaction with Rows are their index entries.
 		return t.Catalog == nil && len(t.DeleteSpans) == 0 && (len(t.Files) == 0 || t.RowFiles != nil) && (len(t.Writes) == 0 || len(t.Rows) > 0)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 const (
@@ -76,7 +77,7 @@ func (s *stream) run(ctx context.Context) error {
 		}
 		switch {
 		case s.position < status.size:
-			if err = s.checkUpstreamSet(); err == nil {
+			if err = s.checkUpstreamSet(false); err == nil {
 				err = s.sendEvents(ctx, status.size)
 			}
 		case status.hasEnded:
@@ -84,7 +85,7 @@ func (s *stream) run(ctx context.Context) error {
 				err = s.sendFileStart()
 			}
 		case s.request.IsNonBlocking:
-			return nil
+			return s.checkUpstreamSet(true)
 		default:
 			err = s.waitForChange(ctx, status.changed)
 		}
@@ -111,14 +112,32 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 }
 
 // checkUpstreamSet ends a stream that would silently lack transactions applied from upstream since it began.
-func (s *stream) checkUpstreamSet() error {
+func (s *stream) checkUpstreamSet(isAtEnd bool) error {
 	if !s.isAutoPositioned() {
 		return nil
 	}
-	if missing := s.server.getState().AppliedGTIDSet().Subtract(*s.request.GTIDSet); !missing.IsEmpty() {
+	state := s.server.getState()
+	missing := state.AppliedGTIDSet().Subtract(*s.request.GTIDSet)
+	if missing.IsEmpty() {
+		return nil
+	}
+	// After a rollback, the upstream set also has the transactions of this binlog.
+	if missing = missing.Subtract(missing.FilterByUUID(s.source.UUID)); !isAtEnd {
+		missing = missing.Subtract(getTrailingUpstreamSet(state))
+	}
+	if !missing.IsEmpty() {
 		return newPurgedError(missing)
 	}
 	return nil
+}
+
+// getTrailingUpstreamSet returns the upstream transactions since a rollback. They follow every logged write to the migrated databases.
+func getTrailingUpstreamSet(state *statemachine.State) gtid.Set {
+	previous, isRecorded := state.GetLastUpstreamEnd()
+	if !isRecorded || !state.Gate.Mode.AcceptsUpstream() {
+		return gtid.Set{}
+	}
+	return state.AppliedGTIDSet().Subtract(previous).Subtract(state.OwnGTIDSet())
 }
 
 func (s *stream) openSuccessor() error {
@@ -242,7 +261,7 @@ func (s *stream) waitForChange(ctx context.Context, changed <-chan struct{}) err
 	if err := s.server.readIndex(ctx); err != nil {
 		return err
 	}
-	if err := s.checkUpstreamSet(); err != nil || s.heartbeatPeriod == 0 {
+	if err := s.checkUpstreamSet(true); err != nil || s.heartbeatPeriod == 0 {
 		return err
 	}
 	return s.sendHeartbeat()

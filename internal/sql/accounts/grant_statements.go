@@ -161,7 +161,7 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 }
 
 // deniedInPerformanceSchema are the privileges that MySQL grants to nobody in that database.
-const deniedInPerformanceSchema = References | Index | Alter | CreateTemporaryTables | Execute | CreateView | ShowView | CreateRoutine | AlterRoutine | Event | Trigger
+const deniedInPerformanceSchema = Create | References | Index | Alter | CreateTemporaryTables | Execute | CreateView | ShowView | CreateRoutine | AlterRoutine | Event | Trigger
 
 // checkObjectExists refuses a grant on a table, column or routine that does not exist, unless it includes CREATE.
 func (e *editor) checkObjectExists(clause privilegeClause) error {

@@ -67,7 +67,7 @@ func (c *cursor) parseOperators(lowest precedence) ast.Expression {
 	}
 	start := c.Token.Offset
 	first := c.parseUnary()
-	if c.rewriter != nil && c.mode.PipesAsConcat {
+	if c.rewriter != nil && c.rewriter.convertsPipes {
 		first = c.rewriteConcatenation(first, start)
 	}
 	return c.continueOperators(first, lowest, precedenceConcatenation)
@@ -207,9 +207,6 @@ func (c *cursor) parseUnary() ast.Expression {
 		return c.parseCollations(c.parsePrimary())
 	}
 	operator := c.Advance()
-	if operator.Is("not") {
-		c.rewriteOperator(operator, " ! ")
-	}
 	if operator.Text == "-" && (c.Token.Kind == lexer.Integer || c.Token.Kind == lexer.Decimal && strings.Trim(c.Token.Text, "0.") != "") {
 		return c.parseCollations(c.parseNegativeNumber(operator))
 	}

@@ -15,8 +15,8 @@ import (
 type rewriter struct {
 	// edits has no duplicates, although the parser may visit a part of the text twice.
 	edits []lexer.Edit
-	// convertsOperators requests edits for PIPES_AS_CONCAT and HIGH_NOT_PRECEDENCE.
-	convertsOperators bool
+	// convertsPipes requests CONCAT in place of the operator ||.
+	convertsPipes bool
 	// tableOffsets has the offset of each table's name, and lastTableOffset that of the last one.
 	tableOffsets    map[*ast.Table]int
 	lastTableOffset int
@@ -48,7 +48,7 @@ func AddWeekModes(text string, mode Mode, weekMode int) string {
 // FormatPortableQuery returns the query in text in a form that needs neither mode nor, unless it is empty, the default database.
 // It returns an invalid query as it is.
 func FormatPortableQuery(text string, mode Mode, database string, isStoredFunction func(name string) bool) string {
-	r := rewriter{convertsOperators: true}
+	r := rewriter{convertsPipes: mode.PipesAsConcat}
 	tree, err := parseForRewrite(text, mode, &r)
 	if err != nil {
 		return text
@@ -124,21 +124,14 @@ func (r *rewriter) applyEdits(text string, tree ast.Node) string {
 	return lexer.ApplyEdits(text, append(r.edits, aliases...))
 }
 
-// rewriteOperator replaces the token of an operator, and reports whether that edit is new.
-func (c *cursor) rewriteOperator(operator lexer.Token, text string) bool {
-	r, edit := c.rewriter, replaceToken(operator, text)
-	if r == nil || !r.convertsOperators || slices.Contains(r.edits, edit) {
-		return false
-	}
-	r.edits = append(r.edits, edit)
-	return true
-}
-
 // rewriteConcatenation parses the || operators after first, which begins at the offset start, and turns them into CONCAT.
 func (c *cursor) rewriteConcatenation(first ast.Expression, start int) ast.Expression {
 	var isNew bool
 	for c.Token.Is("||") {
-		isNew = c.rewriteOperator(c.Advance(), ",")
+		edit := replaceToken(c.Advance(), ",")
+		if isNew = !slices.Contains(c.rewriter.edits, edit); isNew {
+			c.rewriter.edits = append(c.rewriter.edits, edit)
+		}
 		first = newOperation("concat", first, c.parseUnary())
 	}
 	if isNew {

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -10,9 +9,6 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
-
-// upstreamEndRecordName holds the server UUID and the upstream GTID set at the time when the cluster last stopped following a source.
-const upstreamEndRecordName = "binlog_upstream_end"
 
 // addBinlogDetails returns t, or a copy whose Binlog is complete, or absent if a member cannot read it.
 func (e *Epoch) addBinlogDetails(t *logentry.Transaction) (_ *logentry.Transaction, err error) {
@@ -76,9 +72,14 @@ func countRowGroups(t *logentry.Transaction, schema *catalog.Catalog) (count uin
 // markUpstreamEnd gives the transaction that stops following a source an empty binlog transaction, if the source has written since the
 // previous such transaction. A replica that follows by position is then distinguishable from one that starts afterward.
 func (e *Epoch) markUpstreamEnd(t logentry.Transaction, state *statemachine.State) *logentry.Transaction {
-	previous, current := state.Record(upstreamEndRecordName), state.UpstreamGTIDSet().Subtract(state.OwnGTIDSet()).AppendBinary(slices.Clone(state.ServerUUID[:]))
-	t.Records = append(slices.Clip(t.Records), logentry.RecordWrite{Name: upstreamEndRecordName, Value: current})
-	if bytes.HasPrefix(previous, state.ServerUUID[:]) && !bytes.Equal(previous, current) && e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+	t.Records = append(slices.Clip(t.Records), state.NewUpstreamEndRecord())
+	previous, isRecorded := state.GetLastUpstreamEnd()
+	// Only a rollback puts the cluster's own GTIDs into the upstream set.
+	hasGap := state.UpstreamGTIDSet().Contains(state.LastClientGTID())
+	if isRecorded {
+		hasGap = !previous.Union(state.OwnGTIDSet()).ContainsSet(state.UpstreamGTIDSet())
+	}
+	if hasGap && e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 		t.Binlog = &logentry.BinlogDetails{GTIDCount: 1, FollowsUpstream: true}
 	}
 	return &t

@@ -9,7 +9,7 @@ from harness import IS_CONTROL, PASSWORD, Cluster, expect, run_scenario
 VIEWS = [
     "USE live", "CREATE VIEW reports.other_database AS SELECT s FROM t", "CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN 1",
     "CREATE VIEW reports.shadowed AS WITH t AS (SELECT s FROM t) SELECT s, f(), (SELECT COUNT(*) FROM t) FROM t", "USE reports",
-    "SET sql_mode = 'PIPES_AS_CONCAT,HIGH_NOT_PRECEDENCE'", "CREATE VIEW operators AS SELECT NOT 1 BETWEEN -5 AND 5, NOT 0||2||(3||4) + 1, -1||2",
+    "SET sql_mode = 'PIPES_AS_CONCAT'", "CREATE VIEW operators AS SELECT 1||2 * 2, NOT 0||2||(3||4) + 1, -1||2",
     "SET sql_mode = 'ANSI'", """CREATE VIEW ansi AS SELECT "s" AS quoted, s || '!' AS joined FROM t""",
     "SET sql_mode = 'NO_BACKSLASH_ESCAPES'", r"CREATE VIEW backslash AS SELECT 'C:\new' AS path"]
 CONTROL_VIEWS = [
@@ -32,7 +32,7 @@ def scenario() -> None:
         node.query(f"CREATE DATABASE {database}", f"USE {database}", "CREATE TABLE t (s VARCHAR(9))", f"INSERT INTO t VALUES ('{database}')")
     node.query(*CONTROL_VIEWS if IS_CONTROL else VIEWS)
     before = read_views()
-    dump = run_client("mysqldump", "--set-gtid-purged=OFF", "--single-transaction", "--databases", "live", "reports")
+    dump = run_client("mysqldump", "--set-gtid-purged=OFF", "--single-transaction", "--routines", "--databases", "live", "reports")
     node.query("DROP DATABASE live", "DROP DATABASE reports")
     run_client("mysql", stdin=dump)
     after = read_views()

@@ -28,12 +28,12 @@ def find_length_limit(server: Server, index: int) -> int:
 
 
 def scenario() -> None:
-    source, cluster = MySQL(["innodb_strict_mode=OFF"]), Cluster(1)
+    source, cluster = MySQL(), Cluster(1)
     node = cluster.nodes[0]
     source.query("CREATE DATABASE d CHARSET latin1")
     for index, (column_type, count, _, row_format) in enumerate(ROW_CASES):
         columns = "".join(f"c{number} {column_type}, " for number in range(count))
-        source.query(f"CREATE TABLE d.rows{index} (id INT PRIMARY KEY, {columns} last VARCHAR(255)) ROW_FORMAT = {row_format}")
+        source.query("SET innodb_strict_mode = OFF", f"CREATE TABLE d.rows{index} (id INT PRIMARY KEY, {columns} last VARCHAR(255)) ROW_FORMAT = {row_format}")
     for index, definition in enumerate(MEMORY_CASES):
         source.query(f"CREATE TABLE d.memory{index} (id INT AUTO_INCREMENT, {definition}) ENGINE = MEMORY")
     expected = [find_length_limit(source, index) for index in range(len(ROW_CASES))]

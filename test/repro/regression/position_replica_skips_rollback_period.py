@@ -20,7 +20,7 @@ def scenario() -> None:
     source.query("INSERT INTO d.t VALUES (2)")
     cluster.run("migrate", "cutover")
     leader.query("INSERT INTO d.t VALUES (3)")
-    wait_until(lambda: replica.query("SELECT 1 FROM performance_schema.replication_connection_status WHERE last_error_number = 1236 "
+    wait_until(lambda: replica.query("SELECT 1 FROM performance_schema.replication_connection_status WHERE last_error_message LIKE '%1236%' "
                                      "UNION SELECT 1 FROM d.t WHERE id = 3"), "an error or the last row")
     rows = replica.query("SELECT * FROM d.t ORDER BY id")
     expect(rows != [(1,), (3,)], f"the replica has {rows}: it skipped row 2 without an error")

@@ -1,14 +1,4 @@
-"""BINLOG-1: a binlog name and position mean the same on every node that has the file (docs/binlog.md).
-
-Trigger: a follower installs a snapshot and restores the preceding binlog file from a peer. mysqlbinlog reads that file
-from the follower, and resumes at its last end_log_pos on another node.
-Control: the follower stays up, so it installs no snapshot.
-Expected: the file may end earlier, but its last position yields the same transactions on both nodes.
-Actual: the follower sends the remaining transactions. On the other node the position is 44 bytes into a GTID event, and
-the dump fails with error 1236, "corrupt binlog event". No transaction is skipped or repeated.
-Cause (proven by the files' bytes): internal/server/binlogserver/backfill.go:102 stores a Rotate event at the position
-where the peers' file has the next GTID event, so the shorter file is not a prefix of the longer one.
-"""
+"""BINLOG-1: the last position of a file that a node restored after a snapshot installation is valid on the other nodes."""
 import os
 import re
 import subprocess
