@@ -21,6 +21,8 @@ type Query struct {
 	DiscardsRows bool
 	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
 	Writes, Locks bool
+	// Settings holds the SET_VAR hints.
+	Settings []Setting
 	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.
 	CountsAllRows bool
 	// IsExpression is true if the rows go to a variable or condition instead of a client.
@@ -46,3 +48,6 @@ func (q *Query) GetTree() Statement {
 func NewExpressionQuery(value Expression) *Query {
 	return &Query{Tree: &Select{Items: []SelectItem{{Value: value}}}, IsExpression: true}
 }
+
+// Setting is the value of a session variable for one statement.
+type Setting struct{ Name, Value string }

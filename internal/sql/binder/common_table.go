@@ -74,6 +74,7 @@ func (s *scope) expandCommonTable(definition *commonTable, alias string) *table 
 	} else {
 		query = inner.bindQuery(syntax.Query, queryUse{mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce})
 	}
+	definition.shared.ReferenceCount++
 	query.node = &plan.Derived{Input: query.node, Name: alias, Shared: &definition.shared}
 	query.columns = requireDistinctNames(renameColumns(query.columns, syntax.Columns))
 	return s.newTable(alias, nil, query)

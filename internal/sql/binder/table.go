@@ -123,7 +123,7 @@ func (s scope) bindDerivedTable(node *ast.DerivedTable) *table {
 	}
 	inner.block, inner.visible, inner.isInDerivedTable, inner.mayWrite = nil, namespace{}, true, false
 	query := inner.bindQuery(node.Query, queryUse{mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce && !node.Lateral})
-	query.node, query.columns = &plan.Derived{Input: query.node, Name: node.Alias}, requireDistinctNames(renameColumns(query.columns, node.Columns))
+	query.node, query.columns = &plan.Derived{Input: query.node, Name: node.Alias, Shared: &plan.CommonTable{}}, requireDistinctNames(renameColumns(query.columns, node.Columns))
 	return s.newTable(node.Alias, nil, query).setLabel(node.Label)
 }
 

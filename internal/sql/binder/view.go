@@ -47,10 +47,11 @@ func (s *scope) expandView(node *ast.Table, reference *Reference) (expanded *tab
 		binder: s.binder, database: GetViewDatabase(view), views: append(slices.Clip(s.views), view),
 		isInSubquery: s.isInSubquery, isInDerivedTable: s.isInDerivedTable,
 	}
-	firstReference := len(s.References) - 1
+	firstReference, isMerged := len(s.References)-1, false
 	err := catchFailure(func() {
 		query := parseView(view, reference.NameCase)
 		definition := findUpdatableBlock(view, query)
+		isMerged = definition != nil
 		if inner.isInDerivedTable = inner.isInDerivedTable || definition == nil; definition != nil && s.mayWrite {
 			expanded = inner.bindWritableView(definition, name, reference)
 		} else {
@@ -61,12 +62,15 @@ func (s *scope) expandView(node *ast.Table, reference *Reference) (expanded *tab
 		err = NewInvalidViewError(inner.views[0])
 	}
 	failOnError(err)
-	expanded.lockable = slices.Clone(s.References[firstReference:])
+	// As in MySQL, a locking clause reaches only the tables of a merged view.
+	if expanded.lockable = slices.Clone(s.References[firstReference:]); !isMerged {
+		expanded.lockable = expanded.lockable[:1]
+	}
 	return expanded
 }
 
 func (s *scope) newViewTable(query relation, name string, reference *Reference) *table {
-	query.node, query.columns = &plan.Derived{Input: query.node, Name: name}, nameViewColumns(reference.View, query.columns)
+	query.node, query.columns = &plan.Derived{Input: query.node, Name: name, Shared: &plan.CommonTable{}}, nameViewColumns(reference.View, query.columns)
 	if temporaryAlgorithmPattern.MatchString(reference.View.SQL) {
 		markStored(query.columns)
 	}

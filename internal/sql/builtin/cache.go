@@ -12,6 +12,8 @@ type Environment struct {
 	// Unconverted is the last evaluated argument with MayChangeType, before its conversion to the type that it was bound with.
 	Unconverted sqlvalue.Value
 	cache       derivedCache
+	// Generators belongs to one execution of a statement.
+	Generators Generators
 }
 
 // ClearCache forgets what was derived from constant arguments. Call it when parameters change.

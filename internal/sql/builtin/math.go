@@ -198,14 +198,23 @@ func (r *seededRandom) next() float64 {
 	return float64(r.first) / randomModulus
 }
 
+// Generators holds the sequence of each RAND(seed).
+type Generators map[*Function]*seededRandom
+
 func bindRandom(*binder) *Function {
 	return markVolatile(newLazy(sqlvalue.TypeDouble, func(c *Call) datum {
 		if c.count() == 0 {
 			return rand.Float64()
 		}
-		return deriveOnce(c, 0, func() *seededRandom {
+		generator := c.Generators[c.function]
+		if generator == nil || !c.function.arguments[0].IsConstant {
 			seed := uint32(c.getInteger(0).Bits)
-			return &seededRandom{uint64(seed*0x10001+55555555) % randomModulus, uint64(seed*0x10000001) % randomModulus}
-		}).next()
+			if c.Generators == nil {
+				c.Generators = Generators{}
+			}
+			generator = &seededRandom{uint64(seed*0x10001+55555555) % randomModulus, uint64(seed*0x10000001) % randomModulus}
+			c.Generators[c.function] = generator
+		}
+		return generator.next()
 	}))
 }

@@ -125,6 +125,9 @@ func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 }
 
 func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Query) (result Result, err error) {
+	if query.Settings != nil {
+		defer s.applyVariableHints(ctx, query.Settings)()
+	}
 	switch {
 	case query.Writes:
 		err = s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {

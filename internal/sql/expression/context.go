@@ -68,11 +68,14 @@ type Execution struct {
 	caches    map[any]any
 	// usedMemory is the use of the MemoryAccount at the start.
 	usedMemory int64
+	// generators is set while a nested execution runs.
+	generators builtin.Generators
 }
 
 // BeginExecution returns the execution of the enclosing statement, which the caller passes to EndExecution.
 func (s *State) BeginExecution() (outer Execution) {
 	outer, s.Execution = s.Execution, Execution{usedMemory: s.Memory.used}
+	outer.generators, s.Generators = s.Generators, nil
 	return outer
 }
 
@@ -93,7 +96,7 @@ func (s *State) EndExecution(outer Execution) {
 		clear(s.Registers)
 		s.spareRegisters = s.Registers[:0]
 	}
-	s.Memory.used, s.Execution = s.usedMemory, outer
+	s.Memory.used, s.Execution, s.Generators = s.usedMemory, outer, outer.generators
 }
 
 // GetCached returns the result of compute, which it calls once for key in an execution. compute reserves the memory of its result.

@@ -12,7 +12,9 @@ func IsConcurrencySafe(e Expression, own ColumnSet) bool {
 		// A JSON value is decoded on first use, so goroutines must not share one.
 		isJSON := e.Type().Class() == sqlvalue.ClassJSON
 		switch e := e.(type) {
-		case *Call, *Tuple, *rowComparison, *Inlined:
+		case *Call:
+			return e.Function.IsVolatile
+		case *Tuple, *rowComparison, *Inlined:
 			return false
 		case *Constant, *Parameter:
 			return isJSON

@@ -21,6 +21,7 @@ var defaultKeyword ast.Expression = &ast.Default{}
 func (c *cursor) parseInsert() *ast.Insert {
 	c.query.Writes = true
 	insert := &ast.Insert{Replaces: c.Advance().Is("replace")}
+	c.parseHints()
 	c.AcceptAny("low_priority", "high_priority", "delayed")
 	insert.Ignores = !insert.Replaces && c.Accept("ignore")
 	c.Accept("into")
@@ -121,6 +122,7 @@ func (c *cursor) parseColumnAssignments() []ast.ColumnAssignment {
 
 func (c *cursor) parseUpdate(with *ast.With) *ast.Update {
 	c.query.Writes = true
+	c.parseHints()
 	c.Accept("low_priority")
 	update := &ast.Update{Ignores: c.Accept("ignore"), RowSelection: ast.RowSelection{With: with, From: c.parseTables()}}
 	c.Expect("set")
@@ -137,6 +139,7 @@ func (c *cursor) parseOrderAndCount(selection *ast.RowSelection) {
 
 func (c *cursor) parseDelete(with *ast.With) *ast.Delete {
 	c.query.Writes, c.query.HasFromClause = true, true
+	c.parseHints()
 	deletion := &ast.Delete{RowSelection: ast.RowSelection{With: with}}
 	for c.IsAt("low_priority", "quick", "ignore") {
 		deletion.Ignores = c.Advance().Is("ignore") || deletion.Ignores

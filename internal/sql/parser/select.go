@@ -1,10 +1,7 @@
 package parser
 
 import (
-	"regexp"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -17,8 +14,6 @@ const (
 
 	misplacedOption = 1234
 )
-
-var timeoutHintPattern = regexp.MustCompile(`(?is)^\s*/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
 
 func (c *cursor) parseSelect() *ast.Select {
 	c.Expect("select")
@@ -39,18 +34,6 @@ func (c *cursor) parseSelect() *ast.Select {
 		block.Windows = parseList(c, c.parseNamedWindow)
 	}
 	return block
-}
-
-// parseHints reads the comment after SELECT.
-func (c *cursor) parseHints() {
-	comments := c.text[c.Previous.EndOffset():c.Token.Offset]
-	if c.subqueryDepth > 0 || !strings.Contains(comments, "/*+") {
-		return
-	}
-	if match := timeoutHintPattern.FindStringSubmatch(comments); match != nil {
-		milliseconds, _ := strconv.Atoi(match[1])
-		c.query.Timeout = time.Duration(milliseconds) * time.Millisecond
-	}
 }
 
 func (c *cursor) parseSelectOptions(block *ast.Select) {

@@ -235,8 +235,33 @@ type Derived struct {
 	Shared *CommonTable
 }
 
-// CommonTable identifies a common table expression, so that its references read the same rows even if it calls RAND or UUID.
-type CommonTable struct{ Name string }
+// CommonTable identifies a common table expression, view reference or derived table through all rewrites of its node.
+type CommonTable struct {
+	// Name and ReferenceCount are set only for a common table expression.
+	Name           string
+	ReferenceCount int
+}
+
+// IsStoredOnce reports whether all readers must get one stored result, because another evaluation could select other rows.
+func (d *Derived) IsStoredOnce() bool {
+	if d.Shared == nil {
+		return false
+	}
+	hasLimit, hasOtherChoice := false, false
+	VisitNodes(d.Input, func(node Node) {
+		_, isLimit := node.(*Limit)
+		_, isWindow := node.(*Window)
+		hasLimit, hasOtherChoice = hasLimit || isLimit, hasOtherChoice || isWindow || d.Shared.ReferenceCount > 1 && slices.ContainsFunc(ListExpressions(node), callsAnyValue)
+	})
+	return d.Shared.ReferenceCount > 1 && (hasLimit || hasOtherChoice) || (d.Shared.ReferenceCount > 0 || hasLimit) && IsVolatile(d.Input)
+}
+
+func callsAnyValue(root Expression) bool {
+	return expression.Contains(root, func(e Expression) bool {
+		call, isCall := e.(*expression.Call)
+		return isCall && call.Name == "any_value"
+	})
+}
 
 // AddFilter returns the rows of input that satisfy conditions, which are evaluated after those that input has.
 func AddFilter(input Node, conditions []Expression) Node {

@@ -162,9 +162,17 @@ func IsVolatile(root Node) bool {
 	return slices.ContainsFunc(ListTreeExpressions(root), expression.IsVolatile)
 }
 
+// isEvaluationVolatile is IsVolatile without the derived tables that a statement evaluates only once.
+func isEvaluationVolatile(node Node) bool {
+	if derived, isDerived := node.(*Derived); isDerived && derived.IsStoredOnce() && len(ListOuterColumns(node)) == 0 {
+		return slices.ContainsFunc(ListTreeExpressions(node), expression.AssignsVariables)
+	}
+	return slices.ContainsFunc(ListExpressions(node), expression.IsVolatile) || slices.ContainsFunc(ListInputs(node), isEvaluationVolatile)
+}
+
 // NewSubquery returns query as an expression: a scalar, or a row if it has several columns.
 func NewSubquery(query Node) *expression.Subquery {
-	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query), IsVolatile: IsVolatile(query)}
+	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query), IsVolatile: isEvaluationVolatile(query)}
 	VisitNodes(query, func(node Node) {
 		subquery.HasTables = subquery.HasTables || ListInputs(node) == nil && len(node.Columns()) > 0
 	})

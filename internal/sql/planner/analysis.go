@@ -40,7 +40,7 @@ func (b *Builder) analyzeNode(node plan.Node) {
 			b.referenceCounts[key.Column.ID]++
 		}
 	case *plan.Derived:
-		if isSharedResult(node) {
+		if node.IsStoredOnce() {
 			b.countReferences(expression.ToExpressions(node.Columns())...)
 		}
 	default:

@@ -53,7 +53,7 @@ type sharedRows struct {
 
 func (b *Builder) buildDerived(derived *plan.Derived, above request) (executor.Operator, bool) {
 	columns := derived.Columns()
-	if !isSharedResult(derived) || len(plan.ListOuterColumns(derived)) > 0 {
+	if !derived.IsStoredOnce() || len(plan.ListOuterColumns(derived)) > 0 {
 		input, isOrdered := b.build(derived.Input, above)
 		return b.addStore(input, columns, above.required), isOrdered
 	}

@@ -99,8 +99,14 @@ func (b *Builder) buildDistinct(distinct *plan.Distinct, above request) (executo
 
 func (b *Builder) buildWindow(window *plan.Window, required expression.ColumnSet) executor.Operator {
 	calls, _ := partition(window.Calls, func(call plan.WindowCall) bool { return required.Contains(call.Column.ID) })
-	if calls == nil {
+	// The rows come in the order of the last window even if nothing reads its value. Drizzle ORM sorts its relations so.
+	switch last := window.Calls[len(window.Calls)-1]; {
+	case calls == nil && len(last.OrderBy) > 0:
+		return b.buildAll(&plan.Sort{Input: window.Input, Keys: slices.Concat(executor.NewKeys(last.PartitionBy), last.OrderBy)}, required)
+	case calls == nil:
 		return b.buildAll(window.Input, required)
+	case len(last.OrderBy) > 0 && !required.Contains(last.Column.ID):
+		calls = append(calls, last)
 	}
 	input := window.Input
 	operator := &executor.Window{Calls: calls, Saved: listSaved(input, required.Union(expression.ListColumns(plan.ListExpressions(&plan.Window{Calls: calls})...)))}

@@ -119,7 +119,9 @@ func (g *joinGraph) addInput(node plan.Node, kind plan.JoinKind, conditions []pl
 }
 
 func (g *joinGraph) addConditions(conditions []plan.Expression) {
-	volatile, movable := partition(conditions, expression.IsVolatile)
+	volatile, movable := partition(conditions, func(e plan.Expression) bool {
+		return expression.IsVolatile(e) || slices.ContainsFunc(g.inputs, func(input *joinInput) bool { return needsJoinedRow(e, input.node) })
+	})
 	g.conditions, g.residual = append(g.conditions, newJoinConditions(movable...)...), append(g.residual, volatile...)
 }
 

@@ -24,6 +24,9 @@ type joinStep struct {
 	keys   []executor.HashKey
 }
 
+// minUnmatchedShare is assumed even if the estimates say that every row of the first input has a match.
+const minUnmatchedShare = 0.01
+
 // joinOrder is a plan for a joinGraph.
 type joinOrder struct {
 	estimate
@@ -52,7 +55,7 @@ func (g *joinGraph) findOrder(above request) joinOrder {
 		// The join stops early, which favors lookups over hash tables.
 		first, fraction := streaming[i].steps[0], above.limit/rowCount
 		limited := streaming[i].graph.orderFrom(first.input, fraction)
-		limited.cost, limited.isRisky = above.weighRisk(limited.cost, limited.cost/fraction*max(1-rowCount/first.rowCount, 0), safeCost)
+		limited.cost, limited.isRisky = above.weighRisk(limited.cost, limited.cost/fraction*max(1-rowCount/first.rowCount, minUnmatchedShare), safeCost)
 		limited.rowCount = rowCount
 		orders = append(orders, limited)
 	}

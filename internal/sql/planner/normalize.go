@@ -15,7 +15,7 @@ func (b *Builder) rewrite(root plan.Node) plan.Node { return b.pushConditions(b.
 func (b *Builder) normalize(node plan.Node) plan.Node {
 	switch typed := node.(type) {
 	case *plan.Derived: // Only one that changes its rows remains.
-		if !isSharedResult(typed) && (b.listStoredColumns(typed.Columns()) == nil || !isMaterialized(typed.Input)) {
+		if !typed.IsStoredOnce() && (b.listStoredColumns(typed.Columns()) == nil || !isMaterialized(typed.Input)) {
 			return b.normalize(typed.Input)
 		}
 	case *plan.Project:
@@ -23,7 +23,16 @@ func (b *Builder) normalize(node plan.Node) plan.Node {
 	}
 	switch node := plan.MapInputs(node, b.normalize).(type) {
 	case *plan.Filter:
-		return b.unnestSubqueries(node.Input, b.foldConditions(node.Conditions))
+		conditions := b.foldConditions(node.Conditions)
+		if unsorted, keys := extractViewOrder(node.Input); keys != nil && slices.ContainsFunc(conditions, expression.HasSubquery) {
+			return &plan.Sort{Input: b.unnestSubqueries(unsorted, conditions), Keys: keys}
+		}
+		return b.unnestSubqueries(node.Input, conditions)
+	case *plan.Window:
+		if _, keys := extractViewOrder(node.Input); keys != nil {
+			return &plan.Sort{Input: node, Keys: keys}
+		}
+		return node
 	case *plan.Join:
 		return plan.Modify(node, func(j *plan.Join) { j.Conditions = b.foldConditions(j.Conditions) })
 	case *plan.Sort:
@@ -72,7 +81,22 @@ func assignsVariables(project *plan.Project) bool {
 	return slices.ContainsFunc(project.Items, func(item plan.Definition) bool { return expression.AssignsVariables(item.Value) })
 }
 
-// isSharedResult reports whether the references to a common table expression must read one result.
-func isSharedResult(derived *plan.Derived) bool {
-	return derived.Shared != nil && plan.IsVolatile(derived.Input)
+// extractViewOrder returns node without its sort, and the keys of that, if node is a sorted view or derived table that MySQL merges.
+// Its ORDER BY then orders the result of the outer query.
+func extractViewOrder(node plan.Node) (unsorted plan.Node, keys []expression.SortKey) {
+	switch typed := node.(type) {
+	case *plan.Sort:
+		if !isMaterialized(typed.Input) && !plan.IsVolatile(typed) {
+			return typed.Input, typed.Keys
+		}
+	case *plan.Project, *plan.Filter:
+		if !slices.ContainsFunc(plan.ListExpressions(node), expression.IsVolatile) {
+			unsorted = plan.MapInputs(node, func(input plan.Node) (replaced plan.Node) {
+				replaced, keys = extractViewOrder(input)
+				return replaced
+			})
+			return unsorted, keys
+		}
+	}
+	return node, nil
 }

@@ -88,8 +88,10 @@ func (r *restriction) findUnion() (cheapest candidate) {
 // findSkipScan returns the cheapest candidate that searches the second part of an index under each value of the first one. It has no
 // passes if there is none, or if the read takes locks.
 func (r *restriction) findSkipScan() (cheapest candidate) {
+	// Equal strings can have different prefixes, which a scan of the table, as in MySQL, does not miss.
+	isPrefix := func(part catalog.IndexPart) bool { return part.PrefixLength != 0 }
 	for _, index := range r.indexes {
-		if r.Options.TakesLocks() || index.Kind != catalog.IndexOrdered || len(index.Parts) < 2 || index.Parts[0].PrefixLength != 0 ||
+		if r.Options.TakesLocks() || index.Kind != catalog.IndexOrdered || len(index.Parts) < 2 || slices.ContainsFunc(index.Parts, isPrefix) ||
 			r.Restricts(index.Parts[0].Column) || r.FindEquality(index.Parts[1].Column) == nil {
 			continue
 		}

@@ -42,7 +42,7 @@ func (b *Builder) moveBelow(node plan.Node, condition plan.Expression) plan.Expr
 		canMove = condition != nil
 	case *plan.Derived:
 		rounded, _ := partition(node.Columns(), func(column *plan.Column) bool { return expression.HasHiddenDigits(column.ValueType) })
-		canMove = !isSharedResult(node) && !expression.ListColumns(condition).Intersects(expression.NewColumnSet(rounded...))
+		canMove = !node.IsStoredOnce() && !expression.ListColumns(condition).Intersects(expression.NewColumnSet(rounded...))
 	case *plan.Distinct:
 		canMove = b.keepsWholeGroups(condition, node, expression.ToExpressions(node.Keys))
 	case *plan.Group:
@@ -153,9 +153,12 @@ func compareAlike(a, b *sqlvalue.Type) bool {
 
 func (b *Builder) pushIntoJoin(join *plan.Join, above []plan.Expression) plan.Node {
 	left, right := plan.ListDefinedColumns(join.Left), plan.ListDefinedColumns(join.Right)
+	isHeld := func(e plan.Expression) bool {
+		return (join.Kind == plan.InnerJoin || join.Kind == plan.SemiJoin) && needsJoinedRow(e, join.Left) || join.Kind == plan.InnerJoin && needsJoinedRow(e, join.Right)
+	}
 	avoids := func(columns expression.ColumnSet) func(plan.Expression) bool {
 		return func(e plan.Expression) bool {
-			return !expression.ListColumns(e).Intersects(columns) && !expression.IsVolatile(e)
+			return !expression.ListColumns(e).Intersects(columns) && !expression.IsVolatile(e) && !isHeld(e)
 		}
 	}
 	kind, own := join.Kind, join.Conditions

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/sql/executor/keyrange"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // restriction is the indexable part of the conditions on one table.
@@ -125,10 +126,12 @@ func (r *restriction) addLike(target *keyrange.Conjunction, operands []plan.Expr
 	}
 }
 
-// addNegation adds IS NOT NULL, <> and a short NOT IN.
+// addNegation adds NOT column, IS NOT NULL, <> and a short NOT IN.
 func (r *restriction) addNegation(target *keyrange.Conjunction, negated plan.Expression) {
 	const maxExcludedCount = 16
 	switch operands := negated.Operands(); {
+	case isColumn(negated) && negated.Type().Kind.IsInteger():
+		r.addComparison(target, expression.Equal, negated, expression.NewConstant(sqlvalue.TypeSigned, int64(0), "0"))
 	case matchCall(negated, "isnull") != nil:
 		r.addTerm(target, keyrange.IsNotNull, operands[0], expression.Null)
 	case matchCall(negated, string(expression.Equal)) != nil:

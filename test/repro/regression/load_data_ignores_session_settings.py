@@ -1,5 +1,4 @@
-"""SQL-1: LOAD DATA LOCAL follows NO_BACKSLASH_ESCAPES and the database's collation.
-"""
+"""SQL-1: LOAD DATA LOCAL follows NO_BACKSLASH_ESCAPES and the database's collation."""
 import pymysql
 
 from harness import DIRECTORY, IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario

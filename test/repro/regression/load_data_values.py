@@ -1,5 +1,4 @@
-"""SQL-1: LOAD DATA LOCAL stores MySQL's values for NULLs, missing fields, quotes, SET and generated columns.
-"""
+"""SQL-1: LOAD DATA LOCAL stores MySQL's values for NULLs, missing fields, quotes, SET and generated columns."""
 import pymysql
 
 from harness import DIRECTORY, IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario

@@ -1,12 +1,6 @@
-"""docs/sql.md, "Query plans": an ordered scan whose matches may come late gets a budget and a fallback. This is speed, not a numbered promise.
+"""An ordered scan with IN (subquery) and LIMIT 1, whose matches come late, falls back to another plan.
 
-Trigger: the latest order that has a refund, WHERE id IN (SELECT unindexed_column ...) ORDER BY id DESC LIMIT 1, when only old orders have
-one. Each table has 30,000 rows.
-Expected: an answer in well under a second; MySQL takes 0.03 s.
-Actual: the subquery's table is scanned once for each order, 870 million rows in all, and max_execution_time ends the query after 20 s.
-Control: LIMIT 10, which gets a hash join and takes 0.02 s.
-Cause (a lead; EXPLAIN shows SemiLookupJoin over two full scans without Speculation): internal/sql/planner/join_order.go:55 computes a worst case
-of 0 when the guessed selectivity says that every row has a match.
+Control: LIMIT 10.
 """
 import pymysql
 

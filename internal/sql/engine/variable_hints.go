@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
+)
+
+// hintedVariables are those that take effect here and that MySQL lets SET_VAR change.
+var hintedVariables = strings.Fields(`auto_increment_increment auto_increment_offset cte_max_recursion_depth div_precision_increment
+	foreign_key_checks group_concat_max_len lock_wait_timeout sql_mode sql_safe_updates sql_select_limit time_zone timestamp`)
+
+// applyVariableHints sets variables until restore is called. As in MySQL, the first hint for a variable counts, and an invalid
+// one is a warning.
+func (s *Session) applyVariableHints(ctx *expression.Context, hints []ast.Setting) (restore func()) {
+	previous, now, collation := map[string]any{}, s.values.Now, s.values.Collation
+	for _, hint := range hints {
+		if _, isRepeated := previous[hint.Name]; isRepeated || !slices.Contains(hintedVariables, hint.Name) {
+			continue
+		}
+		if value, err := parseVariable(hint.Name, hint.Value); err != nil {
+			expression.Warn(ctx, toSQLError(err))
+		} else {
+			previous[hint.Name], s.variables[hint.Name] = s.variables[hint.Name], value
+		}
+	}
+	// A prepared statement has its own collation.
+	refresh := func() {
+		s.refreshSettings()
+		s.values.Collation = collation
+	}
+	if refresh(); !s.settings.fixedTime.IsZero() {
+		s.values.Now = s.settings.fixedTime
+	}
+	return func() {
+		for name, value := range previous {
+			if s.variables[name] = value; value == nil {
+				delete(s.variables, name)
+			}
+		}
+		refresh()
+		s.values.Now = now
+	}
+}

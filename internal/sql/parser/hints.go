@@ -1,0 +1,40 @@
+package parser
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/sql/ast"
+)
+
+var timeoutHintPattern = regexp.MustCompile(`(?is)^\s*/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
+
+var variableHintPattern = regexp.MustCompile(`(?i)\bSET_VAR\s*\(\s*(\w+)\s*=\s*('[^']*'|"[^"]*"|[\w.]+)\s*\)`)
+
+// parseHints reads the comment after the first keyword of a statement.
+func (c *cursor) parseHints() {
+	comments := c.text[c.Previous.EndOffset():c.Token.Offset]
+	if c.subqueryDepth > 0 || !strings.Contains(comments, "/*+") {
+		return
+	}
+	_, hint, _ := strings.Cut(comments, "/*+")
+	hint, _, _ = strings.Cut(hint, "*/")
+	for _, match := range variableHintPattern.FindAllStringSubmatch(hint, -1) {
+		c.query.Settings = append(c.query.Settings, ast.Setting{Name: strings.ToLower(match[1]), Value: parseHintValue(match[2])})
+	}
+	if match := timeoutHintPattern.FindStringSubmatch(comments); match != nil {
+		milliseconds, _ := strconv.Atoi(match[1])
+		c.query.Timeout = time.Duration(milliseconds) * time.Millisecond
+	}
+}
+
+// parseHintValue removes the quotes of a string, and expands the suffix K, M or G of a number.
+func parseHintValue(text string) string {
+	digits, suffixIndex := text[:len(text)-1], strings.IndexByte("KMG", text[len(text)-1])
+	if number, err := strconv.ParseUint(digits, 10, 32); err == nil && suffixIndex >= 0 {
+		return strconv.FormatUint(number<<(10*(suffixIndex+1)), 10)
+	}
+	return strings.Trim(text, `'"`)
+}
