@@ -113,8 +113,8 @@ func (c *Catalog) Triggers(table *Table) []*Object {
 	return c.triggers.getValue(tableName{table.Database, table.Name})
 }
 
-// ReferencingForeignKeys returns the foreign keys whose parent is table, in the order in which
-// InnoDB executes them: by database and constraint name. The caller must not modify the slice.
+// ReferencingForeignKeys returns the foreign keys whose parent is table,
+// by database and constraint name. The caller must not modify the slice.
 func (c *Catalog) ReferencingForeignKeys(table *Table) []Reference {
 	if table.IsTemporary() {
 		return nil

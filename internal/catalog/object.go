@@ -1,6 +1,9 @@
 package catalog
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // ObjectKind is the kind of a schema object that is stored as SQL text.
 type ObjectKind string
@@ -40,6 +43,8 @@ type Object struct {
 	// SQLMode and Collation (collation_connection) are those of the session that created the object.
 	SQLMode   string
 	Collation Collation
+	// DatabaseCollation is that of a program's database at its creation, or 0 if the database still has it.
+	DatabaseCollation Collation `json:",omitempty"`
 	// Table, Timing (BEFORE, AFTER) and Event (INSERT, UPDATE, DELETE) describe a trigger. Triggers
 	// that agree in all three fire in ascending Order.
 	Table  string `json:",omitempty"`
@@ -67,3 +72,8 @@ func NewObjectKey(kind ObjectKind, database, name string) ObjectKey {
 
 // Key returns the key of o.
 func (o *Object) Key() ObjectKey { return NewObjectKey(o.Kind, o.Database, o.Name) }
+
+// GetProgramCollation returns the collation of the parameters and variables of program that name none.
+func (c *Catalog) GetProgramCollation(program *Object) Collation {
+	return cmp.Or(program.DatabaseCollation, c.Database(program.Database).Collation)
+}

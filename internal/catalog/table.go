@@ -362,3 +362,10 @@ func (k *ForeignKey) ChangesChild() bool {
 func (t *Table) HasTransactionalEngine() bool {
 	return t.Engine == "" || strings.EqualFold(t.Engine, "InnoDB")
 }
+
+// HasGeneratedPrimaryKey recognizes the column of sql_generate_invisible_primary_key, as MySQL does.
+func (t *Table) HasGeneratedPrimaryKey() bool {
+	first := &t.Columns[0]
+	return first.Name == "my_row_id" && first.Invisible && first.AutoIncrement && first.Type.Kind == KindBigInt && first.Type.Unsigned &&
+		t.Primary.Name == PrimaryKeyName && len(t.Primary.Parts) == 1 && t.Primary.Parts[0].Column == 0
+}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/migration/load"
-	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -67,15 +66,15 @@ func (t *term) runCopy(ctx context.Context, current record) error {
 // loadAndFollow returns nil when tables must be copied again.
 func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	options := stream.Options{
-		Source: current.Source, Selection: current.Selection, Evaluator: t.manager.config.Evaluator,
+		Source: current.Source, Selection: current.Selection, Evaluator: t.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
 		MemoryBudget: t.manager.config.MemoryBudget, Progress: &t.streamProgress, Logger: t.logger, Received: &source.TransactionCache{},
 	}
 	t.getLoadStatus(t.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(t.machine.State())
 	err := load.Run(ctx, t.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: t.throttle,
-		CheckTable: preflight.CheckRecopiedTable, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
 		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
+		CheckTable: t.manager.newPreflightOptions(current, current.StoresUnencrypted).CheckRecopiedTable, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter

@@ -50,7 +50,7 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 			taken.counters = append(taken.counters, sourceCounter{row[0], row[1], nextValue})
 		}
 	}
-	options := preflight.Options{Selection: source.Selection{Databases: databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
+	options := preflight.Options{Source: current.Source, Selection: source.Selection{Databases: databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
 	if current.isFollowing() {
 		// Binding every definition takes too long to repeat during the freeze.
 		options.Definitions = t.manager.config.Definitions

@@ -145,7 +145,8 @@ func (m *lagMonitor) addSample(added sample, retention time.Duration, applied gt
 // advanceCompleteTime uses two bounds. The last commit time alone would overstate the lag of a source
 // that was idle, and samples alone would say nothing about a backlog older than they are.
 func (m *lagMonitor) advanceCompleteTime(applied gtid.Set, progress stream.Measurement) {
-	if progress.TransactionCount > 0 && progress.CommitTime.After(m.completeTime) {
+	// MySQL 5.7 logs the session's clock, which SET TIMESTAMP can advance.
+	if progress.TransactionCount > 0 && progress.CommitTime.After(m.completeTime) && !progress.CommitTime.After(m.samples[len(m.samples)-1].sourceTime) {
 		m.completeTime = progress.CommitTime
 	}
 	for _, candidate := range slices.Backward(m.samples) {

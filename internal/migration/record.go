@@ -33,6 +33,8 @@ type record struct {
 	StartedAt         time.Time `json:"started_at,omitzero"`
 	// Exclusions are those of all start and cutover requests.
 	Exclusions []string `json:"exclusions,omitempty"`
+	// StoresUnencrypted accepts tables that the source encrypts at rest.
+	StoresUnencrypted bool `json:"stores_unencrypted,omitempty"`
 	// Proxy is nil while the proxy is disabled.
 	Proxy *proxySettings `json:"proxy,omitempty"`
 	// HasUsedProxy stays set when the proxy is disabled, because a partitioned node may not know of that.

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,8 @@ func parseStartRequest(request StartRequest) (record, error) {
 		return record{}, errors.New("--load-from and --dump cannot be combined")
 	}
 	selection := source.Selection{Databases: slices.Compact(slices.Sorted(slices.Values(request.Databases))), ExcludedTables: excludedTables}
-	return record{Source: config, Replica: replica, Selection: selection, DumpPath: request.DumpPath, MaxBytesPerSecond: request.MaxBytesPerSecond, Exclusions: exclusions},
-		validateThrottle(request.MaxBytesPerSecond)
+	return record{Source: config, Replica: replica, Selection: selection, DumpPath: request.DumpPath, MaxBytesPerSecond: request.MaxBytesPerSecond, Exclusions: exclusions,
+		StoresUnencrypted: request.StoresUnencrypted}, validateThrottle(request.MaxBytesPerSecond)
 }
 
 // Check reports what would prevent the migration, without changing anything.
@@ -140,6 +141,7 @@ func (t *term) restart(ctx context.Context, checked, requested record) error {
 	const remedy = "`transload migrate abort --discard` drops its data and position"
 	addExclusions := func(current *record) {
 		current.Exclusions, _ = preflight.MergeExclusions(current.Exclusions, requested.Exclusions) // parseStartRequest has validated them.
+		current.StoresUnencrypted = current.StoresUnencrypted || requested.StoresUnencrypted
 	}
 	switch isSameSource := checked.Source.Address == requested.Source.Address; {
 	case !slices.Equal(checked.Databases, requested.Databases):
@@ -161,7 +163,7 @@ func (t *term) restart(ctx context.Context, checked, requested record) error {
 	}
 	if checked.Phase != PhaseAborted && !checked.Paused && checked.Failure == "" && checked.Source.URL() == requested.Source.URL() {
 		return t.updateRecord(func(current *record, _ *logentry.Transaction) error {
-			if addExclusions(current); slices.Equal(current.Exclusions, checked.Exclusions) {
+			if addExclusions(current); slices.Equal(current.Exclusions, checked.Exclusions) && current.StoresUnencrypted == checked.StoresUnencrypted {
 				return errNoChange
 			}
 			return nil
@@ -169,7 +171,7 @@ func (t *term) restart(ctx context.Context, checked, requested record) error {
 	}
 	return t.resume(ctx, requested.Source, func(current *record) {
 		addExclusions(current)
-		current.MaxBytesPerSecond = requested.MaxBytesPerSecond
+		current.MaxBytesPerSecond, current.DumpPath = requested.MaxBytesPerSecond, cmp.Or(requested.DumpPath, current.DumpPath)
 		if current.Phase == PhaseAborted {
 			// The load's task moves on at once if the tables are already published.
 			current.Phase, current.Replica = PhaseLoading, requested.Replica
@@ -214,7 +216,7 @@ func (t *term) resume(ctx context.Context, config source.Config, modify func(*re
 	if err != nil {
 		return err
 	}
-	if err := preflight.CheckStream(ctx, config, t.machine.State().Catalog.NameCase, config.Address != checked.Source.Address); err != nil {
+	if err := preflight.CheckStream(ctx, config, checked.Selection, t.machine.State().Catalog.NameCase, config.Address != checked.Source.Address); err != nil {
 		return err
 	}
 	if checked.Phase == PhaseRolledBack && t.machine.State().Gate.Mode == logentry.GateOpen {

@@ -120,7 +120,7 @@ func (f *fixture) tryLoad(ctx context.Context, options load.Options) error {
 }
 
 func (f *fixture) runLoad(ctx context.Context, epoch *commit.Epoch, options load.Options) error {
-	options.Source, options.Databases, options.CheckTable = f.config, []string{f.database}, preflight.CheckRecopiedTable
+	options.Source, options.Databases, options.CheckTable = f.config, []string{f.database}, preflight.Options{}.CheckRecopiedTable
 	options.Logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	options.Received = &f.received
 	options.CatchUp = func(ctx context.Context, until gtid.Set, filter stream.Filter) error {

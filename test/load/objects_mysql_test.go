@@ -163,7 +163,7 @@ func testPreflightNamesEachProblem(f *fixture) {
 	for _, pattern := range []string{
 		"error: binlog_format: it is MIXED", "error: sync_binlog", "error: TABLE .*`plain`.*ENGINE=InnoDB", "warning: TABLE .*`words`.*FULLTEXT",
 		"error: TABLE .*`thai`", "error: TABLE .*`moods`.*U\\+FFFF", "error: TABLE .*`child`.*`elsewhere`", "error: account .*certified.*not carried",
-		"error: account .*app.example", "warning: binlog_expire_logs_seconds", "error: TABLE .*`answers`.*one snapshot", "error: dump: .*metadata",
+		"error: account .*app.example", "warning: binlog_expire_logs_seconds", "warning: TABLE .*`answers`.*one snapshot", "error: dump: .*metadata",
 	} {
 		require.Regexp(f.t, pattern, text)
 	}

@@ -71,7 +71,7 @@ func TestBothServersComputeTheSameValuesInDDL(t *testing.T) {
 	k.execute("CREATE TABLE narrowed (e ENUM('x', 'é'), s SET('ü', 'z'))", "INSERT INTO narrowed VALUES ('é', 'ü,z')", "ALTER TABLE narrowed CONVERT TO CHARSET latin1",
 		"CREATE TABLE widened (e ENUM('x', 'aé'), s SET('ü', 'z')) CHARSET latin1", "INSERT INTO widened VALUES ('x', 'z')", "ALTER TABLE widened CONVERT TO CHARSET utf8mb4")
 	k.execute("CREATE TABLE keyless (a INT)", "INSERT INTO keyless VALUES (3), (1), (2)", "ALTER TABLE keyless ADD id INT AUTO_INCREMENT PRIMARY KEY")
-	k.requireCaughtUp()
+	k.requireRecopied()
 	k.RunCLI("migrate", "cutover")
 
 	cluster := k.connect(k.Leader())

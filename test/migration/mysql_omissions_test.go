@@ -58,6 +58,7 @@ func TestStartAndCutoverRefuseEachOmissionUntilItIsExcluded(t *testing.T) {
 	clustertest.Execute(t, cluster, "CREATE USER certified IDENTIFIED BY 'replacement', recreated DEFAULT ROLE reader")
 	k.execute("CREATE EVENT late ON SCHEDULE EVERY 1 DAY DO DO UUID_SHORT()", "SET GLOBAL mandatory_roles = 'reader'",
 		"INSTALL PLUGIN connection_control SONAME 'connection_control.so'", "INSTALL COMPONENT 'file://component_query_attributes'")
+	k.waitUntilApplied()
 	exclusions = listExclusions(k.requireRefusal("error: EVENT", "migrate", "cutover"))
 	require.ElementsMatch(t, []string{
 		"procedure:shop.negate", "event:shop.late", "setting:mandatory_roles", "plugin:CONNECTION_CONTROL", "component:component_query_attributes",

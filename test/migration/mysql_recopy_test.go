@@ -72,7 +72,7 @@ func TestRefusedDDLCopiesOnlyItsTablesAgain(t *testing.T) {
 		"CREATE TABLE archive (id INT PRIMARY KEY)", "CREATE TABLE days (day DATE)", "INSERT INTO days VALUES ('2024-03-01')",
 		"CREATE DATABASE staging", "CREATE TABLE staging.owners (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO staging.owners VALUES (1)",
 		"CREATE TABLE assets (owner_id INT, FOREIGN KEY (owner_id) REFERENCES staging.owners (id))")
-	k.follow("--databases", database)
+	k.follow("--databases", database, "--exclude", "table:shop.assets")
 	for expected, statements := range map[string][]string{
 		"archive events": {"ALTER TABLE events EXCHANGE PARTITION p1 WITH TABLE archive", "INSERT INTO events VALUES (5)"},
 		"days":           {"SET lc_time_names = 'de_DE'", "ALTER TABLE days ADD name VARCHAR(20) AS (MONTHNAME(day)) STORED"},

@@ -37,7 +37,7 @@ var (
 	gtidPurgedPattern     = regexp.MustCompile(`(?is)^(?:/\*\s*)?SET\s+@@GLOBAL\.GTID_PURGED\s*=\s*(?:/\*!\d+\s*'\+'\s*\*/)?\s*'\+?([^']*)'`)
 	headerDatabasePattern = regexp.MustCompile(`^-- Host: .*\sDatabase: (.*?)\s*$`)
 	assignmentPattern     = regexp.MustCompile(`(?i)(?:^SET|,)\s*(?:SESSION\s+|@@SESSION\.|@@)?(NAMES|sql_mode|time_zone)(?:\s*=\s*|\s+)('[^']*'|[@\w]+)`)
-	ignoredPattern        = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
+	ignoredPattern        = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ANALYZE\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
 )
 
 // script interprets one SQL file of a dump.

@@ -107,7 +107,9 @@ func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles [
 		record := records[c.table]
 		record.CopiedRows += c.rowCount
 		record.CopiedBytes += c.byteCount
-		if record.Prefix = c.prefix; c.covered != nil {
+		if l.spool.Contains(c.table) {
+			record.Prefix = nil // The rows belong to an earlier position.
+		} else if record.Prefix = c.prefix; c.covered != nil {
 			record.Copied = record.Copied.Add(c.table, *c.covered)
 			l.hasCopiedRange.Store(true)
 		}

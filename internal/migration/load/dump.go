@@ -62,12 +62,21 @@ func (l *loader) loadDump(ctx context.Context, conn *source.Conn) error {
 			return err
 		}
 		// A table without rows may have been dumped with --no-data. Copying it costs nothing if it is empty.
-		if record.CopiedRows > 0 {
+		if record.CopiedRows > 0 && !lacksCascadeAncestor(state.Catalog, table) {
 			record.Copied = []scan.Range{{}}
 			transaction.Records = append(transaction.Records, record.encode(table))
 		}
 	}
 	return l.epoch.Commit(ctx, transaction)
+}
+
+// lacksCascadeAncestor reports whether a change may cascade to table through one that schema lacks, which the stream would not notice.
+func lacksCascadeAncestor(schema *catalog.Catalog, table *catalog.Table) bool {
+	return slices.ContainsFunc(appendCascadeAncestors([]*catalog.Table{table}, schema, table), func(child *catalog.Table) bool {
+		return slices.ContainsFunc(child.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.ChangesChild() && schema.Table(key.ReferencedDatabase, key.ReferencedTable) == nil
+		})
+	})
 }
 
 // startDump leaves the migrated databases empty. They get the source's definitions, which the dump
@@ -155,7 +164,8 @@ func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
 	if table == nil {
 		return fmt.Errorf("the dump has rows but no definition of table %s.%s", catalog.QuoteIdentifier(batch.Database), catalog.QuoteIdentifier(batch.Table))
 	}
-	if IsExactInDump(table) {
+	// mydumper 0.10 takes a column whose default is an expression for a generated one.
+	if IsExactInDump(table) && (batch.Columns == nil || len(batch.Columns) >= len(table.Columns)) {
 		h.batches.Go(func() error { return l.loadBatch(h.batchContext, h.queue, table, batch) })
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -27,10 +28,14 @@ func IsExactInDump(table *catalog.Table) bool {
 			// It rounds these numbers, and drops the types inside JSON.
 			return true
 		case t.Kind.HasLabels():
-			return slices.Contains(t.Labels, "")
+			// The text of a value does not tell equal labels apart, or an empty label from the empty value.
+			distinct := map[string]bool{}
+			for _, label := range t.Labels {
+				distinct[string(rowcodec.GetTextSortKey(catalog.CollationDefault, []byte(label)))] = true
+			}
+			return slices.Contains(t.Labels, "") || len(distinct) < len(t.Labels)
 		case t.Kind.IsText():
-			// Other character sets do not survive the conversion to UTF-8 and back.
-			return !slices.Contains([]string{"utf8mb4", "utf8mb3", "latin1", "ascii"}, t.Collation.CharsetName())
+			return !source.SurvivesUTF8(t.Collation.CharsetName())
 		default:
 			return false
 		}

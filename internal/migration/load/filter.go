@@ -16,6 +16,7 @@ import (
 // filter tells the stream which keys are copied. It implements stream.Filter.
 type filter struct {
 	epoch *commit.Epoch
+	spool *stream.Spool
 	// isPublished means that only the tables that are copied again are incomplete.
 	isPublished bool
 	// tables has the progress by catalog.Table.ID.
@@ -81,6 +82,13 @@ func (f *filter) Coverage(table *catalog.Table) stream.Coverage {
 		return stream.CoveragePartial
 	}
 }
+
+func (f *filter) IsFollowingDump() bool {
+	currentStage, err := readStage(f.epoch.State())
+	return err == nil && currentStage == stageReconcile
+}
+
+func (f *filter) GetSpool() *stream.Spool { return f.spool }
 
 func (f *filter) Contains(table *catalog.Table, key []byte) bool {
 	spans := f.getCopiedKeys(table).spans

@@ -54,7 +54,7 @@ type Options struct {
 	// CatchUp applies the stream, restricted by filter, and returns once the committed set contains until.
 	CatchUp func(ctx context.Context, until gtid.Set, filter stream.Filter) error
 	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
-	CheckTable func(ctx context.Context, conn *source.Conn, selection source.Selection, previous, table *catalog.Table, summary source.TableSummary) (string, error)
+	CheckTable func(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error)
 	// Evaluator, if set, computes the indexed virtual columns that depend on the time zone.
 	Evaluator schemachange.Evaluator
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.
@@ -87,6 +87,11 @@ type loader struct {
 	redefinedObjects map[ddl.Name]bool
 	// overlappingIndexIDs has the primary index of each table whose resumed read has returned a row of its prefix.
 	overlappingIndexIDs sync.Map
+	// retention is the source's at the start of the current attempt, or zero if it never purges.
+	retention time.Duration
+	// spooledTableIDs are the tables that a round could not copy before its timeout. spool is nil unless they are being copied.
+	spooledTableIDs map[uint32]bool
+	spool           *stream.Spool
 }
 
 // Run starts or resumes the load, and returns nil once the tables are published, which changes the
@@ -105,7 +110,8 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
 	l := &loader{
 		epoch: epoch, options: options, redefinedObjects: map[ddl.Name]bool{}, startTime: time.Now(), memory: newQueueMemory(),
-		stalls: stallDetector{timeout: cmp.Or(options.StallTimeout, defaultStallTimeout), tables: map[string]tableRestarts{}},
+		spooledTableIDs: map[uint32]bool{},
+		stalls:          stallDetector{timeout: cmp.Or(options.StallTimeout, defaultStallTimeout), tables: map[string]tableRestarts{}},
 	}
 	backoff := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}
 	for {
@@ -129,7 +135,7 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 		}
 		hasProgressed := l.hasCopiedRange.Swap(false)
 		if err := cmp.Or(l.stalls.observeRound(err, hasProgressed), l.stalls.observeTables(epoch.State())); err != nil {
-			return err
+			return l.abandonRecopy(ctx, err)
 		}
 		if err == nil || hasProgressed || time.Since(startTime) > maximumRetryDelay {
 			backoff.Reset()
@@ -168,14 +174,14 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		}
 		defer sourceConn.Close()
 	}
-	snapshotAge, err := l.chooseSnapshotAge(ctx, sourceConn)
-	if err != nil {
+	if l.retention, err = sourceConn.ReadRetention(ctx); err != nil {
 		return err
 	}
+	snapshotAge := l.chooseSnapshotAge()
 	if err := l.settleUncoveredRows(ctx); err != nil {
 		return err
 	}
-	waitsForStream := currentStage == stageReconcile || (currentStage == stageCopy && (l.waitsForStream || needsDefinitions(l.epoch.State())))
+	waitsForStream := currentStage == stageReconcile || (currentStage == stageCopy && (l.waitsForStream || len(l.spooledTableIDs) > 0 || needsDefinitions(l.epoch.State())))
 	if waitsForStream {
 		if err := l.reduceLag(ctx, conn, snapshotAge); err != nil {
 			return err
@@ -204,7 +210,12 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		return err
 	}
 	l.options.ReadCounts.setExtents(readKeyExtents(ctx, conn, jobs))
-	if err := l.runRounds(ctx, snapshot, jobs, snapshotAge); err != nil {
+	if spooledJobs := l.selectSpooledJobs(jobs); len(spooledJobs) > 0 {
+		err = l.copyBesideStream(ctx, conn, snapshot, spooledJobs, snapshotAge/2)
+	} else {
+		err = l.runRounds(ctx, snapshot, jobs, snapshotAge)
+	}
+	if err != nil {
 		return err
 	}
 	return l.publishIfComplete(ctx, l.epoch.State().UpstreamGTIDSet())
@@ -238,18 +249,15 @@ func (l *loader) acceptSnapshot(ctx context.Context, snapshot *source.Snapshot) 
 	return snapshot, nil
 }
 
-func (l *loader) chooseSnapshotAge(ctx context.Context, conn *source.Conn) (time.Duration, error) {
-	if l.options.SnapshotAge > 0 {
-		return l.options.SnapshotAge, nil
-	}
+func (l *loader) chooseSnapshotAge() time.Duration {
+	age := maximumSnapshotAge
 	if l.epoch.State().Gate.Mode != logentry.GateLoading {
-		return recopySnapshotAge, nil
+		age = recopySnapshotAge
 	}
-	retention, err := conn.ReadRetention(ctx)
-	if err != nil || retention == 0 {
-		return maximumSnapshotAge, err
+	if l.retention > 0 {
+		age = min(age, l.retention/roundsPerRetention)
 	}
-	return min(maximumSnapshotAge, retention/roundsPerRetention), nil
+	return cmp.Or(l.options.SnapshotAge, age)
 }
 
 // reduceLag follows the stream until little is left, so that the next snapshot spends its age on copying.
@@ -274,6 +282,7 @@ func (l *loader) catchUp(ctx context.Context, until gtid.Set) error {
 	if err != nil {
 		return err
 	}
+	copied.spool = l.spool
 	if err := l.options.CatchUp(ctx, until, copied); err != nil {
 		return err
 	}

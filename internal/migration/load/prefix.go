@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
@@ -36,10 +35,9 @@ type prefixRecord struct {
 	HasLastRow bool `json:"has_last_row,omitempty"`
 }
 
-// canKeepPrefix is false for partitions, into each of which rows are inserted, and for JSON, whose second scan cannot skip rows.
+// canKeepPrefix is false for partitions, into each of which rows are inserted.
 func canKeepPrefix(schema *catalog.Catalog, table *catalog.Table, record tableRecord) bool {
 	return table.HasRowID() && !record.NeedsSingleSnapshot && table.Partitioning == nil && table.HasTransactionalEngine() &&
-		!slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Type.Kind == catalog.KindJSON }) &&
 		len(schema.ReferencingForeignKeys(table)) == 0
 }
 

@@ -63,7 +63,13 @@ func (l *loader) redefineTables(ctx context.Context, conn *source.Conn, snapshot
 // planRedefinition returns the transaction of redefineTables, or one that only blocks a table.
 func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, current *catalog.Catalog) (*logentry.Transaction, error) {
 	pending := current.ListRecopiedTables(catalog.RecopyPending)
-	base, err := current.Apply(current.PlanDropTables(pending))
+	// The new columns could change the meaning of a view's text, unless the source has resolved that.
+	dropped := current.PlanDropTables(pending)
+	views := slices.DeleteFunc(stream.ListDependentViews(current, pending), func(name ddl.Name) bool { return !l.options.IncludesTable(name) })
+	for _, name := range views {
+		dropped.DropObjects = append(dropped.DropObjects, catalog.NewObjectKey(catalog.ObjectView, name.Database, name.Name))
+	}
+	base, err := current.Apply(dropped)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +77,9 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	if err != nil {
 		return nil, err
 	}
-	schema.Restrict(func(definition source.Definition) bool { return isRedefined(definition, current) })
+	schema.Restrict(func(definition source.Definition) bool {
+		return isRedefined(definition, current) || slices.Contains(views, definition.GetTableName())
+	})
 	if err := snapshot.ReadDefinitions(ctx, schema, l.redefinedObjects); err != nil {
 		return nil, err
 	}
@@ -104,7 +112,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 			}
 			table.Version++ // As after DDL, the cutover compares the rows.
 		}
-		if problem, err := l.options.CheckTable(ctx, conn, l.options.Selection, previous, table, summary); err != nil {
+		if problem, err := l.options.CheckTable(ctx, conn, previous, table, summary); err != nil {
 			return nil, err
 		} else if problem != "" {
 			return blockTable(current, ddl.GetTableName(table), errors.New(problem)), nil
@@ -135,6 +143,21 @@ func isRedefined(definition source.Definition, current *catalog.Catalog) bool {
 func blockTable(current *catalog.Catalog, name ddl.Name, cause error) *logentry.Transaction {
 	blocked := current.Table(name.Database, name.Name).WithRecopy(&catalog.Recopy{State: catalog.RecopyBlocked, Cause: cause.Error()})
 	return &logentry.Transaction{Catalog: &catalog.Change{BaseVersion: current.Version, PutTables: []*catalog.Table{blocked}}}
+}
+
+// abandonRecopy blocks the tables that are being copied again, so that the stream continues for the others. During the first load, it returns cause.
+func (l *loader) abandonRecopy(ctx context.Context, cause error) error {
+	state := l.epoch.State()
+	tables := state.Catalog.ListRecopiedTables(catalog.RecopyPending, catalog.RecopyRunning)
+	if state.Gate.Mode == logentry.GateLoading || len(tables) == 0 {
+		return cause
+	}
+	for _, table := range tables {
+		if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), cause)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // publishCompleteTables removes the mark of each table whose repeated copy is complete.

@@ -89,7 +89,7 @@ func (l *loader) readRounds(ctx context.Context, snapshot *source.Snapshot, jobs
 		current := &round{snapshot: snapshot, position: snapshot.GTIDSet, received: received, tables: listTargetTables(jobs), reached: make(chan struct{})}
 		current.queue = l.newChunkQueue(ctx, &current.position)
 		rounds <- current
-		err := l.copyJobs(ctx, current, jobs, snapshotAge)
+		err := l.copyJobsUntilTimeout(ctx, current, jobs, snapshotAge)
 		current.queue.end()
 		jobs = slices.DeleteFunc(jobs, func(job *scan.Job) bool {
 			return !slices.ContainsFunc(job.Targets, func(target *scan.Target) bool { return len(target.Ranges) > 0 })

@@ -100,6 +100,16 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	}
 	change := *result.Change
 	change.BaseVersion = p.Catalog.Version
+	if collation, isSupported := catalog.LookupCollation(definition.DatabaseCollation); definition.DatabaseCollation != "" {
+		if !isSupported {
+			return fmt.Errorf("database collation %s, which it was created under, is not supported", definition.DatabaseCollation)
+		}
+		for _, object := range change.PutObjects {
+			if object.Name == definition.Name && collation != p.Catalog.GetProgramCollation(object) {
+				object.DatabaseCollation = collation
+			}
+		}
+	}
 	next, err := p.Catalog.Apply(&change)
 	if err != nil {
 		return err
@@ -136,6 +146,17 @@ func keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 	return state.Catalog.Apply(change)
 }
 
+// dropReplacedObjects removes the views and programs of current that schema also has.
+func dropReplacedObjects(current *catalog.Catalog, schema *source.Schema) (*catalog.Catalog, error) {
+	change := &catalog.Change{BaseVersion: current.Version}
+	for _, definition := range schema.Definitions {
+		if object := current.Object(catalog.ObjectKind(definition.Kind), definition.Database, definition.Name); object != nil {
+			change.DropObjects = append(change.DropObjects, object.Key())
+		}
+	}
+	return current.Apply(change)
+}
+
 // createSchema creates, in one transaction, what the catalog lacks of the snapshot's objects,
 // takes over the accounts and settings of sourceConn, and makes the snapshot's set the load position. conn is to the snapshot's server.
 func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {
@@ -152,11 +173,12 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 		return err
 	}
 	state := l.epoch.State()
-	base := state.Catalog
+	base, err := dropReplacedObjects(state.Catalog, schema)
 	if currentStage == stageReconcile {
-		if base, err = keepCompleteTables(state); err != nil {
-			return err
-		}
+		base, err = keepCompleteTables(state)
+	}
+	if err != nil {
+		return err
 	}
 	plan := PlanSchema(base, schema)
 	if len(plan.Failures) > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -41,7 +42,7 @@ func (d *stallDetector) observeRound(roundError error, hasProgressed bool) error
 		d.stalledRoundCount = 0
 	}
 	hasNoPosition := errors.Is(roundError, source.ErrNoPosition)
-	if hasProgressed || (!hasNoPosition && !source.IsCausedByDDL(roundError)) {
+	if hasProgressed || (!hasNoPosition && !source.IsCausedByDDL(roundError) && !errors.Is(roundError, stream.ErrSpoolIncomplete)) {
 		return nil
 	}
 	if d.stalledRoundCount++; d.stalledRoundCount == 1 {

@@ -101,3 +101,9 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 	}
 	return canReadSchema, nil
 }
+
+// checkAccount repeats checkPrivileges for a running migration, which would drop the objects that the account no longer sees.
+func (c *checker) checkAccount(ctx context.Context) error {
+	_, err := c.checkPrivileges(ctx)
+	return err
+}

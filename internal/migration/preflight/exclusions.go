@@ -17,11 +17,12 @@ const (
 	kindPlugin    = "plugin"
 	kindSetting   = "setting"
 	kindSchema    = "schema"
+	kindTable     = "table"
 )
 
 // exclusionKinds ends with the kinds that a DefinitionChecker reports.
 var exclusionKinds = []string{
-	kindAccount, kindComponent, kindDefect, kindEvent, kindUDF, kindPlugin, kindSchema, kindSetting, "table", "view", "trigger", "procedure", "function",
+	kindAccount, kindComponent, kindDefect, kindEvent, kindUDF, kindPlugin, kindSchema, kindSetting, kindTable, "view", "trigger", "procedure", "function",
 }
 
 // unsafeCharacters would need quoting in a shell or in a comma-separated list.

@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -14,6 +15,9 @@ import (
 func RefuseOmissions(ctx context.Context, conn *source.Conn, server *load.ServerState, schema *catalog.Catalog, options Options) error {
 	c := &checker{options: options, conn: conn, report: Report{Databases: options.Databases}}
 	if err := c.checkOmissions(ctx, server); err != nil {
+		return err
+	}
+	if err := cmp.Or(c.checkBinlogFilters(ctx), c.checkAccount(ctx)); err != nil {
 		return err
 	}
 	c.checkDefinitions(ctx, schema)

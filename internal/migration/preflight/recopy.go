@@ -7,11 +7,23 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
 )
 
 // CheckRecopiedTable returns what keeps table, which the source has defined in place of previous, from being copied exactly, or "".
-func CheckRecopiedTable(ctx context.Context, conn *source.Conn, selection source.Selection, previous, table *catalog.Table, summary source.TableSummary) (string, error) {
-	c := &checker{options: Options{Selection: selection}, conn: conn}
+func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error) {
+	c := &checker{options: o, conn: conn, report: Report{Databases: []string{table.Database}}}
+	if err := c.checkAccount(ctx); err != nil {
+		return "", err
+	}
+	if conn.Capabilities().HasStorageEngines {
+		_, isEncrypted, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))
+		if err != nil {
+			return "", err
+		}
+		c.checkEncryption("TABLE "+table.QualifiedName(), isEncrypted)
+	}
+	c.checkKeys(table)
 	c.checkTable(table, summary)
 	if err := c.checkLabels(ctx, table); err != nil {
 		return "", err
@@ -27,7 +39,8 @@ func CheckRecopiedTable(ctx context.Context, conn *source.Conn, selection source
 	}
 	var problems []string
 	for _, finding := range c.report.Findings {
-		if finding.Severity == SeverityError {
+		// The cutover refuses an omission.
+		if finding.Severity == SeverityError && finding.Exclusion == "" {
 			problems = append(problems, finding.Subject+": "+finding.Problem+"; "+finding.Remedy)
 		}
 	}

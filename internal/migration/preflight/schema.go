@@ -57,6 +57,11 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 
 func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog) {
 	c.checkLostCascades(schema)
+	for _, table := range schema.AllTables() {
+		if c.options.IncludesTable(ddl.GetTableName(table)) {
+			c.checkKeys(table)
+		}
+	}
 	if c.options.Definitions != nil {
 		c.options.Definitions.FindUnsupportedDefinitions(ctx, schema, c.reportUnsupportedDefinition)
 		c.checkProgramsOfExcludedTables(schema)
@@ -78,7 +83,7 @@ func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause
 	}
 	subject, problem := kind+" "+catalog.QuoteQualifiedName(database, name), "it is copied, but the cluster refuses "+effect+": "+cause.Error()
 	const remedy = "change or drop it on the source before the cutover"
-	if sqlerror.HasNumber(cause, sqlerror.NotSupportedYet) {
+	if sqlerror.HasNumber(cause, sqlerror.NotSupportedYet) || sqlerror.HasNumber(cause, sqlerror.ParseError) {
 		c.addOmission(strings.ToLower(kind), database+"."+name, subject, problem, remedy)
 	} else {
 		// It may be invalid on the source too, as a view of a dropped table is.
@@ -134,18 +139,30 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 				"if it has more, set it again after the cutover")
 		}
 	}
+	if c.options.DumpPath != "" && !load.IsExactInDump(table) {
+		c.addWarning(subject, "a dump does not hold its values exactly, so it is copied from the source", "none is needed")
+	}
+}
+
+// checkKeys finds the foreign keys and counters that would behave differently on the cluster.
+func (c *checker) checkKeys(table *catalog.Table) {
+	subject := "TABLE " + table.QualifiedName()
 	for _, foreignKey := range table.ForeignKeys {
 		if foreignKey.ChangesChild() && !c.options.IncludesDatabase(foreignKey.ReferencedDatabase) {
 			c.addError(subject, fmt.Sprintf("foreign key %s cascades from database %s, whose changes the cluster would not see",
 				catalog.QuoteIdentifier(foreignKey.Name), catalog.QuoteIdentifier(foreignKey.ReferencedDatabase)), "add that database to --databases")
+		} else if !c.options.IncludesDatabase(foreignKey.ReferencedDatabase) {
+			c.addOmission(kindTable, table.Database+"."+table.Name, subject, fmt.Sprintf("foreign key %s references database %s, so the cluster would refuse new values of it",
+				catalog.QuoteIdentifier(foreignKey.Name), catalog.QuoteIdentifier(foreignKey.ReferencedDatabase)), "add that database to --databases, or drop the foreign key")
 		}
 		if c.options.ExcludedTables.Contains(ddl.Name{Database: foreignKey.ReferencedDatabase, Name: foreignKey.ReferencedTable}) {
 			c.addError(subject, fmt.Sprintf("foreign key %s references the excluded table %s", catalog.QuoteIdentifier(foreignKey.Name),
 				catalog.QuoteQualifiedName(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable)), "exclude both tables or neither, or drop the foreign key")
 		}
 	}
-	if c.options.DumpPath != "" && !load.IsExactInDump(table) {
-		c.addWarning(subject, "a dump does not hold its values exactly, so it is copied from the source", "none is needed")
+	if position := table.FindAutoIncrementColumn(); position >= 0 && !table.HasTransactionalEngine() && table.FindIndexStartingWith([]int{position}) == nil {
+		c.addOmission(kindTable, table.Database+"."+table.Name, subject, "its AUTO_INCREMENT column starts no index, so the source numbers each group of rows "+
+			"separately, and the cluster would use one sequence", "let the application assign the numbers, and add an index on that column")
 	}
 }
 
@@ -189,9 +206,12 @@ func (c *checker) checkLabels(ctx context.Context, table *catalog.Table) error {
 }
 
 func (c *checker) checkUncarriedDefinition(definition source.Definition) {
-	// SHOW CREATE TABLE doubles the quotes in a comment or default, so those cannot match.
-	if definition.Kind == source.KindTable && strings.Contains(definition.SQL, "ENCRYPTION='Y'") && !c.options.StoresUnencrypted {
-		c.addError(definition.Describe(), "it is encrypted, and the cluster would store it unencrypted",
-			"put the nodes' data directories on encrypted volumes, and pass --store-unencrypted")
+	c.checkEncryption(definition.Describe(), definition.Kind == source.KindTable && source.DeclaresEncryption(definition.SQL))
+}
+
+func (c *checker) checkEncryption(subject string, isEncrypted bool) {
+	if isEncrypted && !c.options.StoresUnencrypted {
+		c.addError(subject, "it is encrypted, and the cluster would store it unencrypted",
+			"put the nodes' data directories on encrypted volumes, and pass --store-unencrypted to `transload migrate start`")
 	}
 }

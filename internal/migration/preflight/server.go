@@ -131,17 +131,11 @@ func (c *checker) checkReplication(ctx context.Context) error {
 }
 
 func (c *checker) checkConnectionLimit(ctx context.Context) error {
-	// These serve the lock, the stream, the watch for DDL and status.
-	const otherConnectionCount = 8
-	if !c.conn.Capabilities().HasServerOptions {
-		return nil
-	}
-	row, err := c.conn.QueryRow(ctx, "SELECT LEAST(@@global.max_connections, IF(@@max_user_connections, @@max_user_connections, @@global.max_connections))", 1)
+	limit, err := c.conn.ReadConnectionLimit(ctx)
 	if err != nil {
 		return err
 	}
-	requiredCount := scan.GetDefaultConnectionCount() + otherConnectionCount
-	if limit, err := strconv.Atoi(row[0]); err == nil && limit < requiredCount {
+	if requiredCount := scan.GetDefaultConnectionCount() + source.OtherConnectionCount; limit < requiredCount {
 		c.addError("connections", fmt.Sprintf("the load needs %d, and the account may open %d", requiredCount, limit),
 			"raise max_connections, max_user_connections or the account's MAX_USER_CONNECTIONS")
 	}

@@ -1,8 +1,11 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/store/commit"
 )
 
 // The assumed rates are about half of the measured ones.
@@ -47,9 +51,9 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		storedBytes += summary.DataBytes + summary.IndexBytes
 		duration := c.estimateDuration(summary.DataBytes, assumedBytesPerSecondPerConnection)
 		if retention > 0 && duration > retention && load.NeedsSingleSnapshot(planned, table) {
-			c.addError("TABLE "+table.QualifiedName(), fmt.Sprintf("it has no key to resume from, or is in a cycle of cascades, so one snapshot "+
-				"must copy it; that takes about %s, and the source purges its binlog after %s", duration.Round(time.Second), retention),
-				"add a primary key, or "+raiseRetention)
+			c.addWarning("TABLE "+table.QualifiedName(), fmt.Sprintf("it has no key to resume from, or is in a cycle of cascades, so one snapshot "+
+				"must copy it; that takes about %s, and the source purges its binlog after %s, so the leader keeps the table's changes on its disk meanwhile",
+				duration.Round(time.Second), retention), "leave room for them, add a primary key, or "+raiseRetention)
 		}
 	}
 	duration := c.estimateDuration(c.report.EstimatedBytes, assumedBytesPerSecond)
@@ -61,7 +65,18 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("the dump takes about %s to load, and the source must keep its binlog since the dump "+
 			"until then, but purges after %s", duration.Round(time.Second), retention), raiseRetention+", or load without --dump")
 	}
-	return c.checkFreeSpace(storedBytes)
+	return cmp.Or(c.checkSchemaSize(planned), c.checkFreeSpace(storedBytes))
+}
+
+// checkSchemaSize requires room in one log entry for the definitions, and for the progress record of each table.
+func (c *checker) checkSchemaSize(planned *catalog.Catalog) error {
+	const recordBytes, accountBytes = 200, 2 << 20
+	encoded, err := catalog.Diff(catalog.New(), planned).AppendBinary(nil)
+	if size := len(encoded) + planned.TableCount()*recordBytes; size > commit.MaxTransactionSize-accountBytes {
+		c.addError("schema", fmt.Sprintf("its definitions take %d MiB, and the limit is %d MiB", size>>20, (commit.MaxTransactionSize-accountBytes)>>20),
+			"migrate fewer tables with --databases or --exclude-tables")
+	}
+	return err
 }
 
 func (c *checker) checkFreeSpace(storedBytes int64) error {
@@ -92,6 +107,13 @@ func (c *checker) checkDump(ctx context.Context) error {
 	if err != nil {
 		c.addError("dump", err.Error(), remedy)
 		return nil
+	}
+	mode, err := c.conn.ReadVariable(ctx, "sql_mode")
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(c.options.DumpPath); err == nil && info.IsDir() && strings.Contains(mode, "NO_BACKSLASH_ESCAPES") {
+		c.addError("dump", "the source's sql_mode has NO_BACKSLASH_ESCAPES, and mydumper does not record how it has escaped text", "use mysqldump, or load without --dump")
 	}
 	executed, err := c.conn.ReadExecutedGTIDSet(ctx)
 	if err != nil {

@@ -10,17 +10,22 @@ import (
 
 // CheckStream returns an error unless the binlog of the source is fit for a running migration to continue
 // from. isReplacement says that the data was copied from another server, whose replica this one was.
-func CheckStream(ctx context.Context, config source.Config, nameCase catalog.NameCase, isReplacement bool) error {
+func CheckStream(ctx context.Context, config source.Config, selection source.Selection, nameCase catalog.NameCase, isReplacement bool) error {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	c := &checker{options: Options{Source: config}, conn: conn, report: Report{SourceVersion: conn.ServerVersion(), NameCase: nameCase}}
+	c := &checker{options: Options{Source: config, Selection: selection}, conn: conn, report: Report{SourceVersion: conn.ServerVersion(), NameCase: nameCase}}
 	if !c.checkVersion() {
 		return c.report.Err()
 	}
-	checks := []func(context.Context) error{c.checkVariables, c.checkNameCase, c.checkBinlogFilters, c.checkReplication}
+	if c.report.Databases = selection.Databases; len(selection.Databases) == 0 {
+		if c.report.Databases, err = conn.ListDatabases(ctx, nil); err != nil {
+			return err
+		}
+	}
+	checks := []func(context.Context) error{c.checkVariables, c.checkNameCase, c.checkBinlogFilters, c.checkReplication, c.checkAccount}
 	if isReplacement && conn.Capabilities().HasReplication {
 		checks = append(checks, c.checkSkippedChanges)
 	}
@@ -56,10 +61,10 @@ func ListSkipRules(ctx context.Context, conn *source.Conn, channelCondition stri
 	if err != nil {
 		return nil, err
 	}
-	variables, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES LIKE '%\\_skip\\_errors'")
+	variables, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES WHERE Variable_name REGEXP '^(replica|slave)_(skip_errors|exec_mode)$'")
 	var rules []string
 	for _, row := range append(rows, variables...) {
-		if row[1] != "" && row[1] != "OFF" {
+		if row[1] != "" && row[1] != "OFF" && row[1] != "STRICT" {
 			rules = append(rules, row[0]+"="+row[1])
 		}
 	}

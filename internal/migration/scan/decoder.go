@@ -35,12 +35,15 @@ type decoder struct {
 	row        rowcodec.Row
 	// isExact is false if the cells of the last row lacked the type of a value in a document.
 	isExact bool
-	buffer  []byte
+	// inexactColumns has the positions of those documents.
+	inexactColumns []int
+	dialect        source.Dialect
+	buffer         []byte
 }
 
 // newDecoder returns a decoder of the columns at the given positions. The others stay NULL. Without samplers, every row is exact.
 func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, samplers samplersByColumn) *decoder {
-	d := &decoder{table: table, columns: columns, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
+	d := &decoder{table: table, columns: columns, dialect: dialect, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
 	expressions := make([]string, len(columns))
 	for i, position := range columns {
 		column := &table.Columns[position]
@@ -54,7 +57,7 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 		case kind == catalog.KindJSON && dialect == source.Transload:
 			expression, form = "TRANSLOAD_JSON_BINARY("+expression+")", formRaw
 		case kind == catalog.KindJSON:
-			cells := jsonDecoder{samplers[position]}.formatCells(expression, dialect)
+			cells := d.newJSONDecoder(position).formatCells(expression, dialect)
 			expression, form, cellCount = strings.Join(cells, ", "), formTypedJSON, len(cells)
 		case kind.IsString() && kind != catalog.KindChar && kind != catalog.KindBinary:
 			form = formRaw
@@ -63,6 +66,10 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 	}
 	d.selectList = strings.Join(expressions, ", ")
 	return d
+}
+
+func (d *decoder) newJSONDecoder(position int) jsonDecoder {
+	return jsonDecoder{sampler: d.samplers[position], omitsLargeTypes: IsOrdered(d.table)}
 }
 
 // newRowDecoder returns a decoder of whole rows. It does not select a virtual column without a stored value, whose expression may fail.
@@ -84,7 +91,7 @@ func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers sample
 // decode returns a row that is valid until the next call, and as long as cells are.
 func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 	// Earlier values stay valid when the buffer grows, because they keep the old array.
-	d.buffer, d.isExact = d.buffer[:0], true
+	d.buffer, d.isExact, d.inexactColumns = d.buffer[:0], true, nil
 	for i, position := range d.columns {
 		column, cell, columnCells := &d.table.Columns[position], cells[0], cells[:d.cellCounts[i]]
 		cells = cells[len(columnCells):]
@@ -101,8 +108,12 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			d.buffer = rowcodec.AppendUint(d.buffer, &column.Type, number)
 		case formTypedJSON:
 			var isExact bool
-			d.buffer, isExact, err = jsonDecoder{d.samplers[position]}.appendDocument(d.buffer, columnCells)
-			d.isExact = d.isExact && isExact
+			if d.dialect == source.MySQL57 {
+				columnCells = append([][]byte{escapeControlCharacters(cell)}, columnCells[1:]...)
+			}
+			if d.buffer, isExact, err = d.newJSONDecoder(position).appendDocument(d.buffer, columnCells); !isExact {
+				d.isExact, d.inexactColumns = false, append(d.inexactColumns, position)
+			}
 		default:
 			d.buffer, err = rowcodec.ParseText(d.buffer, &column.Type, cell)
 		}

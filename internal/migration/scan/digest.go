@@ -126,7 +126,9 @@ func (d *Digest) AddRow(row rowcodec.Row) {
 		}
 		var err error
 		isComplete := true
-		if column.Type.Kind == catalog.KindJSON {
+		if column.Type.Kind == catalog.KindJSON && d.isOrdered && len(value) > maximumListedJSONBytes && !d.samplers[position].known.isUsed() {
+			err = errTooManyJSONValues
+		} else if column.Type.Kind == catalog.KindJSON {
 			encoded, isComplete, err = appendJSONEncoding(append(encoded, ','), value, d.samplers[position])
 		} else if d.isHashedAlone[position] || (d.rowCount == 0 && column.Type.Kind.IsString() && len(value) >= largeValueBytes) {
 			sum := sha256.Sum256(value)

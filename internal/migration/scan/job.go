@@ -36,6 +36,13 @@ type Job struct {
 
 	isStarted   bool
 	activeCount int
+	// hasFinishedQuery is set once a range query has succeeded.
+	hasFinishedQuery bool
+}
+
+// HasLostAllReads reports whether a failed Run has interrupted j before any of its reads was of lasting use.
+func (j *Job) HasLostAllReads() bool {
+	return j.isStarted && !j.isDone() && (j.IsAtomic || !j.hasFinishedQuery)
 }
 
 func (j *Job) isDone() bool {

@@ -36,6 +36,8 @@ const opaquePrefix = "base64:type"
 type jsonDecoder struct {
 	// sampler is nil if the documents are not sampled.
 	sampler *pathSampler
+	// omitsLargeTypes leaves the types of a large document to readDocumentTypes.
+	omitsLargeTypes bool
 }
 
 // formatCells returns the expressions that appendDocument reads.
@@ -46,6 +48,9 @@ func (d jsonDecoder) formatCells(column string, dialect source.Dialect) []string
 	}
 	if d.usesPaths() {
 		return append([]string{column, storedSize}, d.sampler.known.formatTypes(column)...)
+	}
+	if d.omitsLargeTypes {
+		return []string{column, storedSize, formatSmallJSONTypes(column, dialect)}
 	}
 	return []string{column, storedSize, formatTypes(column)}
 }
@@ -62,6 +67,8 @@ func (d jsonDecoder) appendDocument(dst []byte, cells [][]byte) (document []byte
 			retype = func(node *binaryjson.Node, pathIndex int) {
 				isExact = isExact && types[pathIndex] != nil && retypeNode(node, string(types[pathIndex])) == nil
 			}
+		} else if d.omitsLargeTypes && string(types[0]) == tooManyValuesMarker {
+			isExact = false
 		} else if err := applyListedTypes(root, types[0]); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -16,7 +17,7 @@ const (
 )
 
 var errTooManyJSONValues = fmt.Errorf("a JSON document has more than %d values, whose types MySQL 5.7 cannot list; "+
-	"change the column to LONGTEXT on the source, or upgrade it to MySQL 8", maximumMySQL57JSONValueCount)
+	"give the table an integer primary key on the source, change the column to LONGTEXT, or upgrade it to MySQL 8", maximumMySQL57JSONValueCount)
 
 // formatMySQL57JSONTypes is formatJSONTypes for MySQL 5.7. It lists every value, because that version prints the DOUBLE 1.0 as 1.
 func formatMySQL57JSONTypes(column string) string {
@@ -32,4 +33,9 @@ func formatMySQL57JSONTypes(column string) string {
 		index, values, strings.Join(tables, " STRAIGHT_JOIN "), strings.Join(conditions, " AND "))
 	return fmt.Sprintf("IF((@value_count := IFNULL(JSON_LENGTH(%s), 0)) > %d, '%s', CONCAT(JSON_TYPE(%s), IFNULL((%s), '')))",
 		values, maximumMySQL57JSONValueCount, tooManyValuesMarker, column, list)
+}
+
+// escapeControlCharacters makes the text of a document valid. MySQL 5.7 does not escape U+001F, or the line breaks of a binary value.
+func escapeControlCharacters(text []byte) []byte {
+	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\x1f"), []byte(`\u001f`)), []byte("\n"), []byte(`\n`))
 }

@@ -50,7 +50,7 @@ func TestDocumentWithoutAllTypesIsNotExact(t *testing.T) {
 		`[1, 2]|11|INTEGER`:            false,
 		`[1, "2024-01-01"]|22|INTEGER`: false,
 	} {
-		_, isExact, err := jsonDecoder{newPathSampler(paths, false)}.appendDocument(nil, bytes.Split([]byte(cells), []byte("|")))
+		_, isExact, err := jsonDecoder{sampler: newPathSampler(paths, false)}.appendDocument(nil, bytes.Split([]byte(cells), []byte("|")))
 		require.NoError(t, err)
 		require.Equal(t, expected, isExact, cells)
 	}

@@ -122,7 +122,7 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit fun
 		}
 		rowBytes := p.countRow(cells)
 		if !decoder.isExact || p.hasDeferredRows {
-			deferredRows = append(deferredRows, deferredRow{bytes.Clone(key), row.Clone(), decoder.isExact})
+			deferredRows = append(deferredRows, deferredRow{key: bytes.Clone(key), row: row.Clone(), isExact: decoder.isExact})
 			p.hasDeferredRows, deferredBytes = true, deferredBytes+rowBytes+int64(len(row))*valueOverheadBytes
 			return nil
 		}

@@ -24,6 +24,8 @@ type deferredRow struct {
 	key     []byte
 	row     rowcodec.Row
 	isExact bool
+	// largeColumns has the positions of the documents that still lack their types after rereadRows.
+	largeColumns []int
 }
 
 // visitDeferredRows reads the rows that are not exact again, with all their types, and passes all rows to visit in order.
@@ -43,6 +45,11 @@ func (p *RangeQuery) visitDeferredRows(ctx context.Context, conn *source.Conn, r
 		if !deferred.isExact {
 			return fmt.Errorf("the source did not find key %s of %s, which it has returned in a scan; its index is corrupt (run CHECK TABLE)",
 				DescribeKey(p.Table, deferred.row), p.Table.QualifiedName())
+		}
+		for _, position := range deferred.largeColumns {
+			if err := p.readDocumentTypes(ctx, conn, deferred.row, position); err != nil {
+				return err
+			}
 		}
 		if err := visit(deferred.key, deferred.row); err != nil {
 			return err
@@ -69,7 +76,7 @@ func (p *RangeQuery) rereadRows(ctx context.Context, conn *source.Conn, batch []
 		}
 		key = rowcodec.AppendPrimaryKey(key[:0], p.Table, row)
 		if index, isFound := slices.BinarySearchFunc(batch, key, func(deferred *deferredRow, key []byte) int { return bytes.Compare(deferred.key, key) }); isFound {
-			batch[index].row, batch[index].isExact = row.Clone(), true
+			batch[index].row, batch[index].isExact, batch[index].largeColumns = row.Clone(), true, decoder.inexactColumns
 		}
 		return nil
 	})

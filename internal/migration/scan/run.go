@@ -309,6 +309,7 @@ func (s *scheduler) finishRangeQuery(job *Job, target *Target, rangeQuery *Range
 		target.readBytes += rangeQuery.byteCount
 	}
 	target.requestedRowCount += rangeQuery.rowCount - int64(rangeQuery.rowLimit)
+	job.hasFinishedQuery = true
 	job.activeCount--
 	s.activeCount--
 	if job.isDone() {

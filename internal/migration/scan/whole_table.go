@@ -57,7 +57,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 
 	var samplers samplersByColumn
 	var sizeExpression string
-	if conn.Capabilities().HasInexactText && p.SkippedRowCount == 0 && p.estimatedTableBytes >= minimumSampledTableBytes && slices.ContainsFunc(table.Columns, isJSON) {
+	if conn.Dialect() == source.MySQL8 && p.SkippedRowCount == 0 && p.estimatedTableBytes >= minimumSampledTableBytes && slices.ContainsFunc(table.Columns, isJSON) {
 		sampler := newRowDecoder(table, conn.Dialect(), p.newSamplers())
 		err := scanTable(fmt.Sprint(sampler.selectList, from, " LIMIT ", sampleRowCount), func(cells [][]byte) error {
 			_, err := sampler.decode(cells)

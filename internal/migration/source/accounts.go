@@ -3,14 +3,15 @@ package source
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // accountQuery reads what SHOW CREATE USER omits.
@@ -28,8 +29,8 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]accounts.Definition, error) 
 	if err != nil {
 		return nil, err
 	}
-	partialRevokes, err := c.ReadVariable(ctx, "partial_revokes")
-	if err != nil && GetErrorNumber(err) != mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
+	hasPartialRevokes, err := c.HasPartialRevokes(ctx)
+	if err != nil {
 		return nil, err
 	}
 	history, err := c.readPasswordHistory(ctx)
@@ -53,8 +54,8 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]accounts.Definition, error) 
 					return nil, err
 				}
 				for _, row := range rows {
-					if partialRevokes == "1" {
-						row[0] = escapeWildcards(row[0])
+					if hasPartialRevokes {
+						row[0] = EscapeGrantedDatabase(row[0], "", lexer.Mode{})
 					}
 					account.Statements = append(account.Statements, row[0])
 				}
@@ -65,19 +66,33 @@ func (c *Conn) ReadAccounts(ctx context.Context) ([]accounts.Definition, error) 
 	return result, nil
 }
 
-var (
-	databaseGrantPattern = regexp.MustCompile("^GRANT [^`]* ON `((?:[^`]|``)*)`\\.\\* TO ")
-	wildcardEscaper      = strings.NewReplacer(`\`, `\\`, "_", `\_`, "%", `\%`)
-)
-
-// escapeWildcards makes the database name of a grant literal, as partial_revokes does on the source.
-// As a pattern it would open more databases.
-func escapeWildcards(grant string) string {
-	match := databaseGrantPattern.FindStringSubmatchIndex(grant)
-	if match == nil {
-		return grant
+// HasPartialRevokes reports whether the database names in the source's grants are literal.
+func (c *Conn) HasPartialRevokes(ctx context.Context) (bool, error) {
+	value, err := c.ReadVariable(ctx, "partial_revokes")
+	if GetErrorNumber(err) == mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
+		return false, nil
 	}
-	return grant[:match[2]] + wildcardEscaper.Replace(grant[match[2]:match[3]]) + grant[match[3]:]
+	return value == "1", err
+}
+
+var wildcardEscaper = strings.NewReplacer(`\`, `\\`, "_", `\_`, "%", `\%`)
+
+// EscapeGrantedDatabase makes the name in a GRANT or REVOKE on a database literal, as partial_revokes does on the source.
+// As a pattern it would open more databases.
+func EscapeGrantedDatabase(statement, defaultDatabase string, mode lexer.Mode) string {
+	cursor := lexer.NewCursor(statement, mode)
+	for !cursor.IsAtEnd() && !cursor.Accept("ON") {
+		cursor.Advance()
+	}
+	first, name := cursor.Token, defaultDatabase
+	if (first.Kind == lexer.Word || first.Kind == lexer.QuotedIdentifier) && cursor.Peek().Is(".") {
+		name = cursor.Advance().Unquote(mode)
+		cursor.Advance()
+	}
+	if !cursor.IsAt("*") || cursor.Peek().Is(".") || wildcardEscaper.Replace(name) == name {
+		return statement
+	}
+	return statement[:first.Offset] + " " + catalog.QuoteIdentifier(wildcardEscaper.Replace(name)) + "." + statement[cursor.Token.Offset:]
 }
 
 // parseAccountRow parses a row of accountQuery.

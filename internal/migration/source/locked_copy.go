@@ -49,7 +49,8 @@ func (c *Conn) ListLockedCopyTables(ctx context.Context, isSelected func(ddl.Nam
 			continue
 		}
 		sizes, err := c.Query(ctx, "SELECT DATA_LENGTH + INDEX_LENGTH FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+
-			catalog.QuoteString(name.Database)+" AND TABLE_NAME = "+catalog.QuoteString(name.Name))
+			catalog.QuoteString(name.Database)+" AND TABLE_NAME = "+catalog.QuoteString(name.Name)+
+			" AND CREATE_OPTIONS NOT LIKE '%partitioned%'") // A temporary table cannot have partitions.
 		for _, size := range sizes {
 			byteCount, _ := strconv.Atoi(size[0]) // NULL stays zero.
 			tables, totalBytes = append(tables, name), totalBytes+byteCount
@@ -118,7 +119,7 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 		}
 	}
 	// The session never reconnects, so success proves that the lock was held throughout.
-	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup)
+	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+readerSQLMode)
 }
 
 func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {

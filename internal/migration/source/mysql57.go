@@ -1,7 +1,6 @@
 package source
 
 import (
-	"context"
 	"maps"
 	"regexp"
 	"slices"
@@ -37,26 +36,6 @@ func upgradeSettings(settings map[string]string) {
 		return slices.Contains(mysql57OnlyVariables, name) || (value != "" && mysql57Defaults[name] == value)
 	})
 	settings["sql_mode"] = upgradeSQLMode(settings["sql_mode"])
-}
-
-// stringDefaultPatterns capture the name and the default of a column whose default MySQL 5.7 may print inexactly: it
-// replaces a character beyond U+FFFF with a question mark, and does not escape binary data.
-var stringDefaultPatterns = func() []*regexp.Regexp {
-	const name, characters = "(?m)^  (`(?:[^`\n]|``)+`) ", `(?:[^'\\]|''|\\.)`
-	return []*regexp.Regexp{
-		regexp.MustCompile(name + `(?:var)?char\(\d+\)[ \w]* DEFAULT ('` + characters + `*\?` + characters + `*')`),
-		regexp.MustCompile(name + `(?:var)?binary\(\d+\)[ \w]* DEFAULT ('` + characters + `+')`),
-	}
-}()
-
-// restoreStringDefaults replaces those defaults with hexadecimal literals, as MySQL 8 prints them.
-func (c *Conn) restoreStringDefaults(ctx context.Context, definition *Definition) error {
-	for _, pattern := range stringDefaultPatterns {
-		if err := c.restoreDefaults(ctx, definition, pattern, "CONCAT('0x', HEX(DEFAULT(x.%s)))"); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // upgradeSQLMode removes NO_AUTO_CREATE_USER, which is always in effect from MySQL 8.

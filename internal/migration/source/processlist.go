@@ -73,8 +73,27 @@ func (s *Snapshot) listLockWaiters(ctx context.Context, control *Conn) (map[uint
 	return s.lockWaiters.waiters, nil
 }
 
+// compileLockerPattern matches the statements that name table, and DDL on its database or on a table that a foreign key relates to it.
+func (s *Snapshot) compileLockerPattern(table *catalog.Table) *regexp.Regexp {
+	formatName := func(name string) string {
+		return `(?:^|\W)` + regexp.QuoteMeta(strings.ReplaceAll(name, "`", "``")) + `(?:\W|$)`
+	}
+	related := []string{"(?:DATABASE|SCHEMA).*" + formatName(table.Database)}
+	for _, foreignKey := range table.ForeignKeys {
+		related = append(related, formatName(foreignKey.ReferencedTable))
+	}
+	s.watcher.mutex.Lock()
+	defer s.watcher.mutex.Unlock()
+	if definitions := s.watcher.history.definitions; definitions != nil {
+		for _, reference := range definitions.ReferencingForeignKeys(table) {
+			related = append(related, formatName(reference.Child.Name))
+		}
+	}
+	return regexp.MustCompile("(?is)" + formatName(table.Name) + `|\b(?:ALTER|CREATE|DROP|RENAME|TRUNCATE|OPTIMIZE|LOCK)\b.*(?:` + strings.Join(related, "|") + ")")
+}
+
 // YieldToDDL returns a context for one read of table on conn. It is cancelled with a transient error if
-// a statement that names the table waits for a metadata lock. That is DDL, or a statement that is queued behind DDL.
+// a statement may be waiting for the read. That is DDL or a flush, or a statement that is queued behind one.
 func (s *Snapshot) YieldToDDL(ctx context.Context, conn *Conn, table *catalog.Table) (context.Context, context.CancelFunc) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	// The end of ctx must not close the shared connection.
@@ -84,9 +103,12 @@ func (s *Snapshot) YieldToDDL(ctx context.Context, conn *Conn, table *catalog.Ta
 		if len(waiters) == 0 {
 			return err
 		}
-		namePattern := regexp.MustCompile(`(?i)(?:^|\W)` + regexp.QuoteMeta(strings.ReplaceAll(table.Name, "`", "``")) + `(?:\W|$)`)
+		// The Performance Schema may be off or unreadable, and then only the statements show what is awaited.
+		requests, _ := control.Query(controlContext, "SELECT 1 FROM performance_schema.metadata_locks WHERE LOCK_STATUS = 'PENDING' AND OBJECT_TYPE = 'TABLE' "+
+			"AND LOCK_TYPE IN ('EXCLUSIVE', 'SHARED_NO_READ_WRITE') AND OBJECT_SCHEMA = "+catalog.QuoteString(table.Database)+" AND OBJECT_NAME = "+catalog.QuoteString(table.Name))
+		namePattern := s.compileLockerPattern(table)
 		for connectionID, waiter := range waiters {
-			if !namePattern.MatchString(waiter.statement) {
+			if len(requests) == 0 && waiter.state != stateFlushWait && !namePattern.MatchString(waiter.statement) {
 				continue
 			}
 			cancel(fmt.Errorf("connection %d waits to lock table %s: %w", connectionID, table.QualifiedName(), ErrDefinitionChanged))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -32,6 +31,8 @@ type Definition struct {
 	SQLMode string
 	// Collation is the name of collation_connection, or empty if SQL does not depend on it.
 	Collation string
+	// DatabaseCollation is the name of the one that a program's database had at its creation.
+	DatabaseCollation string
 	// TimeZone is that of an event.
 	TimeZone string
 	// ServerVersion is that of the server that printed SQL, as in ddl.Session.
@@ -89,14 +90,14 @@ type Schema struct {
 }
 
 // showCreateColumns gives, for each kind, the result columns of SHOW CREATE. Zero is no column.
-var showCreateColumns = map[string]struct{ sql, sqlMode, collation, timeZone int }{
+var showCreateColumns = map[string]struct{ sql, sqlMode, collation, databaseCollation, timeZone int }{
 	KindDatabase:                    {sql: 1},
 	KindTable:                       {sql: 1},
 	string(catalog.ObjectView):      {sql: 1, collation: 3},
-	string(catalog.ObjectTrigger):   {sql: 2, sqlMode: 1, collation: 4},
-	string(catalog.ObjectProcedure): {sql: 2, sqlMode: 1, collation: 4},
-	string(catalog.ObjectFunction):  {sql: 2, sqlMode: 1, collation: 4},
-	string(catalog.ObjectEvent):     {sql: 3, sqlMode: 1, collation: 5, timeZone: 2},
+	string(catalog.ObjectTrigger):   {sql: 2, sqlMode: 1, collation: 4, databaseCollation: 5},
+	string(catalog.ObjectProcedure): {sql: 2, sqlMode: 1, collation: 4, databaseCollation: 5},
+	string(catalog.ObjectFunction):  {sql: 2, sqlMode: 1, collation: 4, databaseCollation: 5},
+	string(catalog.ObjectEvent):     {sql: 3, sqlMode: 1, collation: 5, databaseCollation: 6, timeZone: 2},
 }
 
 // definitionBatchSize is the number of definitions that one connection reads in a turn.
@@ -209,7 +210,7 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if !ok {
 		return fmt.Errorf("%s has an unknown object type", definition.Describe())
 	}
-	row, err := c.QueryRow(ctx, "SHOW CREATE "+definition.Describe(), max(columns.sql, columns.collation)+1)
+	row, err := c.QueryRow(ctx, "SHOW CREATE "+definition.Describe(), max(columns.sql, columns.collation, columns.databaseCollation)+1)
 	if err != nil {
 		return err
 	}
@@ -218,7 +219,7 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	}
 	definition.ServerVersion = c.GetDefinitionVersion()
 	if columns.sqlMode > 0 {
-		definition.SQLMode = upgradeSQLMode(row[columns.sqlMode])
+		definition.SQLMode, definition.DatabaseCollation = upgradeSQLMode(row[columns.sqlMode]), row[columns.databaseCollation]
 	}
 	if columns.timeZone > 0 {
 		definition.TimeZone = row[columns.timeZone]
@@ -226,7 +227,7 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if columns.collation > 0 {
 		definition.Collation = row[columns.collation]
 	}
-	if definition.Kind == KindTable && c.Dialect() == MySQL57 {
+	if definition.Kind == KindTable && c.Capabilities().HasInexactText {
 		if err := c.restoreStringDefaults(ctx, definition); err != nil {
 			return err
 		}
@@ -234,29 +235,5 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if definition.Kind == KindTable && c.Capabilities().ShowsExactFloatDefaults {
 		return c.restoreFloatDefaults(ctx, definition)
 	}
-	return nil
-}
-
-// floatDefaultPattern captures the name and the default of a FLOAT column in SHOW CREATE TABLE.
-var floatDefaultPattern = regexp.MustCompile("(?m)^  (`(?:[^`\n]|``)+`) float(?: unsigned| zerofill| NOT NULL)* DEFAULT '([^']*)'")
-
-// restoreFloatDefaults replaces the FLOAT defaults, which MySQL prints with six digits, with exact ones.
-func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition) error {
-	return c.restoreDefaults(ctx, definition, floatDefaultPattern, c.Dialect().FormatDoubleCast("DEFAULT(x.%s)"))
-}
-
-// restoreDefaults replaces the second group of each match of pattern with the value of expressionFormat for the column in the first.
-func (c *Conn) restoreDefaults(ctx context.Context, definition *Definition, pattern *regexp.Regexp, expressionFormat string) error {
-	text := definition.SQL
-	for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(text, -1)) {
-		// The outer derived table keeps the column's default, and has a row even if the table is empty.
-		row, err := c.QueryRow(ctx, fmt.Sprintf("SELECT "+expressionFormat+" FROM (SELECT t.%[1]s FROM (SELECT 1) AS o "+
-			"LEFT JOIN (SELECT %[1]s FROM %s LIMIT 1) AS t ON TRUE LIMIT 1) AS x", text[match[2]:match[3]], catalog.QuoteQualifiedName(definition.Database, definition.Name)), 1)
-		if err != nil {
-			return err
-		}
-		text = text[:match[4]] + row[0] + text[match[5]:]
-	}
-	definition.SQL = text
 	return nil
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -197,4 +198,19 @@ func ReadExecutedGTIDSet(ctx context.Context, config Config) (gtid.Set, error) {
 	}
 	defer conn.Close()
 	return conn.ReadExecutedGTIDSet(ctx)
+}
+
+// OtherConnectionCount is the number of connections that serve the lock, the stream, the watch for DDL and status.
+const OtherConnectionCount = 8
+
+// ReadConnectionLimit returns the number of connections that the account may open.
+func (c *Conn) ReadConnectionLimit(ctx context.Context) (int, error) {
+	if !c.Capabilities().HasServerOptions {
+		return math.MaxInt, nil
+	}
+	row, err := c.QueryRow(ctx, "SELECT LEAST(@@global.max_connections, IF(@@max_user_connections, @@max_user_connections, @@global.max_connections))", 1)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(row[0])
 }

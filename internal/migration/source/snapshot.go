@@ -72,6 +72,12 @@ func (s *Snapshot) open(ctx context.Context) error {
 		return err
 	}
 	defer sampler.Close()
+	connectionLimit, err := sampler.ReadConnectionLimit(ctx)
+	if err != nil {
+		return err
+	}
+	// Each reader may need a guard session.
+	s.options.ConnectionCount = max(1, min(s.options.ConnectionCount, (connectionLimit-OtherConnectionCount)/2))
 	if s.stopBaseline = func() {}; !s.config.IgnoresHealth && sampler.Capabilities().HasActivityStatistics {
 		s.stopBaseline = s.usage.startBaseline(ctx, sampler)
 	}
@@ -119,6 +125,9 @@ func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasTwins bo
 	return nil
 }
 
+// readerSQLMode makes every stored date valid as the bound of a key range.
+const readerSQLMode = "sql_mode = 'ALLOW_INVALID_DATES'"
+
 // prepareReader sets the isolation level, and makes the source send results in fewer system calls. A session cannot
 // set net_buffer_length, but the buffer grows to its longest command, and MySQL ignores trailing spaces.
 func (c *Conn) prepareReader(ctx context.Context) error {
@@ -128,7 +137,7 @@ func (c *Conn) prepareReader(ctx context.Context) error {
 		return err
 	}
 	packetLimit, _ := strconv.Atoi(row[0]) // Zero means no padding.
-	return c.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
+	return c.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ', "+readerSQLMode+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
 }
 
 // startReaders starts a transaction on every reader, and sets GTIDSet.

@@ -1,12 +1,15 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -47,6 +50,10 @@ func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequent
 	batches := slices.AppendSeq(slices.Collect(slices.Chunk(early, definitionBatchSize)), slices.Chunk(others, definitionBatchSize))
 	return distributeBatches(ctx, s.Connections, batches, func(conn *Conn, batch []*Definition) error {
 		readError := conn.readDefinitions(ctx, batch)
+		if GetErrorNumber(readError) == mysql.ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION {
+			// SHOW CREATE VIEW opens the tables that the view's functions write. Locks of conn could make it wait behind DDL.
+			readError = cmp.Or(conn.ReleaseMetadataLocks(ctx), s.watcher.useControl(func(control *Conn) error { return control.readDefinitions(ctx, batch) }))
+		}
 		if readError == nil {
 			readError = conn.ReleaseMetadataLocks(ctx)
 		}

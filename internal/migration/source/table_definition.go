@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // ReadTableDefinition returns the current CREATE statement of the source's table with the name of table, or "" if there is none.
@@ -51,4 +54,38 @@ var supplementaryCharacterPattern = regexp.MustCompile(`[\x{10000}-\x{10FFFF}]`)
 // MaskSupplementaryCharacters returns an ENUM or SET label as MySQL prints it in a definition.
 func MaskSupplementaryCharacters(label string) string {
 	return supplementaryCharacterPattern.ReplaceAllString(label, "?")
+}
+
+// SurvivesUTF8 reports whether all text of a character set keeps its bytes when it is converted to UTF-8 and back.
+func SurvivesUTF8(characterSet string) bool {
+	return slices.Contains([]string{"utf8mb4", "utf8mb3", "utf8", "latin1", "ascii"}, characterSet)
+}
+
+// MayBePrintedInexactly reports whether column, which comes from text that MySQL has generated, may have had other labels or another default.
+func MayBePrintedInexactly(column catalog.Column) bool {
+	t := &column.Type
+	if t.Kind.HasLabels() {
+		return slices.ContainsFunc(t.Labels, func(label string) bool { return strings.Contains(label, "?") })
+	}
+	if column.Default == nil || len(column.Default.Value) == 0 {
+		return false
+	}
+	return (t.Kind == catalog.KindFloat && rowcodec.DecodeFloat(column.Default.Value) != 0) ||
+		(t.Kind.IsText() && (!SurvivesUTF8(t.Collation.CharsetName()) || slices.Contains(column.Default.Value, '?')))
+}
+
+// A quote in a comment or default is doubled or escaped, so those do not match.
+var encryptionPattern = regexp.MustCompile(`(?i)\bENCRYPTION\s*=?\s*'Y'`)
+
+// DeclaresEncryption reports whether DDL has the option that encrypts a table at rest.
+func DeclaresEncryption(sql string) bool { return encryptionPattern.MatchString(sql) }
+
+// ReadStorageOptions returns the current ones of a table. engine is empty if there is none.
+func (c *Conn) ReadStorageOptions(ctx context.Context, name ddl.Name) (engine string, isEncrypted bool, err error) {
+	rows, err := c.Query(ctx, "SELECT ENGINE, REPLACE(CREATE_OPTIONS, '\"', '''') FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+
+		catalog.QuoteString(name.Database)+" AND TABLE_NAME = "+catalog.QuoteString(name.Name))
+	if len(rows) == 0 {
+		return "", false, err
+	}
+	return rows[0][0], DeclaresEncryption(rows[0][1]), err
 }

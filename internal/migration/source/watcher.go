@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -128,8 +129,31 @@ func (w *definitionWatcher) readExecuted(ctx context.Context) (executed gtid.Set
 	return executed, err
 }
 
+// purgeCheckDelay is how long check waits before it calls refusePurged.
+const purgeCheckDelay = 3 * time.Second
+
+// refusePurged returns an error if w lacks a purged transaction of executed. One that was added to gtid_purged never arrives.
+func (w *definitionWatcher) refusePurged(ctx context.Context, executed gtid.Set) error {
+	return w.useControl(func(control *Conn) error {
+		purged, err := control.ReadPurgedGTIDSet(ctx)
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if missing := purged.Intersect(executed).Subtract(w.seen); !missing.IsEmpty() {
+			return fmt.Errorf("watch for DDL: the source has purged %s: %w", missing, ErrRetry)
+		}
+		return err
+	})
+}
+
 // check waits until the history has the DDL of executed, and then returns ErrDefinitionChanged if isChanged.
 func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subject string, isChanged func(*ddlHistory) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(purgeCheckDelay, func() {
+		if err := w.refusePurged(context.WithoutCancel(ctx), executed); err != nil {
+			cancel(err)
+		}
+	}).Stop()
 	defer context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()

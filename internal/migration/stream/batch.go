@@ -60,17 +60,14 @@ func (b *batch) addTransaction(transaction *binlog.Transaction, records []logent
 // newCommand returns the command that records the batch's transactions. Its condition makes it
 // fail if its predecessor did, so the committed transactions are always a prefix of the stream.
 func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
-	transaction := &logentry.Transaction{
+	return &logentry.Transaction{
 		Origin:     logentry.OriginUpstream,
 		GTIDs:      committed.gtids,
 		CommitTime: committed.commitTime,
 		Conditions: logentry.Conditions{UpstreamGTIDs: new(r.submitted)},
 		Records:    committed.records,
+		Counters:   r.rows.listCounters(),
 	}
-	for id, rowID := range r.rows.lastRowIDs {
-		transaction.Counters = append(transaction.Counters, logentry.CounterAdvance{ID: id, Value: rowID})
-	}
-	return transaction
 }
 
 // isPipelineFull also counts bytes, because one transaction can take a batch far beyond its target size.

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,6 +28,7 @@ type columnSet func(position int) bool
 // referentialAction is what one foreign key does to child rows for one change of a parent row.
 type referentialAction struct {
 	catalog.Reference
+	parent        *catalog.Table
 	parentColumns []int
 	setsNull      bool
 	// changedColumns are the child's, or nil if the child rows are deleted.
@@ -37,7 +39,7 @@ type referentialAction struct {
 
 func (r *rowResolver) listActions(parent *catalog.Table, changed columnSet) []referentialAction {
 	var actions []referentialAction
-	for _, reference := range r.catalog.ReferencingForeignKeys(parent) {
+	for _, reference := range r.catalog.ListReferencesInExecutionOrder(parent) {
 		foreignKey, declared := reference.ForeignKey, reference.ForeignKey.OnUpdate
 		if changed == nil {
 			declared = foreignKey.OnDelete
@@ -49,7 +51,7 @@ func (r *rowResolver) listActions(parent *catalog.Table, changed columnSet) []re
 		if !found || (changed != nil && !slices.ContainsFunc(parentColumns, changed)) {
 			continue
 		}
-		action := referentialAction{Reference: reference, parentColumns: parentColumns, setsNull: declared == catalog.ActionSetNull}
+		action := referentialAction{Reference: reference, parent: parent, parentColumns: parentColumns, setsNull: declared == catalog.ActionSetNull}
 		if changed != nil || action.setsNull {
 			action.changedColumns = func(position int) bool { return slices.Contains(foreignKey.Columns, position) }
 			action.dependentColumns = reference.Child.ListCascadeDependents(foreignKey.Columns)
@@ -61,17 +63,19 @@ func (r *rowResolver) listActions(parent *catalog.Table, changed columnSet) []re
 
 // cascadeEncoded executes the actions for a parent row that was updated, or deleted if after is nil.
 func (r *rowResolver) cascadeEncoded(parent *catalog.Table, before, after []byte) error {
-	beforeRow, err := rowcodec.DecodeRow(nil, parent, before)
+	beforeRow, afterRow, err := decodeChange(parent, before, after)
 	if err != nil {
 		return err
 	}
-	var afterRow rowcodec.Row
-	if after != nil {
-		if afterRow, err = rowcodec.DecodeRow(nil, parent, after); err != nil {
-			return err
-		}
-	}
 	return r.cascade(parent, beforeRow, afterRow, 0)
+}
+
+// decodeChange returns a nil afterRow if after is empty.
+func decodeChange(table *catalog.Table, before, after []byte) (beforeRow, afterRow rowcodec.Row, err error) {
+	if beforeRow, err = rowcodec.DecodeRow(nil, table, before); err == nil && len(after) > 0 {
+		afterRow, err = rowcodec.DecodeRow(nil, table, after)
+	}
+	return beforeRow, afterRow, err
 }
 
 func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row, depth int) error {
@@ -97,6 +101,9 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 func isIdentical(a, b rowcodec.Value) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
 
 func (r *rowResolver) executeAction(action referentialAction, before, after rowcodec.Row, depth int) error {
+	if err := r.spool.addAction(action, before, after); err != nil {
+		return err
+	}
 	child := action.Child
 	coverage := r.getCoverage(child)
 	if coverage == CoveragePartial && action.changedColumns != nil &&
@@ -113,49 +120,69 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 	if index == nil {
 		return fmt.Errorf("foreign key %s of table %s has no index", catalog.QuoteIdentifier(action.ForeignKey.Name), child.QualifiedName())
 	}
-	prefix := rowcodec.AppendIndexPrefix(nil, child, index, action.convertValues(before)...)
-	return r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {
-		row, err := rowcodec.DecodeRow(nil, child, stored)
-		if err != nil || !bytes.HasPrefix(rowcodec.AppendRowPrefix(nil, child, index, row), prefix) {
-			return err
-		}
-		var updated rowcodec.Row
-		var updatedImage image
-		if action.changedColumns != nil {
-			if updated, err = r.updateChild(action, row, after); err != nil {
+	search := rowcodec.NewKeySearch(child, index, action.parent, action.parentColumns, before)
+	for _, prefix := range search.Prefixes {
+		err := r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {
+			row, err := rowcodec.DecodeRow(nil, child, stored)
+			if err != nil || !bytes.HasPrefix(rowcodec.AppendRowPrefix(nil, child, index, row), prefix) || !search.Matches(row) {
 				return err
 			}
-			updatedImage = encodeImage(child, updated)
-		}
-		if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
+			var updated rowcodec.Row
+			var updatedImage image
+			if action.changedColumns != nil {
+				if updated, err = r.updateChild(action, row, before, after); err != nil {
+					return err
+				}
+				updatedImage = encodeImage(child, updated)
+			}
+			r.cascadedTables[child.ID] = r.cascadedTables[child.ID] || updated != nil
+			if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
+				return err
+			}
+			return r.cascade(child, row, updated, depth+1)
+		})
+		if err != nil {
 			return err
 		}
-		return r.cascade(child, row, updated, depth+1)
-	})
+	}
+	return nil
 }
 
-// convertValues returns the referenced values of a parent row as values of the child's columns. The
-// types of the two differ at most in the length and padding of strings.
-func (a referentialAction) convertValues(parent rowcodec.Row) []rowcodec.Value {
-	values := make([]rowcodec.Value, len(a.parentColumns))
-	for i, position := range a.parentColumns {
-		value, childType := parent[position], &a.Child.Columns[a.ForeignKey.Columns[i]].Type
-		for childType.Kind == catalog.KindChar && len(value) > 0 && value[len(value)-1] == ' ' {
-			value = value[:len(value)-1]
-		}
-		values[i] = value
+// resolveCascadedRow handles cause, the error of findLoggedRow. A statement that has read a child row before it changed the parent,
+// as a multi-table DELETE does, logs that row as it was before the cascade.
+func (r *rowResolver) resolveCascadedRow(row *decodedRow, cause error) error {
+	hasUpdated, hasCascaded := r.cascadedTables[row.table.ID]
+	switch _, isDivergence := errors.AsType[*Invalidation](cause); {
+	case !hasCascaded || !isDivergence:
+		return cause
+	case row.after.exists() || (hasUpdated && row.table.HasRowID()):
+		return newReplayFailure(row.table, errors.New("a statement has changed a row after its own cascade did"))
+	case row.table.HasRowID():
+		return nil
 	}
-	return values
+	stored, err := r.readRow(row.before.key, nil)
+	if stored == nil {
+		return err
+	}
+	if !hasUpdated {
+		return cause
+	}
+	if err := r.changes.put(row.table, row.before.key, stored, nil); err != nil || !row.needsCascade {
+		return err
+	}
+	return r.cascadeEncoded(row.table, stored, nil)
 }
 
-func (r *rowResolver) updateChild(action referentialAction, child, parent rowcodec.Row) (rowcodec.Row, error) {
-	values := make([]rowcodec.Value, len(action.parentColumns))
-	if !action.setsNull {
-		values = action.convertValues(parent)
-	}
+// updateChild keeps the columns that did not change in the parent, whose bytes may differ from the parent's.
+func (r *rowResolver) updateChild(action referentialAction, child, before, after rowcodec.Row) (rowcodec.Row, error) {
 	updated := slices.Clone(child)
 	for i, position := range action.ForeignKey.Columns {
-		updated[position] = values[i]
+		switch parentPosition := action.parentColumns[i]; {
+		case action.setsNull || after[parentPosition] == nil:
+			updated[position] = nil
+		case !isIdentical(before[parentPosition], after[parentPosition]):
+			updated[position] = rowcodec.AppendString(nil, &action.Child.Columns[position].Type, rowcodec.PadChar(action.parent, parentPosition, after[parentPosition]))
+		}
 	}
 	return updated, r.computeGeneratedColumns(action.Child, action.dependentColumns, updated)
 }
@@ -183,6 +210,9 @@ func (r *rowResolver) checkUnknownChange(parent *catalog.Table, changed columnSe
 	for _, action := range r.listActions(parent, changed) {
 		if r.getCoverage(action.Child) != CoverageNone {
 			return &partialCopyError{table: action.Child}
+		}
+		if r.spool.receivesAction(action) {
+			return newSpoolError(fmt.Errorf("a change cascades from %s, whose rows the cluster lacks", parent.QualifiedName()))
 		}
 		step := visitedAction{action.ForeignKey, action.changedColumns == nil}
 		if visited[step] {

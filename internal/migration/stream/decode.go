@@ -29,6 +29,8 @@ type decodedRow struct {
 	table *catalog.Table
 	// If the table is the parent of referential actions, either the follower executes them or the source has logged them.
 	needsCascade, hasLoggedCascade bool
+	// event is set in the first row of each.
+	event *binlog.RowsEvent
 	// before is absent for an insert, and after for a delete.
 	before, after image
 	// stored is the row at getKey in the decoder's view, or nil if there was none.
@@ -112,7 +114,7 @@ func (d *decoder) appendRows(rows []decodedRow, events []binlog.RowsEvent, optio
 		case !isSelected || (table != nil && table.IsInvalid()):
 			err = checkSkippedEvent(event, schema, options.Selection)
 		case table == nil:
-			err = &Invalidation{Tables: []ddl.Name{name}, Cause: "the cluster has no table " + catalog.QuoteQualifiedName(name.Database, name.Name)}
+			err = &Invalidation{Tables: []ddl.Name{name}, MayCascade: true, Cause: "the cluster has no table " + catalog.QuoteQualifiedName(name.Database, name.Name)}
 		case table.IsCopiedWithoutSnapshot():
 			err = newReplayFailure(table, errors.New("it was written during its copy, and its engine has no consistent snapshots"))
 		default:
@@ -136,14 +138,26 @@ func checkSkippedEvent(event *binlog.RowsEvent, schema *catalog.Catalog, selecti
 	if event.Operation == binlog.OperationInsert || !event.NeedsCascade() {
 		return nil
 	}
-	for _, reference := range listReferences(schema, getEventTableName(event)) {
-		action, child := reference.ForeignKey.OnUpdate, reference.Child
-		if event.Operation == binlog.OperationDelete {
-			action = reference.ForeignKey.OnDelete
-		}
-		if action.ChangesChild() && !child.IsInvalid() && selection.IncludesTable(ddl.GetTableName(child)) {
-			return newReplayFailure(child, fmt.Errorf("a change may cascade from %s, whose rows the cluster lacks",
-				catalog.QuoteQualifiedName(event.Table.Database, event.Table.Name)))
+	type change struct {
+		table    ddl.Name
+		isDelete bool
+	}
+	changes := []change{{getEventTableName(event), event.Operation == binlog.OperationDelete}}
+	for i := 0; i < len(changes); i++ {
+		for _, reference := range listReferences(schema, changes[i].table) {
+			action, child := reference.ForeignKey.OnUpdate, reference.Child
+			if changes[i].isDelete {
+				action = reference.ForeignKey.OnDelete
+			}
+			next := change{ddl.GetTableName(child), changes[i].isDelete && action == catalog.ActionCascade}
+			if !action.ChangesChild() || !selection.IncludesTable(next.table) || slices.Contains(changes, next) {
+				continue
+			}
+			if !child.IsInvalid() {
+				return newReplayFailure(child, fmt.Errorf("a change may cascade from %s, whose rows the cluster lacks",
+					catalog.QuoteQualifiedName(event.Table.Database, event.Table.Name)))
+			}
+			changes = append(changes, next)
 		}
 	}
 	return nil
@@ -178,6 +192,9 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 		}
 		if event.Operation != binlog.OperationDelete {
 			row.after = d.convertImage(table, &d.rows.After, false)
+		}
+		if rowIndex == 0 {
+			row.event = event
 		}
 		if event.FirstRowID != 0 {
 			row.rowID = event.FirstRowID + rowIndex

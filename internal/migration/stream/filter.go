@@ -28,6 +28,10 @@ type Filter interface {
 	Coverage(table *catalog.Table) Coverage
 	// Contains reports whether the storage key of a row lies in a copied range.
 	Contains(table *catalog.Table, key []byte) bool
+	// IsFollowingDump is true from the end of a dump until the load has taken the source's definitions.
+	IsFollowingDump() bool
+	// GetSpool returns the Spool of the tables that are being copied beside the stream, or nil.
+	GetSpool() *Spool
 	// Invalidate deletes the rows and index entries of table and durably marks it as not copied.
 	// The stream has no uncommitted change in flight during the call.
 	Invalidate(ctx context.Context, table *catalog.Table) error

@@ -37,6 +37,8 @@ const (
 type Options struct {
 	Source source.Config
 	source.Selection
+	// StoresUnencrypted accepts tables that the source encrypts at rest.
+	StoresUnencrypted bool
 	// Until, if not nil, makes Run return once the committed set contains it.
 	Until *gtid.Set
 	// Filter is nil unless a load is running.

@@ -57,6 +57,9 @@ func (r *resolver) startLargeTransaction(ctx context.Context, first *decodedTran
 	if err := r.resetPending(ctx); err != nil {
 		return err
 	}
+	if err := r.rows.beginTransaction(); err != nil {
+		return err
+	}
 	var change *catalog.Change
 	if first.Statement != nil {
 		var err error
@@ -85,6 +88,7 @@ func (r *resolver) commitLargeTransaction(ctx context.Context, last *binlog.Tran
 		return err
 	}
 	defer r.epoch.DiscardFiles(files...)
+	r.rows.spool.commitTransaction(last.GTID)
 	return r.commitAlone(ctx, last, records, func(transaction *logentry.Transaction) error {
 		transaction.Catalog, transaction.Files = r.large.change, files
 		transaction.Counters = append(transaction.Counters, r.large.rows.indexes.Counters()...)

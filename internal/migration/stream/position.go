@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,22 @@ func CheckPosition(ctx context.Context, config source.Config, position gtid.Set)
 	}
 	return fmt.Errorf("%w (error %d): missing %s. If a replica still has them, run `transload migrate resume --source URL` with its address; "+
 		"otherwise raise the source's binlog retention, %s", ErrPurged, binlog.ErrorNumberFatal, purged.Subtract(position), restartRemedy)
+}
+
+const gapCheckInterval = 2 * time.Second
+
+// checkForGap finds GTIDs that were added to gtid_purged after the stream connected, which it would await forever.
+// It asks the source only once that has sent later transactions, or has nothing more to send.
+func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
+	resolved, awaited := r.submitted.Union(r.pending.open.gtids), r.awaited
+	isIdle := reader.heartbeatCount.Load() > r.heartbeatCount+1 && len(reader.groups) == 0
+	if executed := cmp.Or(r.options.Until, r.options.Progress.sourceGTIDSet.Load()); executed != nil {
+		r.awaited, r.heartbeatCount = *executed, reader.heartbeatCount.Load()
+	}
+	if resolved.ContainsSet(awaited) || (awaited.ContainsSet(resolved) && !isIdle) {
+		return nil
+	}
+	return CheckPosition(ctx, r.options.Source, resolved)
 }
 
 func isRefusal(err error) bool { return source.GetErrorNumber(err) == binlog.ErrorNumberFatal }

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // programText is the text of a view, trigger or routine. sql is empty if the source hides it.
@@ -29,8 +30,34 @@ func ListNames(object *catalog.Object, nameCase catalog.NameCase) []ddl.Name {
 // programTexts has views and routines under their keys, and triggers under the key of their table's name.
 type programTexts map[catalog.ObjectKey][]programText
 
-func (p programTexts) add(kind catalog.ObjectKind, database, name string, text programText) {
+// newProgramKey is equal for all spellings of a name. MySQL ignores the accents in that of a routine or event.
+func newProgramKey(kind catalog.ObjectKind, database, name string) catalog.ObjectKey {
+	const utf8mb4GeneralCI = 45
 	key := catalog.NewObjectKey(kind, database, name)
+	if kind != catalog.ObjectView && kind != catalog.ObjectTrigger {
+		key.Name = string(rowcodec.GetTextSortKey(utf8mb4GeneralCI, []byte(name)))
+	}
+	return key
+}
+
+// listRespelledPrograms returns the programs that a statement names with other accents than the catalog has.
+func listRespelledPrograms(classification ddl.Classification, schema *catalog.Catalog) (keys []catalog.ObjectKey) {
+	if classification.NamesTables() {
+		return nil
+	}
+	for _, name := range classification.Targets {
+		exact, folded := catalog.NewObjectKey(classification.Object, name.Database, name.Name), newProgramKey(classification.Object, name.Database, name.Name)
+		for _, object := range schema.AllObjects() {
+			if object.Key() != exact && newProgramKey(object.Kind, object.Database, object.Name) == folded {
+				keys = append(keys, object.Key())
+			}
+		}
+	}
+	return keys
+}
+
+func (p programTexts) add(kind catalog.ObjectKind, database, name string, text programText) {
+	key := newProgramKey(kind, database, name)
 	p[key] = append(p[key], text)
 }
 
@@ -55,10 +82,14 @@ func readPrograms(ctx context.Context, config source.Config, schema *catalog.Cat
 			programs.add(catalog.ObjectKind(row[0]), row[1], row[2], programText{row[3], row[1], row[4]})
 		}
 	}
-	for _, object := range schema.AllObjects() {
-		programs.add(object.Kind, object.Database, cmp.Or(object.Table, object.Name), getProgramText(object))
-	}
+	programs.addCatalog(schema)
 	return programs, nil
+}
+
+func (p programTexts) addCatalog(schema *catalog.Catalog) {
+	for _, object := range schema.AllObjects() {
+		p.add(object.Kind, object.Database, cmp.Or(object.Table, object.Name), getProgramText(object))
+	}
 }
 
 // expandNames adds the names in every program that a statement with names may run. isComplete is false if the text of one is hidden.
@@ -70,7 +101,7 @@ func (p programTexts) expandNames(names statementNames, nameCase catalog.NameCas
 	queue, isVisited, isComplete := []statementNames{names}, map[use]bool{}, true
 	visit := func(kind catalog.ObjectKind, used []ddl.Name, isWritten bool) {
 		for _, name := range used {
-			next := use{catalog.NewObjectKey(kind, name.Database, name.Name), isWritten}
+			next := use{newProgramKey(kind, name.Database, name.Name), isWritten}
 			if isVisited[next] {
 				continue
 			}
@@ -87,6 +118,7 @@ func (p programTexts) expandNames(names statementNames, nameCase catalog.NameCas
 		current := queue[0]
 		expanded.all, expanded.targets = append(expanded.all, current.all...), append(expanded.targets, current.targets...)
 		expanded.changesExistingRows = expanded.changesExistingRows || current.changesExistingRows
+		expanded.usesKeyChecks = expanded.usesKeyChecks || current.usesKeyChecks
 		visit(catalog.ObjectTrigger, current.targets, false)
 		visit(catalog.ObjectView, current.targets, true)
 		visit(catalog.ObjectView, current.all, false)

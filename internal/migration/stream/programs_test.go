@@ -45,8 +45,8 @@ func TestTargetsOfStatementWrites(t *testing.T) {
 
 func TestObjectsOfUnparsableDDL(t *testing.T) {
 	for sql, expected := range map[string]*Invalidation{
-		"ALTER TABLE a FUTURE CLAUSE, RENAME e.b": {Tables: []ddl.Name{{Database: "d", Name: "a"}, {Database: "e", Name: "b"}}},
-		"create future index i on a (x)":          {Tables: []ddl.Name{{Database: "d", Name: "i"}, {Database: "d", Name: "a"}}},
+		"ALTER TABLE a FUTURE CLAUSE, RENAME e.b": {Tables: []ddl.Name{{Database: "d", Name: "a"}, {Database: "e", Name: "b"}}, MayCascade: true},
+		"create future index i on a (x)":          {Tables: []ddl.Name{{Database: "d", Name: "i"}, {Database: "d", Name: "a"}}, MayCascade: true},
 		"CREATE FUTURE FUNCTION F() AS x":         {Programs: []catalog.ObjectKey{{Kind: catalog.ObjectFunction, Database: "d", Name: "f"}}},
 		"ALTER DATABASE d FUTURE CLAUSE":          nil,
 		"DROP FUTURE TABLE a, b":                  nil,

@@ -41,7 +41,9 @@ func findAffectedObjects(classification ddl.Classification, schema *catalog.Cata
 	if classification.Action == ddl.ActionNone || classification.Object == ddl.ObjectDatabase {
 		return nil
 	}
-	invalid := &Invalidation{}
+	// The catalog will lack new foreign keys, or have them under another name, so the stream could not see a cascade through them.
+	invalid := &Invalidation{Programs: listRespelledPrograms(classification, schema), MayCascade: len(classification.References) > 0 ||
+		classification.Action == ddl.ActionRename || (len(classification.Targets) > 1 && classification.Action == ddl.ActionAlter && !classification.IsExchange)}
 	for _, name := range classification.Targets {
 		if !classification.NamesTables() {
 			invalid.Programs = append(invalid.Programs, catalog.NewObjectKey(classification.Object, name.Database, name.Name))
@@ -91,15 +93,20 @@ func findNamedObjects(statement *binlog.Statement, mode lexer.Mode, schema *cata
 		return nil // The other verbs take lists of names.
 	}
 	classification.RenamesColumns = true
-	return findAffectedObjects(classification, schema)
+	invalid := findAffectedObjects(classification, schema)
+	invalid.MayCascade = len(invalid.Tables) > 0
+	return invalid
 }
 
 // usesInvalidTable reports whether the result of a statement depends on a definition that may not be the source's.
-func usesInvalidTable(classification ddl.Classification, schema *catalog.Catalog) bool {
+func usesInvalidTable(statement *classifiedStatement, mode lexer.Mode, schema *catalog.Catalog) bool {
 	var names []ddl.Name
-	if classification.IsLike {
+	switch classification := statement.classification; {
+	case classification.IsLike:
 		names = classification.References
-	} else if classification.Object == ddl.ObjectIndex || (classification.Object == ddl.ObjectTable && classification.Action == ddl.ActionAlter) {
+	case classification.Object == catalog.ObjectView:
+		names = parseStatementNames(classification.Select, statement.Database, mode, schema.NameCase).all
+	case classification.Object == ddl.ObjectIndex || (classification.Object == ddl.ObjectTable && classification.Action == ddl.ActionAlter):
 		names = classification.Targets
 	}
 	return slices.ContainsFunc(names, func(name ddl.Name) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
@@ -12,7 +13,6 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -27,7 +27,7 @@ type resolver struct {
 	// fullBatchCount is the number of batches that have reached their size since the pipeline was last empty.
 	fullBatchCount int
 	pending        *pendingRows
-	rows           rowResolver
+	rows           *rowResolver
 	// large is not nil between the parts of a transaction.
 	large    *largeTransaction
 	prepared preparedTransactions
@@ -39,18 +39,26 @@ type resolver struct {
 	statementRecordNames []string
 	// programs caches readPrograms until the next DDL.
 	programs programTexts
+	// conn is nil until connectToSource.
+	conn *source.Conn
+	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
+	awaited        gtid.Set
+	heartbeatCount uint64
+}
+
+// connectToSource returns a connection that lasts as long as r.
+func (r *resolver) connectToSource(ctx context.Context) (_ *source.Conn, err error) {
+	if r.conn == nil {
+		r.conn, err = source.Connect(ctx, r.options.Source)
+	}
+	return r.conn, err
 }
 
 func newResolver(follower *Follower, position gtid.Set) *resolver {
 	r := &resolver{Follower: follower, submitted: position, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
 	r.prefetchVersion.generation.Store(newKnownRows(make([]atomic.Uint64, follower.options.getDigestCount())))
 	r.prefetchVersion.pendingIndex = newPendingIndex(follower.options.getTargetBatchSize())
-	r.rows.filter = follower.options.Filter
-	r.rows.tracksAutoIncrement = follower.options.replay != nil
-	r.rows.compileExpression = func(table *catalog.Table, column *catalog.Column) (expression, error) {
-		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database}
-		return r.options.Evaluator.Compile(r.rows.ctx, session, table, column.Generated.Expression, column)
-	}
+	r.rows = newRowResolver(follower.options)
 	if until := follower.options.Until; until != nil {
 		r.remainingCount = until.Subtract(position).Count()
 	}
@@ -64,6 +72,9 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.discardLargeTransaction()
 	r.rows.view.Close()
 	r.cancelViewRequest()
+	if r.conn != nil {
+		r.conn.Close()
+	}
 	// The transactions before a failure are committed, so the position is exactly at its cause.
 	if drainError := r.drain(ctx); drainError != nil {
 		err = drainError
@@ -78,6 +89,7 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 func (r *resolver) hasReachedUntil() bool { return r.options.Until != nil && r.remainingCount == 0 }
 
 func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error {
+	gapTicks := time.Tick(gapCheckInterval)
 	for !r.hasReachedUntil() {
 		// A batch grows while the previous one replicates, so its size adapts to the load.
 		if len(r.inFlight) == 0 && len(reader.groups) == 0 {
@@ -102,6 +114,8 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			}
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next, r.rows.unloggedSize)
+		case <-gapTicks:
+			err = r.checkForGap(ctx, reader)
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:
@@ -234,11 +248,15 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []l
 	if transaction.err != nil {
 		return transaction.err
 	}
+	if err := r.rows.beginTransaction(); err != nil {
+		return err
+	}
 	r.pending.beginTransaction()
 	if err := r.rows.resolveRows(transaction.rows); err != nil {
 		r.pending.undoTransaction()
 		return err
 	}
+	r.rows.spool.commitTransaction(transaction.GTID)
 	r.pending.open.addTransaction(transaction.Transaction, records)
 	return nil
 }
@@ -284,8 +302,7 @@ func (r *resolver) resetPending(ctx context.Context) error {
 func (r *resolver) startGeneration(batchSequence uint64) {
 	r.pending = newPendingRows(batchSequence, r.prefetchVersion.pendingIndex)
 	r.refreshView()
-	r.rows.changes, r.rows.catalog, r.rows.lastRowIDs = r.pending, r.rows.view.Catalog, map[uint32]uint64{}
-	r.rows.expressions = map[*catalog.Column]expression{}
+	r.rows.startGeneration(r.pending)
 }
 
 func (r *resolver) refreshView() {

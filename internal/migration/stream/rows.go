@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -27,6 +30,7 @@ type rowResolver struct {
 	ctx     context.Context
 	catalog *catalog.Catalog
 	filter  Filter
+	spool   *Spool
 	changes writeSet
 	// view shows at least every change that is not in changes.
 	view *statemachine.View
@@ -37,6 +41,10 @@ type rowResolver struct {
 	searchStarts map[string]indexRange
 	// unloggedSize is the size of the stored rows that the partial images of the current group have changed.
 	unloggedSize int
+	// cascadedTables has the ID of each table that the current transaction has cascaded into, and whether that has updated a row.
+	cascadedTables map[uint32]bool
+	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
+	mixedKeyCheckTables map[ddl.Name]bool
 	// expressions caches the results of compileExpression for generated columns.
 	compileExpression func(*catalog.Table, *catalog.Column) (expression, error)
 	expressions       map[*catalog.Column]expression
@@ -44,11 +52,47 @@ type rowResolver struct {
 
 type expression = func(rowcodec.Row) (rowcodec.Value, error)
 
+// newRowResolver returns a rowResolver that still needs ctx, view and a call of startGeneration.
+func newRowResolver(options Options) *rowResolver {
+	r := &rowResolver{filter: options.Filter, tracksAutoIncrement: options.replay != nil, cascadedTables: map[uint32]bool{}}
+	if r.filter != nil {
+		r.spool = r.filter.GetSpool()
+	}
+	if r.spool != nil {
+		r.spool.options = options
+	}
+	r.compileExpression = func(table *catalog.Table, column *catalog.Column) (expression, error) {
+		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database}
+		return options.Evaluator.Compile(r.ctx, session, table, column.Generated.Expression, column)
+	}
+	return r
+}
+
+// startGeneration takes the catalog of view, and forgets what depends on the previous one.
+func (r *rowResolver) startGeneration(changes writeSet) {
+	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
+	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
+}
+
+// beginTransaction precedes each attempt to resolve a transaction.
+func (r *rowResolver) beginTransaction() error {
+	clear(r.cascadedTables)
+	return r.spool.beginTransaction()
+}
+
+func (r *rowResolver) listCounters() (counters []logentry.CounterAdvance) {
+	for id, rowID := range r.lastRowIDs {
+		counters = append(counters, logentry.CounterAdvance{ID: id, Value: rowID})
+	}
+	return counters
+}
+
 func (r *rowResolver) resolveRows(rows []decodedRow) error {
 	for index := range rows {
 		row := &rows[index]
-		var err error
+		err := cmp.Or(r.checkKeyCheckFlag(row), r.spool.addRow(row))
 		switch {
+		case err != nil:
 		case !row.before.exists():
 			err = r.resolveInsert(row)
 		case r.isCopied(row.table, row.before.key):
@@ -206,7 +250,7 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 	}
 	key, stored, err := r.findLoggedRow(row)
 	if err != nil {
-		return err
+		return r.resolveCascadedRow(row, err)
 	}
 	after := row.after
 	if row.before.partial != nil || after.partial != nil {

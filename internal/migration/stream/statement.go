@@ -79,9 +79,17 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
+	if err := r.blockMergedTables(statement); err != nil {
+		return err
+	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
 	if cause == nil {
 		return nil
+	}
+	// A dump is loaded into the source's current databases, so earlier DDL may find one too many or too few. The load corrects them afterward.
+	if _, isRefused := sqlerror.As(cause); isRefused && !IsTransient(cause) && statement.classification.Object == ddl.ObjectDatabase &&
+		r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
+		cause = nil
 	}
 	if err := r.skipRefusedDDL(ctx, transaction.GTID, statement, cause); err != nil {
 		return err
@@ -161,6 +169,10 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		if r.options.replay != nil {
 			return r.replayAccountStatement(ctx, committed, session, text)
 		}
+		text, err := r.escapeGrantedDatabase(ctx, session, text)
+		if err != nil {
+			return err
+		}
 		previous := r.epoch.State().Record(accounts.RecordName)
 		set, err := accounts.Decode(previous)
 		if err != nil {
@@ -187,10 +199,14 @@ func (r *resolver) checkDDL(ctx context.Context, id gtid.GTID, statement *classi
 	if err := r.requestComparisonAfterDDL(ctx, id, classification); err != nil {
 		return false, err
 	}
-	if usesInvalidTable(classification, r.rows.catalog) {
+	if usesInvalidTable(statement, r.getLexerMode(statement.Statement), r.rows.catalog) {
 		return false, errUsesInvalidTable
 	}
-	return r.options.IncludesStatement(classification) && !dropsUnknownTrigger(classification, r.rows.catalog), nil
+	if !r.options.IncludesStatement(classification) || dropsUnknownTrigger(classification, r.rows.catalog) {
+		return false, nil
+	}
+	err = r.refuseInexactText(statement)
+	return err == nil, err
 }
 
 // dropsUnknownTrigger is true for the trigger of an excluded table, whose DROP TRIGGER does not name the table.
@@ -204,14 +220,14 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 	isMigrated, err := r.checkDDL(ctx, id, statement)
 	if isMigrated {
 		var result *ddl.Result
-		if _, result, err = r.planDDL(ctx, statement); err == nil {
+		if _, result, err = r.planDDL(ctx, id, statement); err == nil {
 			return result.Change, nil
 		}
 	}
 	return nil, r.skipRefusedDDL(ctx, id, statement, err)
 }
 
-func (r *resolver) planDDL(ctx context.Context, statement *classifiedStatement) (session ddl.Session, result *ddl.Result, err error) {
+func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement) (session ddl.Session, result *ddl.Result, err error) {
 	session = statement.session
 	// Only a statement on tables or views can name both migrated objects and others.
 	if statement.classification.NamesTables() {
@@ -230,7 +246,25 @@ func (r *resolver) planDDL(ctx context.Context, statement *classifiedStatement) 
 			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
 		}
 	}
-	return session, result, err
+	if err == nil {
+		err = r.refuseInexactPlan(statement, result)
+	}
+	if err == nil {
+		err = r.refuseUnloggedOptions(ctx, statement, result)
+	}
+	if err != nil || r.options.replay != nil || result.Change == nil {
+		return session, result, err
+	}
+	views := slices.DeleteFunc(findReboundViews(r.epoch.State().Catalog, result.Change), func(name ddl.Name) bool {
+		return !r.options.IncludesTable(name) || slices.Contains(statement.classification.Targets, name)
+	})
+	if len(views) == 0 {
+		return session, result, nil
+	}
+	if err := r.commitInvalidation(ctx, id, Invalidation{Tables: views, Cause: "a new column may have a name that the view uses"}); err != nil {
+		return session, nil, err
+	}
+	return r.planDDL(ctx, id, statement)
 }
 
 func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
@@ -240,18 +274,26 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err := r.inferImplicitIndexes(ctx, statement); err != nil {
 		return err
 	}
-	session, plan, err := r.planDDL(ctx, statement)
+	session, plan, err := r.planDDL(ctx, transaction.GTID, statement)
 	if err != nil {
+		return err
+	}
+	if err := r.rows.spool.refuseChange(plan.Change); err != nil {
 		return err
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
 		return accounts.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost})
 	}
-	execute := func(base *logentry.Transaction) error {
-		request.Base = *base
+	build := func(ctx context.Context) error {
 		_, err := schemachange.Execute(ctx, r.epoch, request)
 		return err
+	}
+	execute := func(base *logentry.Transaction) error {
+		if request.Base = *base; plan.Work == nil || r.options.replay != nil {
+			return build(ctx)
+		}
+		return r.runBuild(ctx, transaction, build)
 	}
 	filter := r.options.Filter
 	if statement.classification.IsExchange && plan.Work != nil && slices.ContainsFunc(plan.Work.ListOldTables(), func(table *catalog.Table) bool {

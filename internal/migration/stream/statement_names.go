@@ -12,10 +12,13 @@ type statementNames struct {
 	all, targets, routines []ddl.Name
 	// changesExistingRows is false if the text can only insert rows.
 	changesExistingRows bool
+	// usesKeyChecks is false if the text cannot set foreign_key_checks.
+	usesKeyChecks bool
 }
 
 // parseStatementNames scans a statement, the body of a stored program, or the query of a view.
 func parseStatementNames(sql, defaultDatabase string, mode lexer.Mode, nameCase catalog.NameCase) (names statementNames) {
+	names.usesKeyChecks = usesKeyChecks(sql)
 	// verb is that of the write whose targets follow, or empty.
 	verb, depth := "", 0
 	for cursor := lexer.NewCursor(sql, mode); cursor.Token.Kind != lexer.End; {

@@ -33,7 +33,8 @@ type encodedTable struct {
 func encodeTable(table *catalog.Table) *encodedTable {
 	formats := listColumnFormats(table)
 	flags := uint64(tableFlagExactBitLength)
-	if hasGeneratedPrimaryKey(table) {
+	// A replica that has the column would otherwise take it for an extra one of its own.
+	if table.HasGeneratedPrimaryKey() {
 		flags |= tableFlagGeneratedPrimaryKey
 	}
 	// Consumers cache a definition by table id, so each version of a table gets its own.
@@ -51,14 +52,6 @@ func encodeTable(table *catalog.Table) *encodedTable {
 	dst = append(wire.AppendString(wire.AppendString(dst, types), metadata), nullFlags...)
 	return &encodedTable{table: table, formats: formats, tableMap: appendOptionalMetadata(dst, table),
 		allColumns: bytes.Repeat([]byte{0xff}, len(nullFlags))}
-}
-
-// hasGeneratedPrimaryKey recognizes the column of sql_generate_invisible_primary_key, as MySQL
-// does. A replica that has the column would otherwise take it for an extra one of its own.
-func hasGeneratedPrimaryKey(table *catalog.Table) bool {
-	first := &table.Columns[0]
-	return first.Name == "my_row_id" && first.Invisible && first.AutoIncrement && first.Type.Kind == catalog.KindBigInt &&
-		table.Primary.Name == catalog.PrimaryKeyName && len(table.Primary.Parts) == 1 && table.Primary.Parts[0].Column == 0
 }
 
 // appendOptionalMetadata writes what binlog_row_metadata=FULL does, so that a consumer needs no schema.

@@ -161,6 +161,7 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 // Fields in the header of a compressed payload.
 const (
 	payloadFieldEnd              = 0
+	payloadFieldSize             = 1
 	payloadFieldCompression      = 2
 	payloadFieldUncompressedSize = 3
 	compressionZstd              = 0
@@ -180,12 +181,16 @@ func (r *eventReader) openPayload(header Header) error {
 	fields := cursor{data: prefix}
 	compression, uncompressedSize := uint64(compressionNone), uint64(0)
 	for field := fields.readPackedUint(); field != payloadFieldEnd; field = fields.readPackedUint() {
-		value := cursor{data: fields.readPackedString()}
-		switch field {
+		// Like MySQL, this ignores the length of a known field, which version 8.0.21 writes as 1 for the three bytes of 251.
+		switch length := fields.readPackedUint(); field {
+		case payloadFieldSize:
+			fields.readPackedUint()
 		case payloadFieldCompression:
-			compression = value.readPackedUint()
+			compression = fields.readPackedUint()
 		case payloadFieldUncompressedSize:
-			uncompressedSize = value.readPackedUint()
+			uncompressedSize = fields.readPackedUint()
+		default:
+			fields.readBytes(length)
 		}
 	}
 	if err := fields.check("payload header"); err != nil {

@@ -319,8 +319,10 @@ func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, erro
 		event.text = event.text[:len(event.text)-len(createSuffix)]
 		var err error
 		if r.current.Statement, err = event.decodeStatement(); err == nil {
-			// The server generates this text in UTF-8, whatever the client's character set is.
-			r.current.Statement.ClientCollation = uint16(catalog.CollationDefault)
+			// The server generates this text in UTF-8 and with backslash escapes, whatever the session's settings are.
+			const noBackslashEscapes = 1 << 20
+			r.current.Statement.ClientCollation, r.current.Statement.IsGenerated = uint16(catalog.CollationDefault), true
+			r.current.Statement.SQLMode &^= noBackslashEscapes
 		}
 		return nil, err
 	default:

@@ -36,6 +36,9 @@ type Statement struct {
 	ExplicitDefaultsForTimestamp bool
 	// HasLocalizedTimeNames is true if lc_time_names was not en_US. The encoder ignores it.
 	HasLocalizedTimeNames bool
+	// IsSessionSpecific is true if the statement may have used a temporary table, and IsGenerated if SQL is the source's text
+	// for the table of CREATE TABLE ... SELECT. The encoder ignores both.
+	IsSessionSpecific, IsGenerated bool
 
 	// InvokerUser and InvokerHost are the value of CURRENT_USER(), if the statement used it.
 	InvokerUser, InvokerHost string
@@ -63,6 +66,7 @@ const (
 )
 
 const (
+	eventFlagThreadSpecific  = 0x04
 	optionNoForeignKeyChecks = 1 << 26
 	// databaseCountUnknown replaces the list in statusUpdatedDatabases, and makes a replica apply the event alone.
 	databaseCountUnknown = 254
@@ -71,7 +75,7 @@ const (
 // queryEvent is a Query event split into its parts, which alias the event.
 type queryEvent struct {
 	timestamp                       uint32
-	errorNumber                     uint16
+	flags, errorNumber              uint16
 	statusVariables, database, text []byte
 }
 
@@ -79,7 +83,7 @@ func parseQueryEvent(header Header, body []byte) (queryEvent, error) {
 	fields := cursor{data: body}
 	fields.readBytes(8) // thread id and execution time
 	databaseSize, errorNumber := fields.readUint(1), fields.readUint(2)
-	event := queryEvent{timestamp: header.Timestamp, errorNumber: uint16(errorNumber)}
+	event := queryEvent{timestamp: header.Timestamp, flags: header.Flags, errorNumber: uint16(errorNumber)}
 	statusSize := fields.readUint(2)
 	if header.Type == EventExecuteLoadQuery {
 		fields.readBytes(13) // file id, the offsets of the file name, and the handling of duplicates
@@ -95,6 +99,7 @@ func (e queryEvent) decodeStatement() (*Statement, error) {
 	statement := &Statement{
 		SQL: string(e.text), Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
 		AutoIncrementIncrement: 1, AutoIncrementOffset: 1, ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true,
+		IsSessionSpecific: e.flags&eventFlagThreadSpecific != 0,
 	}
 	fields := cursor{data: e.statusVariables}
 	for len(fields.data) > 0 {

@@ -224,9 +224,19 @@ func (b *binder) getTemporalScale(index int, prefersTime bool) int {
 	return min(argument.Type.Scale, sqlvalue.MaxTemporalScale)
 }
 
+// castToDateTime converts the argument of a cast. MySQL does not apply sql_mode to the value of a DATE or DATETIME column.
+// An index key does apply it, which makes the key of a zero date unknown.
+func (c *Call) castToDateTime() (sqlvalue.Temporal, bool) {
+	value, rules := c.get(0), c.GetDateRules()
+	if value.Type.IsColumn && !c.IsIndexKey && (value.Type.Kind == catalog.KindDate || value.Type.Kind == catalog.KindDateTime) {
+		rules = sqlvalue.DateRules{}
+	}
+	return c.ToDateTime(value, rules)
+}
+
 func bindDateCast(*binder) *Function {
 	return newCast(sqlvalue.TypeDate, func(c *Call) datum {
-		if temporal, isValid := c.ToDateTime(c.get(0), c.GetDateRules()); isValid {
+		if temporal, isValid := c.castToDateTime(); isValid {
 			return sqlvalue.NewDateTime(sqlvalue.GetDate(temporal.Fields))
 		}
 		return nil
@@ -235,7 +245,7 @@ func bindDateCast(*binder) *Function {
 
 func bindDateTimeCast(scale int) *Function {
 	return newCast(sqlvalue.NewTemporal(catalog.KindDateTime, scale), func(c *Call) datum {
-		temporal, isValid := c.ToDateTime(c.get(0), c.GetDateRules())
+		temporal, isValid := c.castToDateTime()
 		if !isValid {
 			return nil
 		}

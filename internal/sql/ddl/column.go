@@ -66,7 +66,7 @@ func (b *tableBuilder) buildColumns() {
 	}) {
 		b.failUnknownColumn(edit.Name)
 	}
-	drafts = b.mergeSelectColumns(drafts)
+	drafts = b.keepGeneratedKeyFirst(b.mergeSelectColumns(drafts))
 	b.table.Columns = nil
 	for _, draft := range drafts {
 		if b.table.FindColumn(draft.Name) >= 0 {
@@ -265,4 +265,16 @@ func (b *tableBuilder) applyLegacyTimestampDefault() {
 		}
 		isFirst = isFirst && column.Type.Kind != catalog.KindTimestamp
 	}
+}
+
+// keepGeneratedKeyFirst moves a generated primary key in front of the columns that were placed FIRST, as MySQL does from 8.0.30.
+func (b *tableBuilder) keepGeneratedKeyFirst(drafts []draftColumn) []draftColumn {
+	if version := b.session.ServerVersion; b.isCreate() || !b.old.HasGeneratedPrimaryKey() || (version != 0 && version < 80030) {
+		return drafts
+	}
+	index := slices.IndexFunc(drafts, func(d draftColumn) bool { return d.source == 0 && d.Name == b.old.Columns[0].Name })
+	if index <= 0 {
+		return drafts
+	}
+	return slices.Concat(drafts[index:index+1], drafts[:index], drafts[index+1:])
 }

@@ -47,7 +47,15 @@ func (p *planner) planDatabase() {
 
 func (p *planner) putDatabase(name string, defaultCollation catalog.Collation) {
 	collation := p.resolveCollation(p.statement.Table.Charset, defaultCollation)
-	p.apply(catalog.Change{PutDatabases: []*catalog.Database{{Name: name, Collation: collation}}})
+	change := catalog.Change{PutDatabases: []*catalog.Database{{Name: name, Collation: collation}}}
+	for _, object := range p.catalog.AllObjects() {
+		if object.Database == name && object.Kind != catalog.ObjectView && p.catalog.GetProgramCollation(object) != collation {
+			kept := *object
+			kept.DatabaseCollation = p.catalog.GetProgramCollation(object)
+			change.PutObjects = append(change.PutObjects, &kept)
+		}
+	}
+	p.apply(change)
 }
 
 // checkEncryption refuses to promise a client the encryption that storage does not provide.

@@ -52,20 +52,37 @@ func getChangedKey(row, other rowcodec.Row, columns []int) []rowcodec.Value {
 	return values
 }
 
-// findRows locks and returns the rows whose columns equal values: all of them for LockExclusive, else the first.
-func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns []int, values []rowcodec.Value, lock txn.LockMode) (rows []executor.StoredRow, err error) {
+// findRows locks and returns the rows whose columns match originColumns of row, which belongs to origin: all of them for LockExclusive, else the first.
+func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns []int, origin *catalog.Table, originColumns []int, row rowcodec.Row,
+	lock txn.LockMode,
+) (rows []executor.StoredRow, err error) {
 	index := table.FindIndexStartingWith(columns)
 	if index == nil {
 		return nil, nil
 	}
+	search := rowcodec.NewKeySearch(table, index, origin, originColumns, row)
+	for _, prefix := range search.Prefixes {
+		found, err := w.findRowsWithPrefix(ctx, table, index, len(columns), prefix, search, lock)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, found...)
+	}
+	return rows, nil
+}
+
+func (w *Writer) findRowsWithPrefix(ctx *expression.Context, table *catalog.Table, index *catalog.Index, partCount int, prefix []byte,
+	search rowcodec.KeySearch, lock txn.LockMode,
+) (rows []executor.StoredRow, err error) {
 	addRow := func(primaryKey, encoded []byte) error {
 		cells, err := rowcodec.DecodeRow(nil, table, encoded)
-		rows = append(rows, executor.StoredRow{Table: table, PrimaryKey: primaryKey, Cells: cells})
+		if err == nil && search.Matches(cells) {
+			rows = append(rows, executor.StoredRow{Table: table, PrimaryKey: primaryKey, Cells: cells})
+		}
 		return err
 	}
 	options := txn.ReadOptions{Lock: lock, ForWrite: true}
-	prefix := rowcodec.AppendIndexPrefix(nil, table, index, values...)
-	if index == table.Primary && len(values) == len(index.Parts) {
+	if index == table.Primary && partCount == len(index.Parts) {
 		encoded, err := w.Transaction.Get(ctx, table, prefix, options)
 		if encoded != nil {
 			err = addRow(prefix, encoded)
@@ -90,15 +107,14 @@ func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns
 // checkParents requires a parent for each foreign key of after that differs from before, which may be nil.
 func (w *Writer) checkParents(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row) error {
 	for _, foreignKey := range table.ForeignKeys {
-		values := getChangedKey(after, before, foreignKey.Columns)
-		if values == nil {
+		if getChangedKey(after, before, foreignKey.Columns) == nil {
 			continue
 		}
 		var parents []executor.StoredRow
 		if parent := w.Catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil {
 			if columns, ok := parent.FindColumns(foreignKey.ReferencedColumns); ok {
 				var err error
-				if parents, err = w.findRows(ctx, parent, columns, values, txn.LockShared); err != nil {
+				if parents, err = w.findRows(ctx, parent, columns, table, foreignKey.Columns, after, txn.LockShared); err != nil {
 					return err
 				}
 			}
@@ -112,7 +128,7 @@ func (w *Writer) checkParents(ctx *expression.Context, table *catalog.Table, bef
 
 // applyToChildren runs the referential actions for a parent row that became after, or was deleted if after is nil.
 func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row, chain []cascadeStep) error {
-	for _, reference := range w.Catalog.ReferencingForeignKeys(table) {
+	for _, reference := range w.Catalog.ListReferencesInExecutionOrder(table) {
 		columns, ok := table.FindColumns(reference.ForeignKey.ReferencedColumns)
 		if !ok {
 			continue
@@ -130,16 +146,20 @@ func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, 
 				return errCascadeDepth
 			}
 		}
-		children, err := w.findRows(ctx, reference.Child, reference.ForeignKey.Columns, values, lock)
+		children, err := w.findRows(ctx, reference.Child, reference.ForeignKey.Columns, table, columns, before, lock)
 		if err != nil {
 			return err
 		}
-		// replacement holds the children's new values. It is nil if they are deleted.
-		var replacement []rowcodec.Value
+		// replacement holds the children's new values by position, without the columns that the parent keeps. It is nil if they are deleted.
+		var replacement map[int]rowcodec.Value
 		if after != nil || action == catalog.ActionSetNull {
-			replacement = make([]rowcodec.Value, len(columns))
-			for i := 0; i < len(columns) && action == catalog.ActionCascade; i++ {
-				replacement[i] = after[columns[i]]
+			replacement = map[int]rowcodec.Value{}
+			for i, position := range reference.ForeignKey.Columns {
+				if action != catalog.ActionCascade {
+					replacement[position] = nil
+				} else if getChangedKey(before, after, columns[i:i+1]) != nil {
+					replacement[position] = rowcodec.PadChar(table, columns[i], after[columns[i]])
+				}
 			}
 		}
 		for _, child := range children {
@@ -154,7 +174,7 @@ func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, 
 	return nil
 }
 
-func (w *Writer) cascade(ctx *expression.Context, reference catalog.Reference, primaryKey []byte, replacement []rowcodec.Value, chain []cascadeStep) error {
+func (w *Writer) cascade(ctx *expression.Context, reference catalog.Reference, primaryKey []byte, replacement map[int]rowcodec.Value, chain []cascadeStep) error {
 	table := reference.Child
 	w.hasCascaded = true
 	if len(chain) >= maxCascadeDepth {
@@ -173,15 +193,15 @@ func (w *Writer) cascade(ctx *expression.Context, reference catalog.Reference, p
 		return newReferencedError(reference)
 	}
 	after := slices.Clone(before)
-	for i, position := range reference.ForeignKey.Columns {
+	for position, value := range replacement {
 		column := &table.Columns[position]
-		after[position] = replacement[i]
-		if replacement[i] == nil && !column.Nullable || column.Type.Kind.IsString() &&
-			len(rowcodec.TruncateCharacters(column.Type.Collation, replacement[i], column.Type.Length)) < len(replacement[i]) {
+		after[position] = value
+		if value == nil && !column.Nullable || column.Type.Kind.IsString() &&
+			len(rowcodec.TruncateCharacters(column.Type.Collation, value, column.Type.Length)) < len(value) {
 			return newReferencedError(reference)
 		}
-		if replacement[i] != nil && column.Type.Kind.IsString() {
-			after[position] = rowcodec.AppendString(nil, &column.Type, replacement[i])
+		if value != nil && column.Type.Kind.IsString() {
+			after[position] = rowcodec.AppendString(nil, &column.Type, value)
 		}
 	}
 	rules, err := w.Host.GetRules(ctx, table)

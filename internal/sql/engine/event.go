@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -163,7 +164,7 @@ func listEvents(ctx *expression.Context, s *Session) ([]expression.Row, error) {
 		l.add(slices.Concat([]any{"def", event.Database, event.Name, formatDefiner(event), schedule.TimeZone, "SQL", event.Body}, timing, []any{
 			convertTime(schedule.End), string(schedule.Status), choose(schedule.IsPreserved, "PRESERVE", "NOT PRESERVE"),
 			convertSessionTime(schedule.CreatedAt), convertSessionTime(schedule.AlteredAt), convertTime(progress.LastExecuted), schedule.Comment, originator,
-			"utf8mb4", event.Collation.Name(), l.schema.Database(event.Database).Collation.Name(),
+			"utf8mb4", event.Collation.Name(), l.schema.GetProgramCollation(event).Name(),
 		})...)
 	}
 	return l.rows, nil
@@ -179,5 +180,5 @@ func (l *listing) describeEventDefinition(database *catalog.Database, name strin
 		return "", nil, ddl.NewUnknownEventError(name)
 	}
 	return "Event,sql_mode,time_zone,Create Event,character_set_client,collation_connection,Database Collation",
-		expression.Row{event.Name, event.SQLMode, event.Schedule.TimeZone, event.SQL, "utf8mb4", event.Collation.Name(), database.Collation.Name()}, nil
+		expression.Row{event.Name, event.SQLMode, event.Schedule.TimeZone, event.SQL, "utf8mb4", event.Collation.Name(), cmp.Or(event.DatabaseCollation, database.Collation).Name()}, nil
 }

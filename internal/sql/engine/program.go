@@ -80,7 +80,7 @@ func (s *Session) getProgram(schema *catalog.Catalog, object *catalog.Object) (*
 	if err != nil {
 		return nil, err
 	}
-	compiled.programs[object] = &program{Program: parsed, object: object, collation: schema.Database(object.Database).Collation, types: map[string]catalog.Type{}}
+	compiled.programs[object] = &program{Program: parsed, object: object, collation: schema.GetProgramCollation(object), types: map[string]catalog.Type{}}
 	return compiled.programs[object], nil
 }
 

@@ -251,7 +251,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 		return "View,Create View,character_set_client,collation_connection", expression.Row{object.Name, formatPortableView(l.schema, object), "utf8mb4", object.Collation.Name()}, nil
 	}
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
-	row = expression.Row{object.Name, object.SQLMode, choose[any](canReadDefinition(l.access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), found.Collation.Name()}
+	row = expression.Row{object.Name, object.SQLMode, choose[any](canReadDefinition(l.access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), l.schema.GetProgramCollation(object).Name()}
 	if kind == catalog.ObjectTrigger {
 		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), definitionTime), nil
 	}

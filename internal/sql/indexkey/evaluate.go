@@ -28,6 +28,7 @@ type evaluation struct {
 func newEvaluation() *evaluation {
 	e := &evaluation{Context: expression.Context{Context: context.Background(), State: &expression.State{}}}
 	e.Settings, e.Memory.Pool, e.ReportWarning = defaultSettings, &unlimitedMemory, func(sqlvalue.Warning) { e.hasWarned = true }
+	e.IsIndexKey = true
 	return e
 }
 

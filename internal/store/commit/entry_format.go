@@ -51,7 +51,7 @@ func (e *Epoch) selectEntryFormat(t *logentry.Transaction, schema *catalog.Catal
 		return table.Recopy != nil || slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFunctional })
 	})
 	switch {
-	case t.Binlog != nil:
+	case t.Binlog != nil, t.Catalog != nil && slices.ContainsFunc(t.Catalog.PutObjects, func(object *catalog.Object) bool { return object.DatabaseCollation != 0 }):
 		return e.requireEntryFormat(logentry.BinlogFormatVersion)
 	case t.Catalog != nil && t.Catalog.NameCase != nil:
 		return e.requireEntryFormat(logentry.NameCaseFormatVersion)

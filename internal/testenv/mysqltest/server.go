@@ -187,7 +187,7 @@ func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd
 	}
 	command := exec.CommandContext(ctx, filepath.Join(s.prefix, "bin", "mysqld"), append([]string{
 		defaults, "--user=" + account.Username, "--basedir=" + s.prefix, "--plugin-dir=" + filepath.Join(s.prefix, "lib", "plugin"),
-		"--datadir=" + s.DataDirectory(), "--log-error=" + s.getErrorLogPath(),
+		"--datadir=" + s.DataDirectory(), "--tmpdir=" + s.Directory, "--log-error=" + s.getErrorLogPath(),
 	}, options...)...)
 	// A test that times out runs no cleanup.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

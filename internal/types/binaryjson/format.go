@@ -96,7 +96,11 @@ func (n *Node) appendOpaqueText(dst []byte) ([]byte, error) {
 			if packed < 0 {
 				dst = append(dst, '-')
 			}
-			dst = scalar.AppendTimeText(dst, scalar.UnpackTime(packed).Abs()%TimeModulus, 6)
+			duration := scalar.UnpackTime(packed).Abs()
+			if n.WrapsHours {
+				duration %= TimeModulus
+			}
+			dst = scalar.AppendTimeText(dst, duration, 6)
 		default:
 			dst = scalar.UnpackDateTime(packed).AppendDateTimeText(dst, 6)
 		}

@@ -48,7 +48,7 @@ const (
 	fieldTypeVarString = 253
 )
 
-// TimeModulus reduces a TIME when MySQL prints or converts it, because it reads only 5 bits of the hours. Comparisons see them all.
+// TimeModulus reduces a TIME that WrapsHours when MySQL prints or converts it, because it reads only 5 bits of the hours. Comparisons see them all.
 const TimeModulus = 32 * time.Hour
 
 // Node is a JSON value. The zero Node is null.
@@ -56,6 +56,8 @@ type Node struct {
 	Kind Kind
 	// FieldType is the MySQL type of an opaque value.
 	FieldType byte
+	// WrapsHours marks a TIME that has not been stored yet; see TimeModulus.
+	WrapsHours bool
 	// isLarge and size describe the encoding of a container while it is being encoded.
 	isLarge bool
 	size    uint32

@@ -82,6 +82,8 @@ type Context struct {
 	IsStrict bool
 	// IgnoresErrors is true in a statement with IGNORE.
 	IgnoresErrors bool
+	// IsIndexKey is true while the key of a functional index is computed, which is stored and so must be the same in every release.
+	IsIndexKey bool
 	// RowNumber is the row that warnings name, counted from 1.
 	RowNumber int
 	// ReportWarning receives warnings and notes. It may be nil.

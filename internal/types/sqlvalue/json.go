@@ -95,7 +95,9 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 		fieldType := map[catalog.Kind]byte{catalog.KindDate: binaryjson.FieldTypeDate, catalog.KindTimestamp: binaryjson.FieldTypeTimestamp}[t.Kind]
 		return newOpaque(cmp.Or(fieldType, binaryjson.FieldTypeDateTime), binary.LittleEndian.AppendUint64(nil, uint64(datum)))
 	case Time:
-		return newOpaque(binaryjson.FieldTypeTime, binary.LittleEndian.AppendUint64(nil, uint64(scalar.PackTime(datum))))
+		node := newOpaque(binaryjson.FieldTypeTime, binary.LittleEndian.AppendUint64(nil, uint64(scalar.PackTime(datum))))
+		node.WrapsHours = true
+		return node
 	}
 	switch {
 	case t.IsBoolean && c.ToBoolean(v):
@@ -206,7 +208,7 @@ func (c *Context) getJSONNumber(v Value, typeName string) Value {
 // getJSONTemporal returns the value that stands for a document where a date or time is expected.
 func (c *Context) getJSONTemporal(document *JSON) Value {
 	result := c.GetJSONScalar(document.GetRoot(c))
-	if duration, isTime := result.Datum.(Time); isTime {
+	if duration, isTime := result.Datum.(Time); isTime && document.GetRoot(c).WrapsHours {
 		result.Datum = duration % binaryjson.TimeModulus
 	}
 	if result.Type.Kind.IsTemporal() || result.Type.Class() == ClassString {

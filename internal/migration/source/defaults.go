@@ -1,0 +1,60 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+const columnNamePattern, literalCharacterPattern = "(?m)^  (`(?:[^`\n]|``)+`) ", `(?:[^'\\]|''|\\.)`
+
+// These patterns capture the name and the default of a column in SHOW CREATE TABLE.
+var (
+	textDefaultPattern   = regexp.MustCompile(columnNamePattern + `(?:var)?char\(\d+\)[ \w]* DEFAULT ('` + literalCharacterPattern + `+')`)
+	maskedDefaultPattern = regexp.MustCompile(columnNamePattern + `(?:var)?char\(\d+\)[ \w]* DEFAULT ('` + literalCharacterPattern + `*\?` + literalCharacterPattern + `*')`)
+	binaryDefaultPattern = regexp.MustCompile(columnNamePattern + `(?:var)?binary\(\d+\)[ \w]* DEFAULT ('` + literalCharacterPattern + `+')`)
+)
+
+var characterSetPattern = regexp.MustCompile(`(?:CHARACTER SET |CHARSET=)(\w+)`)
+
+// restoreStringDefaults replaces the defaults that MySQL may print inexactly with hexadecimal literals. It converts text to UTF-8.
+// Older versions also replace a character beyond U+FFFF with a question mark, and do not escape binary data.
+func (c *Conn) restoreStringDefaults(ctx context.Context, definition *Definition) error {
+	textPattern := maskedDefaultPattern
+	if slices.ContainsFunc(characterSetPattern.FindAllStringSubmatch(definition.SQL, -1), func(match []string) bool { return !SurvivesUTF8(match[1]) }) {
+		textPattern = textDefaultPattern
+	}
+	for _, pattern := range []*regexp.Regexp{textPattern, binaryDefaultPattern} {
+		if err := c.restoreDefaults(ctx, definition, pattern, "CONCAT('0x', HEX(DEFAULT(x.%s)))"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// floatDefaultPattern captures the name and the default of a FLOAT column in SHOW CREATE TABLE.
+var floatDefaultPattern = regexp.MustCompile(columnNamePattern + "float(?: unsigned| zerofill| NOT NULL)* DEFAULT '([^']*)'")
+
+// restoreFloatDefaults replaces the FLOAT defaults, which MySQL prints with six digits, with exact ones.
+func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition) error {
+	return c.restoreDefaults(ctx, definition, floatDefaultPattern, c.Dialect().FormatDoubleCast("DEFAULT(x.%s)"))
+}
+
+// restoreDefaults replaces the second group of each match of pattern with the value of expressionFormat for the column in the first.
+func (c *Conn) restoreDefaults(ctx context.Context, definition *Definition, pattern *regexp.Regexp, expressionFormat string) error {
+	text := definition.SQL
+	for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(text, -1)) {
+		// The outer derived table keeps the column's default, and has a row even if the table is empty.
+		row, err := c.QueryRow(ctx, fmt.Sprintf("SELECT "+expressionFormat+" FROM (SELECT t.%[1]s FROM (SELECT 1) AS o "+
+			"LEFT JOIN (SELECT %[1]s FROM %s LIMIT 1) AS t ON TRUE LIMIT 1) AS x", text[match[2]:match[3]], catalog.QuoteQualifiedName(definition.Database, definition.Name)), 1)
+		if err != nil {
+			return err
+		}
+		text = text[:match[4]] + row[0] + text[match[5]:]
+	}
+	definition.SQL = text
+	return nil
+}

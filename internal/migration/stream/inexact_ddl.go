@@ -1,0 +1,125 @@
+package stream
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
+)
+
+// The cluster can execute the DDL that these functions refuse, but the result, or later rows, could differ from the source's.
+// A refusal has the objects copied again.
+
+// refuseInexactText judges a statement before it is planned.
+func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
+	switch classification := statement.classification; {
+	case r.options.replay != nil:
+		return nil
+	case len(listRespelledPrograms(classification, r.rows.catalog)) > 0:
+		return sqlerror.NewUnsupported("a routine's name with other accents than in its definition")
+	case classification.Action == ddl.ActionDrop || classification.IsTemporary:
+		return nil // The source adds TEMPORARY to such a DROP.
+	case classification.Action == ddl.ActionAlter && len(classification.Targets) > 1 && !statement.ForeignKeyChecks &&
+		len(listReferences(r.rows.catalog, classification.Targets[0])) > 0:
+		return sqlerror.NewUnsupported("a rename after which foreign keys may keep the old name")
+	case classification.Object == catalog.ObjectView:
+		// The source's own text quotes the words that only MySQL 8 reserves.
+		if _, err := parser.ParseQuery(classification.Select, parser.ParseMode(statement.session.SQLMode, r.getNameCase())); sqlerror.HasNumber(err, sqlerror.ParseError) {
+			return sqlerror.NewUnsupported("the syntax of this view")
+		}
+		return nil
+	case statement.IsSessionSpecific && classification.NamesTables():
+		return sqlerror.NewUnsupported("DDL that may name a temporary table")
+	default:
+		return nil
+	}
+}
+
+// refuseInexactPlan judges the result of planning a statement.
+func (r *resolver) refuseInexactPlan(statement *classifiedStatement, plan *ddl.Result) error {
+	if r.options.replay != nil || plan.Change == nil {
+		return nil
+	}
+	if plan.Work != nil && plan.Work.NumbersRows && plan.Work.Old.HasRowID() {
+		return sqlerror.NewUnsupported("numbering the rows of a table without a key, whose order of insertion the binlog does not show")
+	}
+	for _, table := range plan.Change.PutTables {
+		// The binlog has the time zone only if the statement has used it, and does not show whether the source copied the table.
+		if old := r.rows.catalog.TableByID(table.ID); statement.TimeZone != "" && old != nil && mayStoreLocalTimes(old) {
+			return sqlerror.NewUnsupported("DDL that may have computed stored columns again in its time zone")
+		}
+		if r.options.IncludesTable(ddl.GetTableName(table)) && slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.ChangesChild() && !r.options.IncludesTable(ddl.Name{Database: key.ReferencedDatabase, Name: key.ReferencedTable})
+		}) {
+			return sqlerror.NewUnsupported("a cascade from a table that is not migrated")
+		}
+		if statement.IsGenerated && slices.ContainsFunc(table.Columns, source.MayBePrintedInexactly) {
+			return sqlerror.NewUnsupported("a label or default that the source may have logged inexactly")
+		}
+	}
+	return nil
+}
+
+// mayStoreLocalTimes reports whether a stored generated column of table may depend on the time zone of its writer.
+func mayStoreLocalTimes(table *catalog.Table) bool {
+	zonedNames := []string{"from_unixtime", "unix_timestamp"}
+	for _, column := range table.Columns {
+		if column.Type.Kind == catalog.KindTimestamp {
+			zonedNames = append(zonedNames, strings.ToLower(column.Name))
+		}
+	}
+	for _, column := range table.Columns {
+		if column.Generated != nil && (column.Type.Kind == catalog.KindTimestamp || containsAny(listUnqualifiedNames(column.Generated.Expression, lexer.Mode{}), zonedNames)) {
+			if zonedNames = append(zonedNames, strings.ToLower(column.Name)); column.Generated.Stored {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// refuseUnloggedOptions asks the source for the options that its variables and tablespaces may have given the table of statement.
+func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classifiedStatement, plan *ddl.Result) error {
+	classification := statement.classification
+	if r.options.replay != nil || classification.Object != ddl.ObjectTable || plan.Change == nil || len(plan.Change.PutTables) == 0 {
+		return nil
+	}
+	words := listUnqualifiedNames(statement.SQL, r.getLexerMode(statement.Statement))
+	if classification.Action != ddl.ActionCreate && !containsAny(words, []string{"encryption", "tablespace"}) {
+		return nil
+	}
+	conn, err := r.connectToSource(ctx)
+	if err != nil || !conn.Capabilities().HasStorageEngines {
+		return err
+	}
+	engine, isEncrypted, err := conn.ReadStorageOptions(ctx, classification.Targets[len(classification.Targets)-1])
+	switch {
+	case !r.options.StoresUnencrypted && (isEncrypted || source.DeclaresEncryption(statement.SQL)):
+		return sqlerror.NewUnsupported("an encrypted table")
+	case engine != "" && !strings.EqualFold(engine, "InnoDB") && !classification.IsLike && len(classification.References) > 0 && !slices.Contains(words, "engine"):
+		return sqlerror.NewUnsupported("a foreign key that the source's default_storage_engine may have ignored")
+	default:
+		return err
+	}
+}
+
+// blockMergedTables blocks the tables that DDL makes parts of a MERGE table, because the binlog has their rows under its name.
+func (r *resolver) blockMergedTables(statement *classifiedStatement) error {
+	invalid := &Invalidation{IsBlocked: true, Cause: "a MERGE table was defined, whose writes do not name the table that they change; drop it on the source"}
+	mode := r.getLexerMode(statement.Statement)
+	cursor := lexer.NewCursor(statement.SQL, mode)
+	for isTable := cursor.Accept("CREATE", "TABLE") || cursor.Accept("ALTER", "TABLE"); isTable && !cursor.IsAtEnd(); cursor.Advance() {
+		for isMore := cursor.Accept("UNION", "=", "(") || cursor.Accept("UNION", "("); isMore; isMore = cursor.Accept(",") {
+			name, _ := advanceName(&cursor, statement.Database, mode)
+			invalid.Tables = append(invalid.Tables, name.FoldCase(r.getNameCase()))
+		}
+	}
+	invalid.Tables = r.selectExistingTables(invalid.Tables)
+	return r.requireInvalidation(invalid)
+}

@@ -1,0 +1,68 @@
+package stream
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// checkKeyCheckFlag invalidates the children of row's table if the binlog cannot tell whether row has cascaded. A rows event has the
+// foreign_key_checks of its first row, and a function or trigger can change that variable between the rows of one statement.
+func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
+	// The rows events of a cluster, which a replay reads, have exact flags.
+	if row.event != nil || !row.before.exists() || (!row.needsCascade && !row.hasLoggedCascade) || r.tracksAutoIncrement {
+		return nil
+	}
+	if r.mixedKeyCheckTables == nil {
+		r.mixedKeyCheckTables = listMixedKeyCheckTables(r.catalog)
+	}
+	if !r.mixedKeyCheckTables[ddl.GetTableName(row.table)] {
+		return nil
+	}
+	var changed columnSet
+	if row.after.exists() {
+		before, beforeError := decodeImage(row.table, row.before)
+		after, afterError := decodeImage(row.table, row.after)
+		if err := errors.Join(beforeError, afterError); err != nil {
+			return err
+		}
+		if changed = func(position int) bool {
+			return row.before.partial != nil || !isIdentical(before[position], after[position])
+		}; row.after.partial != nil {
+			changed = row.after.partial.IsPresent
+		}
+	}
+	for _, action := range r.listActions(row.table, changed) {
+		if r.getCoverage(action.Child) != CoverageNone {
+			return newReplayFailure(action.Child, errors.New("a function or trigger sets foreign_key_checks, so the binlog does not show which changes cascaded"))
+		}
+	}
+	return r.checkUnknownChange(row.table, changed, nil)
+}
+
+// listMixedKeyCheckTables returns the tables that a function or trigger which uses foreign_key_checks may write, or belongs to.
+func listMixedKeyCheckTables(schema *catalog.Catalog) map[ddl.Name]bool {
+	tables, programs := map[ddl.Name]bool{}, programTexts{}
+	if !slices.ContainsFunc(schema.AllObjects(), func(object *catalog.Object) bool { return usesKeyChecks(getProgramText(object).sql) }) {
+		return tables
+	}
+	programs.addCatalog(schema)
+	for _, object := range schema.AllObjects() {
+		if object.Kind != catalog.ObjectFunction && object.Kind != catalog.ObjectTrigger {
+			continue
+		}
+		if names, _ := programs.expandNames(getProgramText(object).parseNames(schema.NameCase), schema.NameCase); names.usesKeyChecks {
+			for _, name := range append(names.targets, ddl.Name{Database: object.Database, Name: object.Table}) {
+				tables[name] = true
+			}
+		}
+	}
+	return tables
+}
+
+func usesKeyChecks(sql string) bool {
+	return strings.Contains(strings.ToLower(sql), "foreign_key_checks")
+}

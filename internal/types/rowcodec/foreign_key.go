@@ -1,0 +1,81 @@
+package rowcodec
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+// InnoDB compares and copies the values of a foreign key as it stores them, so a CHAR has its padding.
+
+// PadChar returns the value of the column at position as InnoDB stores it.
+func PadChar(table *catalog.Table, position int, value Value) Value {
+	t := &table.Columns[position].Type
+	if t.Kind != catalog.KindChar || value == nil {
+		return value
+	}
+	space, _ := Transcode(nil, t.Collation, catalog.CollationDefault, []byte(" "))
+	size := t.Length
+	if len(space) > 1 || slices.Contains(table.Options, catalog.TableOption{Name: "ROW_FORMAT", Value: "REDUNDANT"}) {
+		size *= t.Collation.MaxBytesPerCharacter()
+	}
+	return append(slices.Clip(value), bytes.Repeat(space, max(0, size-len(value))/len(space))...)
+}
+
+// KeySearch finds the rows on one side of a foreign key that InnoDB relates to a row on the other side.
+type KeySearch struct {
+	// Prefixes start the index entries of a superset of those rows.
+	Prefixes [][]byte
+
+	table *catalog.Table
+	// paddedSortKeys has, by position, the sort key that a CHAR must have with its padding.
+	paddedSortKeys map[int][]byte
+}
+
+// NewKeySearch returns the search in index of table for the values that row has in originColumns of origin. None of them may be NULL.
+//
+// Under a NO PAD collation, InnoDB ignores trailing spaces only if the origin's column is a CHAR. The search then
+// covers the values without such spaces and those with the CHAR's padding; an INSERT with foreign key checks allows only the latter.
+func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Table, originColumns []int, row Row) KeySearch {
+	search := KeySearch{table: table}
+	values := make([]Value, len(originColumns))
+	var paddedParts []int
+	for i, originPosition := range originColumns {
+		position := index.Parts[i].Column
+		t := &table.Columns[position].Type
+		switch values[i] = row[originPosition]; {
+		case t.Kind == origin.Columns[originPosition].Type.Kind || !t.Kind.IsText() || t.Collation.PadsSpace():
+		case t.Kind == catalog.KindChar:
+			if search.paddedSortKeys == nil {
+				search.paddedSortKeys = map[int][]byte{}
+			}
+			search.paddedSortKeys[position], values[i] = GetTextSortKey(t.Collation, values[i]), TrimTrailingSpaces(t.Collation, values[i])
+		default:
+			paddedParts = append(paddedParts, i)
+		}
+	}
+	search.Prefixes = [][]byte{AppendIndexPrefix(nil, table, index, values...)}
+	if len(paddedParts) > 0 {
+		for _, i := range paddedParts {
+			values[i] = PadChar(origin, originColumns[i], values[i])
+		}
+		search.Prefixes = slices.CompactFunc(append(search.Prefixes, AppendIndexPrefix(nil, table, index, values...)), bytes.Equal)
+	}
+	return search
+}
+
+// Matches reports whether a row with one of the Prefixes is related.
+func (s KeySearch) Matches(row Row) bool {
+	for position, expected := range s.paddedSortKeys {
+		if !bytes.Equal(expected, GetTextSortKey(s.table.Columns[position].Type.Collation, PadChar(s.table, position, row[position]))) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetTextSortKey returns bytes that are equal exactly for the texts that are equal under collation.
+func GetTextSortKey(collation catalog.Collation, text []byte) []byte {
+	return AppendSortKey(nil, &catalog.Type{Kind: catalog.KindVarChar, Collation: collation}, text)
+}

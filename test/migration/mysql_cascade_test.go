@@ -1,0 +1,95 @@
+//go:build mysql
+
+package migration_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+// listCascadeStatements returns statements of which some fail, depending on the types.
+func listCascadeStatements() []string {
+	statements := []string{
+		"SET sql_mode = ''",
+		"CREATE TABLE depots (country VARCHAR(2), number INT, PRIMARY KEY (country, number))",
+		"CREATE TABLE parcels (id INT PRIMARY KEY, country VARCHAR(2), depot INT, FOREIGN KEY (country, depot) REFERENCES depots (country, number) ON UPDATE CASCADE)",
+		"INSERT INTO depots VALUES ('de', 1)", "INSERT INTO parcels VALUES (1, 'DE', 1)", "UPDATE depots SET number = 2",
+
+		"CREATE TABLE orders (id INT PRIMARY KEY, number INT UNIQUE)",
+		"CREATE TABLE shipments (id INT PRIMARY KEY, order_id INT, number INT UNIQUE, CONSTRAINT m FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE, " +
+			"CONSTRAINT a FOREIGN KEY (number) REFERENCES orders (number) ON DELETE SET NULL)",
+		"CREATE TABLE labels (id INT PRIMARY KEY, number INT, FOREIGN KEY (number) REFERENCES shipments (number) ON DELETE CASCADE ON UPDATE CASCADE)",
+		"INSERT INTO orders VALUES (1, 100)", "INSERT INTO shipments VALUES (1, 1, 100)", "INSERT INTO labels VALUES (1, 100)", "DELETE FROM orders",
+
+		"CREATE TABLE words (word CHAR(3) PRIMARY KEY) CHARSET utf32", "INSERT INTO words VALUES ('МИР'), ('a'), ('b'), ('c')",
+		"CREATE TABLE uses (id INT PRIMARY KEY, word CHAR(3), FOREIGN KEY (word) REFERENCES words (word) ON DELETE CASCADE) CHARSET utf32",
+		"INSERT INTO uses VALUES (1, 'МИР'), (2, 'a'), (3, 'a')", "DELETE FROM words WHERE word = 'МИР'",
+		"DELETE w, u FROM words w JOIN uses u USING (word) WHERE word = 'a'",
+	}
+	for _, options := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_0900_bin", "utf8mb4_general_ci", "latin1_bin", "utf32_general_ci", "utf8mb4_bin ROW_FORMAT=REDUNDANT"} {
+		for _, types := range [][2]string{{"CHAR(5)", "VARCHAR(30)"}, {"CHAR(5)", "VARCHAR(4)"}, {"VARCHAR(8)", "CHAR(5)"}, {"CHAR(5)", "CHAR(8)"}, {"CHAR(8)", "CHAR(5)"}} {
+			suffix := fmt.Sprint(len(statements))
+			for _, statement := range []string{
+				"CREATE TABLE p$ (id INT PRIMARY KEY, code " + types[0] + " UNIQUE) COLLATE " + options,
+				"CREATE TABLE c$ (id INT PRIMARY KEY, code " + types[1] + ", FOREIGN KEY (code) REFERENCES p$ (code) ON UPDATE CASCADE ON DELETE CASCADE) COLLATE " + options,
+				"INSERT INTO p$ VALUES (1, 'a    '), (2, 'b    '), (3, 'c    ')", "INSERT INTO p$ VALUES (4, 'c ')", "INSERT INTO p$ VALUES (5, 'c')", "INSERT INTO p$ VALUES (6, 'd')",
+				"INSERT INTO c$ VALUES (1, 'a')", "INSERT INTO c$ VALUES (2, 'a    ')", "INSERT INTO c$ VALUES (3, 'b    ')", "INSERT INTO c$ VALUES (4, 'c')",
+				"INSERT INTO c$ VALUES (5, 'd')", "SET foreign_key_checks = 0", "INSERT INTO c$ VALUES (6, 'b')", "SET foreign_key_checks = 1",
+				"UPDATE p$ SET code = 'éx' WHERE id = 1", "DELETE FROM p$ WHERE id IN (2, 4, 5)",
+			} {
+				statements = append(statements, strings.ReplaceAll(statement, "$", suffix))
+			}
+		}
+	}
+	return statements
+}
+
+func TestCascadesEqualInnoDB(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.follow()
+	standalone := clustertest.StartUpstream(t).Endpoint
+	clustertest.Execute(t, clustertest.Connect(t, standalone, ""), "CREATE DATABASE "+database)
+	client := clustertest.Connect(t, standalone, database)
+	sourceSession, clientSession := k.openSession(k.source), k.openSession(client)
+	for _, statement := range listCascadeStatements() {
+		_, expected := sourceSession.ExecContext(t.Context(), statement)
+		_, actual := clientSession.ExecContext(t.Context(), statement)
+		require.Equal(t, sqlclient.GetErrorNumber(expected), sqlclient.GetErrorNumber(actual), "%s: expected %v, got %v", statement, expected, actual)
+	}
+	k.requireCaughtUp()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+	require.NoError(t, compareDumps(dumpDatabase(t, k.source), dumpDatabase(t, client)))
+}
+
+func TestHiddenCascadesInvalidateTheirTargets(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "CREATE TABLE shipments (id INT PRIMARY KEY)",
+		"CREATE TABLE parcels (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES shipments (id) ON DELETE CASCADE)",
+		"INSERT INTO orders VALUES (1), (2), (3), (4), (5), (6), (7)", "INSERT INTO shipments TABLE orders", "INSERT INTO parcels TABLE orders",
+		"CREATE PROCEDURE remove_two(first_id INT) BEGIN DELETE FROM orders WHERE id = first_id; SET foreign_key_checks = 1 - @@foreign_key_checks; "+
+			"DELETE FROM orders WHERE id = first_id + 1; END",
+		"CREATE FUNCTION call_removal(first_id INT) RETURNS INT DETERMINISTIC BEGIN CALL remove_two(first_id); RETURN 1; END",
+		"CREATE DATABASE other", "CREATE TABLE other.customers (id INT PRIMARY KEY)")
+	k.follow("--databases", database)
+	for _, statements := range [][]string{
+		{"SET binlog_format = STATEMENT", "INSERT INTO shipments VALUES (10)", "SET binlog_format = ROW", "INSERT INTO orders VALUES (10)",
+			"ALTER TABLE shipments ADD FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE", "DELETE FROM orders WHERE id = 1"},
+		{"SET binlog_format = STATEMENT", "INSERT INTO orders VALUES (11)", "INSERT INTO shipments VALUES (11)", "SET binlog_format = ROW", "DELETE FROM orders WHERE id = 2"},
+		{"DO call_removal(3)"},
+		{"SET foreign_key_checks = 0", "DO call_removal(5)"},
+	} {
+		k.RunCLI("migrate", "pause")
+		k.execute(statements...)
+		k.RunCLI("migrate", "resume")
+		k.requireRecopied()
+	}
+	k.execute("SET foreign_key_checks = 0", "ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES other.customers (id) ON DELETE CASCADE")
+	k.waitForFailure("add that database to --databases")
+	requireRefused(t, k.connect(k.Leader()), "SELECT * FROM orders")
+}

@@ -1,0 +1,68 @@
+//go:build mysql
+
+package migration_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+func TestStatementsWhoseTextIsNotEnough(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)", "CREATE TABLE u (id INT PRIMARY KEY)", "CREATE TABLE keyless (n INT)",
+		"CREATE TABLE defaults (id INT PRIMARY KEY, s VARCHAR(5) CHARSET sjis DEFAULT 0x815f)",
+		`CREATE TABLE paths (id INT PRIMARY KEY, e ENUM('a\\b') DEFAULT 'a\\b')`, "INSERT INTO paths (id) VALUES (1)",
+		"CREATE FUNCTION `numéro`() RETURNS INT DETERMINISTIC BEGIN UPDATE t SET n = n + 1; RETURN 1; END",
+		"CREATE TABLE part (id INT) ENGINE = MyISAM")
+	k.follow()
+	cluster, open := k.connect(k.Leader()), k.openSession(k.source)
+	clustertest.Execute(t, open, "BEGIN", "INSERT INTO keyless VALUES (1)")
+	k.execute("INSERT INTO keyless VALUES (2)")
+	clustertest.Execute(t, open, "COMMIT")
+	for _, statements := range [][]string{
+		{"SET binlog_format = STATEMENT", "CREATE TEMPORARY TABLE t (id INT)", "TRUNCATE t", "DROP TABLE t"},
+		{"SET binlog_format = STATEMENT", "CREATE TEMPORARY TABLE t (id INT, n INT)", "ALTER TABLE t DROP n", "CREATE TABLE alike LIKE t", "DROP TABLE t"},
+		{"SET binlog_format = STATEMENT", "INSERT INTO u VALUES (numero())"},
+		{"SET binlog_row_image = MINIMAL", "INSERT INTO defaults (id) VALUES (1)", "CREATE TABLE selected (PRIMARY KEY (id)) SELECT * FROM defaults",
+			"INSERT INTO selected (id) VALUES (2)", "SET sql_mode = NO_BACKSLASH_ESCAPES", "CREATE TABLE unescaped SELECT * FROM paths", "DROP FUNCTION IF EXISTS numero"},
+		{"CREATE VIEW whole AS TABLE u", "CREATE VIEW joined AS SELECT id, n FROM t NATURAL JOIN u", "ALTER TABLE u ADD n INT DEFAULT 7",
+			"ALTER TABLE keyless ADD id INT AUTO_INCREMENT PRIMARY KEY", "CREATE VIEW numbered AS SELECT * FROM keyless", "CREATE VIEW dropped AS SELECT 1", "DROP VIEW dropped"},
+		{"SET sql_generate_invisible_primary_key = ON", "CREATE TABLE hidden_key (n INT)", "ALTER TABLE hidden_key ADD other BIGINT UNSIGNED NOT NULL FIRST",
+			"INSERT INTO hidden_key VALUES (77, 20)"},
+		{"SET time_zone = '-07:00', sql_mode = ''", "CREATE TABLE dates (n INT, due_at DATETIME, sent_at TIMESTAMP NULL, sent_on DATE AS (DATE(sent_at)) STORED)",
+			"INSERT INTO dates (due_at, sent_at) VALUES (0, '2025-03-04 22:00:00')", "SET time_zone = '+02:00'", "ALTER TABLE dates MODIFY n BIGINT",
+			"ALTER TABLE dates ADD due_on DATE AS (DATE(due_at))"},
+		{"SET default_storage_engine = MyISAM", "CREATE TABLE unchecked (id INT, FOREIGN KEY (id) REFERENCES u (id) ON DELETE CASCADE)",
+			"INSERT INTO u (id) VALUES (8)", "INSERT INTO unchecked VALUES (8)", "DELETE FROM u WHERE id = 8"},
+		{"CREATE TABLE parent (id INT PRIMARY KEY)", "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)",
+			"INSERT INTO parent VALUES (1)", "INSERT INTO child VALUES (1)", "SET foreign_key_checks = 0", "ALTER TABLE parent RENAME renamed, ALGORITHM = COPY",
+			"SET foreign_key_checks = 1", "DELETE FROM renamed"},
+	} {
+		k.execute(statements...)
+		k.requireRecopied()
+	}
+	require.Equal(t, "815F", queryValue(t, cluster, "SELECT HEX(s) FROM defaults UNION SELECT HEX(s) FROM selected"))
+	k.RunCLI("migrate", "verify")
+
+	k.execute("CREATE TABLE merged (id INT) ENGINE = MERGE UNION = (part) INSERT_METHOD = LAST", "INSERT INTO merged VALUES (1)")
+	k.waitForFailure("MERGE table")
+	requireRefused(t, cluster, "SELECT * FROM part")
+}
+
+func TestProgramsKeepTheCollationOfTheirCreation(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	createFunction := func(name string) {
+		k.execute("ALTER DATABASE shop COLLATE utf8mb4_bin", "CREATE FUNCTION "+name+"(a VARCHAR(9), b VARCHAR(9)) RETURNS INT DETERMINISTIC RETURN a = b",
+			"ALTER DATABASE shop COLLATE utf8mb4_general_ci", "ALTER FUNCTION "+name+" COMMENT 'altered'")
+	}
+	createFunction("loaded")
+	k.follow()
+	createFunction("streamed")
+	k.waitUntilApplied()
+	const query = "SELECT CONCAT(loaded('a', 'A'), streamed('a', 'A'))"
+	require.Equal(t, "00", queryValue(t, k.source, query))
+	require.Equal(t, "00", queryValue(t, k.connect(k.Leader()), query))
+}
