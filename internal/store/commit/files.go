@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -15,10 +16,6 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 )
-
-// maxReadAmplification is the number of overlapping sorted runs above which no more files are
-// accepted. It is far below the number at which storage stalls all writes.
-const maxReadAmplification = 200
 
 // admitFunc returns nil once a file may be replicated, as far as disk space is concerned.
 type admitFunc func(context.Context) error
@@ -77,10 +74,7 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 		err = fmt.Errorf("%w: sstable has metadata key %x", ErrInvalid, start)
 	}
 	if err == nil {
-		err = e.waitForCompaction(ctx)
-	}
-	if err == nil {
-		err = admit(ctx)
+		err = e.waitForCompaction(ctx, admit)
 	}
 	if err != nil {
 		_ = os.Remove(written.Path)
@@ -97,9 +91,14 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 }
 
 // waitForCompaction is the backpressure of ingestion, which Pebble never stalls. It applies here and
-// not in apply, where it would delay every later entry too.
-func (e *Epoch) waitForCompaction(ctx context.Context) error {
-	return e.waitUntil(ctx, func() bool { return e.pipeline.machine.GetStatistics().ReadAmplification <= maxReadAmplification })
+// not in apply, where it would delay every later entry too. A compaction needs disk space, so an error of admit ends the wait.
+func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc) error {
+	var refusal error
+	err := e.waitUntil(ctx, func() bool {
+		refusal = admit(ctx)
+		return refusal != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= storage.MaxReadAmplification
+	})
+	return cmp.Or(err, refusal)
 }
 
 // ReplicateOutput completes the sstables of output and passes each to ReplicateFile. After an error none of them remains.

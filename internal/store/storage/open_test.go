@@ -45,3 +45,17 @@ func TestOpenDoesNotWaitForADueCompaction(t *testing.T) {
 	endOpening()
 	require.Eventually(t, func() bool { return db.GetStatistics().ReadAmplification < runCount }, time.Minute, time.Millisecond)
 }
+
+func TestChainOfOverlappingFilesIsCompacted(t *testing.T) {
+	db, err := Open("db", Options{FS: vfs.NewMem(), MemoryBudget: 1 << 20, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	defer db.Close()
+	for fileIndex := range byte(MaxReadAmplification + 20) {
+		batch := db.NewBatch(0)
+		require.NoError(t, batch.Set([]byte{FirstDataByte, fileIndex}, nil))
+		require.NoError(t, batch.Set([]byte{FirstDataByte, fileIndex + 1}, nil))
+		require.NoError(t, db.Commit(batch))
+		require.NoError(t, db.Flush())
+	}
+	require.Eventually(t, func() bool { return db.GetStatistics().ReadAmplification <= MaxReadAmplification }, 30*time.Second, time.Millisecond)
+}

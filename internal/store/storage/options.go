@@ -21,6 +21,9 @@ const (
 	formatVersion = pebble.FormatValueSeparation
 	// memtableCount is the number of memtables at which writes stall.
 	memtableCount = 4
+	// MaxReadAmplification is a value of Statistics.ReadAmplification above which a compaction is always due, so that a
+	// writer may wait for it to fall. It is far below the value at which storage stalls all writes.
+	MaxReadAmplification = 200
 )
 
 // Options configure a DB.
@@ -100,6 +103,9 @@ func newPebbleOptions(o Options) *pebble.Options {
 	// Pebble compacts L0 at half this many sublevels. Merging eight at once instead of two rewrites
 	// the level below a quarter as often; see journal/storage-tuning.md.
 	options.L0CompactionThreshold = 16
+	// That threshold counts the files that overlap at one key, but a chain of files that each overlap only the previous
+	// one also adds a sublevel for each. Only the number of files bounds the number of sublevels.
+	options.L0CompactionFileThreshold = MaxReadAmplification / 2
 	// The index files of a bulk load overlap and each adds a sublevel. Stalling writes on them
 	// would stall the whole log behind compaction.
 	options.L0StopWritesThreshold = 1000
