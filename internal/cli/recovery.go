@@ -45,7 +45,7 @@ func newRecoverCommand(version string) *cobra.Command {
 		Use:   "recover",
 		Short: "Make a stopped survivor the first node of a new cluster, after a majority is permanently lost",
 		Long: "Makes a stopped node the first node of a new cluster. It takes the flags with which that node will run.\n" +
-			"Use the survivor with the highest log index in `transload status`, and stop all others first.",
+			"Use the survivor whose last log entry in `transload status` has the highest term, and then index, and stop all others first.",
 		Example: "  transload recover --config /etc/transload/transload.toml --accept-data-loss",
 	}
 	isConfirmed := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes which this node lacks are lost")

@@ -31,6 +31,7 @@ func printStatus(output io.Writer, status admin.Status) {
 	reporter := status.Reporter
 	if status.Leader == "" {
 		fmt.Fprintf(output, "No leader. This is the view of %s, which is %s.\n", reporter.SQLAddress, reporter.Role)
+		fmt.Fprintf(output, "Its last log entry has term %d and index %d.\n", reporter.LastLogTerm, reporter.LastLogIndex)
 	} else {
 		fmt.Fprintf(output, "Leader %s, term %d, %s of data.\n", status.Leader, reporter.Term, progress.FormatBytes(reporter.DataBytes))
 	}

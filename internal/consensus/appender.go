@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -104,8 +105,9 @@ func (a *appender) writeGroup(messages []*raftpb.Message) (count int, err error)
 			size += len(entry.Data)
 		}
 	}
-	// A new commit index alone needs no write: it is stored with the next entries.
-	if len(entries) == 0 && a.hardState.Term == previous.Term && a.hardState.Vote == previous.Vote {
+	// A new commit index alone needs no write: it is stored with the next entries. That of a configuration
+	// is the exception, since it decides whom the node waits for after a restart.
+	if len(entries) == 0 && a.hardState.Term == previous.Term && a.hardState.Vote == previous.Vote && !a.hasCommittedConfiguration(previous.Commit) {
 		return count, nil
 	}
 	node := a.replica.node
@@ -116,6 +118,13 @@ func (a *appender) writeGroup(messages []*raftpb.Message) (count int, err error)
 		node.proposals.markStored(entries[len(entries)-1].GetIndex())
 	}
 	return count, node.recordWitness()
+}
+
+// hasCommittedConfiguration reports whether a committed entry after index is a configuration.
+func (a *appender) hasCommittedConfiguration(index uint64) bool {
+	return slices.ContainsFunc(a.replica.node.log.ListAnnotations(index+1, a.hardState.Commit+1), func(annotation logstore.Annotation) bool {
+		return annotation.Type != raftpb.EntryNormal
+	})
 }
 
 func (a *appender) deliverResponses(messages []*raftpb.Message) {

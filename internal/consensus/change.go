@@ -21,6 +21,8 @@ const (
 	changeTimeout relativeDuration = 30
 )
 
+var errVotersBehind = errors.New("no quorum of the resulting voters has applied the log")
+
 // operation is a kind of changeRequest. Each is idempotent.
 type operation string
 
@@ -156,15 +158,39 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 	case next == current.configuration:
 		return response, nil
 	}
-	proposal := newProposal(current.term, 0)
+	// A join removes only a voter whose files are lost already.
+	var gateWeight int64
+	if request.Operation != operationJoin && !next.HasSameVoters(current.configuration) {
+		if err := n.excludeFileProposals(ctx, current.term, next); errors.Is(err, errVotersBehind) {
+			return changeResponse{Refusal: err.Error()}, nil
+		} else if err != nil {
+			return response, err
+		}
+		gateWeight = fileGateCapacity
+	}
+	return response, n.commitConfiguration(ctx, current.term, next, gateWeight)
+}
+
+// commitConfiguration returns once this node has durably recorded that next is committed. It releases gateWeight of
+// n.fileGate when the proposal has an outcome, which may be after ctx has ended.
+func (n *Node) commitConfiguration(ctx context.Context, term uint64, next *membership.Configuration, gateWeight int64) (err error) {
+	proposal := newProposal(term, 0)
 	proposal.configurationVersion = next.Version
 	if proposal.entry, err = encodeConfigurationEntry(next.Encode()); err == nil {
 		err = n.submitProposal(ctx, proposal, nil)
 	}
-	if err == nil {
-		err = proposal.Wait(ctx)
+	if err != nil {
+		n.fileGate.Release(gateWeight)
+		return err
 	}
-	return response, err
+	go func() {
+		<-proposal.Done()
+		n.fileGate.Release(gateWeight)
+	}()
+	for err = proposal.Wait(ctx); err == nil && n.log.State().Commit < proposal.index; {
+		err = poll.Sleep(ctx, time.Millisecond)
+	}
+	return err
 }
 
 // planChange returns the configuration that request leads to, which is the
@@ -188,6 +214,11 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 			return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
 		case !hasAddress && len(configuration.Members) >= membership.MaximumMemberCount:
 			return nil, fmt.Errorf("the cluster has the maximum of %d members", membership.MaximumMemberCount)
+		}
+		if request.Operation == operationJoin {
+			if err := n.checkAddressOwner(ctx, member); err != nil {
+				return nil, err
+			}
 		}
 		member.Learner = true
 		return configuration.WithMember(member), nil
@@ -219,6 +250,20 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 		return next, n.checkReachableQuorum(ctx, next)
 	}
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)
+}
+
+// checkAddressOwner returns nil if the process that answers at the peer address of joining is the one that asks to join.
+func (n *Node) checkAddressOwner(ctx context.Context, joining Member) error {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout)/2)
+	defer cancel()
+	described, err := transport.Call[description](ctx, n.dialService, joining.PeerAddress, describeService, n.Self().ID)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the leader has no answer from %s", describeFailure(joining.PeerAddress, err))
+	case described.Role != RoleJoining || described.Member.SQLAddress != joining.SQLAddress:
+		return fmt.Errorf("another process is running at %s", joining.PeerAddress)
+	}
+	return nil
 }
 
 // isRunning is stricter than reachability. Until a lost disk is replaced the

@@ -106,6 +106,8 @@ type Config struct {
 	HasCompactionDebt func() bool
 	// GetDiskLevel returns the level that this node reports to the other members. It must not block, and may be nil.
 	GetDiskLevel func() diskspace.Level
+	// GetMinimumEntryFormat returns an entry format that every release which can hold the current state applies. It may be nil.
+	GetMinimumEntryFormat func() byte
 	// SalvageState is called when an empty state machine needs a snapshot. It returns nil if there is no earlier state.
 	SalvageState func(context.Context) DeltaBase
 
@@ -147,6 +149,9 @@ func resolveConfig(config Config) (Config, error) {
 	}
 	if config.GetDiskLevel == nil {
 		config.GetDiskLevel = func() diskspace.Level { return diskspace.LevelAmple }
+	}
+	if config.GetMinimumEntryFormat == nil {
+		config.GetMinimumEntryFormat = func() byte { return logentry.FormatVersion }
 	}
 	if config.RequestScrub == nil {
 		config.RequestScrub = func() {}

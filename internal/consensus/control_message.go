@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/base/diskspace"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -43,7 +44,10 @@ func decodeControlMessage(kind frameKind, decoder *transport.Decoder) controlMes
 	case frameReport:
 		s.report = report{
 			role: reportedRoles[decoder.ReadVarint()%uint64(len(reportedRoles))], lastIndex: decoder.ReadVarint(), appliedIndex: decoder.ReadVarint(),
-			isPinning: decoder.ReadVarint() != 0, pinnedIndex: decoder.ReadVarint(), entryFormatVersion: decoder.ReadVarint(),
+			isPinning: decoder.ReadVarint() != 0, pinnedIndex: decoder.ReadVarint(), entryFormatVersion: logentry.FormatVersion,
+		}
+		if len(decoder.Remaining) > 0 {
+			s.report.entryFormatVersion = decoder.ReadVarint()
 		}
 		s.report.hasCompactionDebt = len(decoder.Remaining) > 0 && decoder.ReadVarint() != 0
 		if len(decoder.Remaining) > 0 {

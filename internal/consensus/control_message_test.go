@@ -27,4 +27,8 @@ func TestControlMessageEncodingsAreStable(t *testing.T) {
 	require.NoError(t, err)
 	reported.hasCompactionDebt, reported.diskLevel, reported.acceptsCodedEntries = false, diskspace.LevelAmple, false
 	require.Equal(t, reported, decoded.control.report, "a report of the previous release")
+	decoded, err = decodeFrame([]byte("\x02\x03\x09\x08\x01\x07"), 1, 2)
+	require.NoError(t, err)
+	reported.entryFormatVersion = 1
+	require.Equal(t, reported, decoded.control.report, "a report of the first release")
 }

@@ -21,7 +21,8 @@ const recoveryHint = "if a majority is lost permanently, recover the cluster fro
 // new one and keeps its data, which is still a valid prefix of the cluster's.
 func (n *Node) joinCluster() error {
 	n.publishIdentity()
-	self := Member{ID: n.identity.ID, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress}
+	self := n.Self()
+	self.Learner = false
 	known := n.identity.Configuration
 	if known != nil {
 		self.ID = newMemberID()
@@ -29,7 +30,7 @@ func (n *Node) joinCluster() error {
 	for {
 		result := n.queryPeers(n.ctx, self.ID, known)
 		if own := n.identity.Configuration; own != nil {
-			if err := result.checkNotForeign(own); err != nil {
+			if err := n.checkDirectory(own, result, n.identity.HasLedUnverified); err != nil {
 				return err
 			}
 		}
@@ -54,9 +55,13 @@ func (n *Node) joinCluster() error {
 }
 
 // bootstrapCluster returns the first configuration if this node is the first of the
-// initial peers and all of them are empty. The others adopt it from this node.
+// initial peers and all of them are empty, and no member of a cluster has dialed it. The others adopt it from this node.
 func (n *Node) bootstrapCluster(self Member, result peerStatusSet) *membership.Configuration {
 	initialPeers := n.config.InitialPeers
+	if !result.isDiscoveryComplete {
+		n.setWaitingFor("%v", errDiscoveryIncomplete)
+		return nil
+	}
 	if len(initialPeers) == 0 {
 		return &membership.Configuration{ClusterID: rand.Text(), Version: 1, Members: []Member{self}}
 	}
@@ -94,6 +99,9 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 	leader, hasLeader := result.findLeader(known.ClusterID)
 	switch {
 	case previous.ID == n.identity.ID && known.Quorum() == 1 && !previous.Learner, self.PeerAddress == "":
+		if !result.isDiscoveryComplete {
+			break
+		}
 		return nil, errors.New("the data directory is an old copy that lacks acknowledged writes, and there is no other voter; to accept their loss, run `transload recover`")
 	case !isAdmitted && slices.Contains(known.RemovedIDs, n.identity.ID):
 		return nil, newRemovedError(self.PeerAddress)

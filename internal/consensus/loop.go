@@ -42,7 +42,7 @@ func (r *replica) runLoop() (err error) {
 	}
 	r.connectPeers(r.configuration)
 	r.node.replica.Store(r)
-	if r.configuration.Quorum() == 1 && r.configuration.IsVoter(r.id) && r.voteFloor.Load() == nil {
+	if r.configuration.IsOnlyVoter(r.id) && r.voteFloor.Load() == nil {
 		_ = r.rawNode.Campaign() // A local message is never refused.
 	}
 	ticker := time.NewTicker(r.node.config.ElectionTimeout / electionTickCount)

@@ -31,7 +31,7 @@ func (r *replica) monitorMembership() error {
 			node.setWaitingFor("%s", r.describeBacklog())
 			r.publishAddresses(current)
 		} else if time.Since(lastLeaderTime) > 2*node.config.ElectionTimeout || current.leaderID != 0 {
-			if err := r.diagnoseMissingLeader(current.configuration); err != nil {
+			if err := r.diagnoseMissingLeader(); err != nil {
 				return err
 			}
 			lastLeaderTime = time.Now().Add(-node.config.ElectionTimeout)
@@ -63,14 +63,10 @@ func (r *replica) describeBacklog() string {
 
 // diagnoseMissingLeader learns of membership changes that this node missed, and
 // renews the vote floor, which may name a log whose holder is gone.
-func (r *replica) diagnoseMissingLeader(configuration *membership.Configuration) error {
+func (r *replica) diagnoseMissingLeader() error {
 	node := r.node
-	result := node.queryPeers(r.ctx, r.id, configuration)
-	if err := result.checkNotForeign(configuration); err != nil {
-		return err
-	}
-	newest := result.findNewestConfiguration(configuration)
-	if err := r.runInLoop(r.ctx, func() { r.adoptConfiguration(newest) }); err != nil {
+	newest, result, err := r.refreshConfiguration()
+	if err != nil {
 		return err
 	}
 	if floor := r.voteFloor.Load(); floor != nil {
@@ -100,6 +96,13 @@ func (r *replica) maintainConfiguration(configuration *membership.Configuration,
 	ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout.scale(node.config.ElectionTimeout))
 	defer cancel()
 	var request changeRequest
+	// A later leader needs the format of a member that has not reported to it.
+	for _, member := range configuration.Members {
+		if version := node.getEntryFormatVersion(member); version != member.EntryFormatVersion {
+			member.EntryFormatVersion = version
+			request = changeRequest{Operation: operationUpdate, Member: member}
+		}
+	}
 	for _, learner := range node.listReachablePeers() {
 		round, isRunning := rounds[learner.ID]
 		switch {

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/transload/transload/internal/consensus/bulk"
 	"github.com/transload/transload/internal/consensus/snapshot"
 	"github.com/transload/transload/internal/transport"
@@ -54,8 +56,13 @@ type Node struct {
 	replica atomic.Pointer[replica]
 	// changeSlot serializes the membership changes of a leader.
 	changeSlot chan struct{}
-	// unknownPeerAddress is that of the last sender that was not a known member.
-	unknownPeerAddress atomic.Pointer[string]
+	fileGate   *semaphore.Weighted
+	// listenTime is when the node began to accept streams.
+	listenTime      time.Time
+	unexpectedPeers unexpectedPeerTable
+	// incarnation is the published value of identity.Incarnation.
+	incarnation      atomic.Uint64
+	peerIncarnations incarnationTable
 	// isCatchingUp is true from a snapshot install until the log is replayed.
 	isCatchingUp atomic.Bool
 	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
@@ -76,6 +83,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node := &Node{
 		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
 		proposals: newProposalQueue(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
+		fileGate: semaphore.NewWeighted(fileGateCapacity),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	node.reads = newReadCoordinator(config.ElectionTimeout, node.sendControlMessage, &node.appliedIndex)
@@ -86,17 +94,18 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node.views.initialize(node.identity.ID, node.log.State().Term)
 	node.publishIdentity()
 
-	node.transport.Handle(controlService, node.serveLink)
+	node.transport.Handle(controlService, node.storeIncarnationBefore(node.serveLink))
 	node.transport.Handle(appendService, node.serveLink)
 	if node.loop != nil {
 		node.transport.Handle(probeService, node.serveProbeLink)
 	}
-	node.transport.Handle(describeService, transport.NewCallHandler(node.describeSelf))
+	node.transport.Handle(describeService, node.storeIncarnationBefore(transport.NewCallHandler(node.describeSelf)))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
 	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))
 	node.files.Register(node.transport)
 	node.snapshotSender.Register(node.transport, config.RequestScrub)
+	node.listenTime = time.Now()
 	node.transport.Serve()
 	go node.runUntilStopped()
 	return node, nil
@@ -123,7 +132,7 @@ func (n *Node) openResources() (err error) {
 			return err
 		}
 	}
-	if err := n.prepareForStart(n.machine); err != nil {
+	if err := errors.Join(n.prepareForStart(n.machine), n.loadPeerIncarnations()); err != nil {
 		return err
 	}
 	index, _, _ := n.machine.Applied()
@@ -231,13 +240,16 @@ func (n *Node) dialService(ctx context.Context, address, service string) (net.Co
 
 func (n *Node) buildHello(service string, to uint64) transport.Hello {
 	current := n.views.load()
-	return transport.Hello{Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, To: to}
+	return transport.Hello{Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, Incarnation: n.incarnation.Load(), To: to}
 }
 
 // authorizeStream keeps other clusters out, and messages for a previous identity
 // of this address away from the current one.
 func (n *Node) authorizeStream(hello transport.Hello) error {
 	current := n.views.load()
+	if hello.Service == controlService {
+		n.recordIfUnknown(hello.From, hello.FromAddress)
+	}
 	switch {
 	case hello.Service == describeService, hello.Service == changeService && hello.ClusterID == "":
 		return nil // This is how a node finds and joins its cluster.
@@ -245,6 +257,8 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 		return fmt.Errorf("cluster id %q differs from this node's %q", hello.ClusterID, current.clusterID())
 	case hello.To != 0 && hello.To != current.id:
 		return fmt.Errorf("member id %d differs from this node's %d", hello.To, current.id)
+	case hello.To != 0 && hello.Incarnation < n.peerIncarnations.getIncarnation(hello.From):
+		return fmt.Errorf("member %d has run with a later incarnation than %d", hello.From, hello.Incarnation)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
@@ -41,7 +42,12 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	var reportedLeaderID uint64
 	answerCount, requiredCount, silentCount := 0, 0, 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
-	includesLearners := result.hasPendingChange(configuration.ClusterID)
+	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
+	silentMembers := slices.DeleteFunc(configuration.ListPeers(id), func(member Member) bool {
+		_, hasAnswered := result.descriptions[member.PeerAddress]
+		return hasAnswered
+	})
+	includesLearners := result.hasPendingChange(configuration.ClusterID) || 2*len(silentMembers) > len(configuration.Members)
 	for _, member := range configuration.ListPeers(id) {
 		if member.Learner && !includesLearners {
 			continue
@@ -89,7 +95,7 @@ func (n *Node) verifyDisk() (*entryID, error) {
 	defer n.startReplay()()
 	for {
 		result := n.queryPeers(n.ctx, n.identity.ID, n.identity.Configuration)
-		if err := result.checkNotForeign(n.identity.Configuration); err != nil {
+		if err := n.checkDirectory(n.identity.Configuration, result, n.identity.HasLedUnverified); err != nil {
 			return nil, err
 		}
 		n.identity.Configuration = result.findNewestConfiguration(n.identity.Configuration)
@@ -101,6 +107,9 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		// A member that has lost its id has no vote, but can prove that more than a minority of the disks is damaged.
 		if index := result.findKnownCommitIndex(n.identity.Configuration.ClusterID); err == nil && index > max(polled.newestEntry.Index, n.loadLastEntry().Index) {
 			err = fmt.Errorf("a voter with a copy of committed entry %d", index)
+		}
+		if err == nil && !polled.hasLeader && !result.isDiscoveryComplete {
+			err = errDiscoveryIncomplete
 		}
 		if err != nil && polled.hasLeader {
 			if barrier, barrierErr := n.requestBarrier(polled.leader); barrierErr == nil {

@@ -32,13 +32,15 @@ type description struct {
 	// Acknowledged is, from a leader, the last entry that the asker acknowledged.
 	// Its term is zero if the leader has compacted it.
 	Acknowledged entryID `json:"acknowledged"`
-	// HasPendingChange is true if the log holds a newer configuration than Configuration.
+	// HasPendingChange is true if the log holds a newer configuration with other voters than Configuration.
 	HasPendingChange bool `json:"has_pending_change"`
+	// AskerIncarnation is the highest incarnation with which the asker's member id has connected.
+	AskerIncarnation uint64 `json:"asker_incarnation,omitempty"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
 	current := n.views.load()
-	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry()}
+	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.peerIncarnations.getIncarnation(askerID)}
 	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
@@ -59,9 +61,14 @@ func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, e
 	if current.configuration == nil {
 		return described, nil
 	}
-	newest, err := findNewestConfiguration(current.configuration, nil, n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64))
-	described.HasPendingChange = newest != current.configuration
+	appended, err := n.findAppendedConfiguration(current.configuration)
+	described.HasPendingChange = err == nil && !appended.HasSameVoters(current.configuration)
 	return described, err
+}
+
+// findAppendedConfiguration returns the newest of committed and the configurations in the log, which may be uncommitted.
+func (n *Node) findAppendedConfiguration(committed *membership.Configuration) (*membership.Configuration, error) {
+	return findNewestConfiguration(committed, nil, n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64))
 }
 
 // peerStatusSet is the result of asking every known peer to describe itself.
@@ -69,24 +76,23 @@ type peerStatusSet struct {
 	// descriptions is keyed by the peer address that was asked.
 	descriptions map[string]description
 	failures     []string
+	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
+	isDiscoveryComplete bool
 }
 
-// queryPeers asks the initial peers and the members of configuration, which may be nil.
+// queryPeers asks the initial peers, the unexpected ones and the members of configuration, which may be nil.
 func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *membership.Configuration) peerStatusSet {
-	addresses := slices.Clone(n.config.InitialPeers)
+	result := peerStatusSet{descriptions: map[string]description{}, isDiscoveryComplete: n.isDiscoveryComplete()}
+	addresses := slices.Concat(n.config.InitialPeers, n.listUnexpectedPeers())
 	if configuration != nil {
 		for _, member := range configuration.Members {
 			addresses = append(addresses, member.PeerAddress)
 		}
 	}
-	if address := n.unknownPeerAddress.Load(); address != nil {
-		addresses = append(addresses, *address)
-	}
 	slices.Sort(addresses)
 
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
-	result := peerStatusSet{descriptions: map[string]description{}}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, address := range slices.Compact(addresses) {
@@ -174,19 +180,28 @@ func (s peerStatusSet) findLeader(clusterID string) (leader description, found b
 }
 
 // checkNotForeign returns an error if own's cluster was replaced by a recovery, or
-// if the addresses of a quorum of its voters belong to one other cluster.
+// if the addresses of a quorum of its voters belong to one other cluster, by their own answers or by that of its leader.
 func (s peerStatusSet) checkNotForeign(own *membership.Configuration) error {
 	voterCounts := map[string]int{}
 	for address, described := range s.descriptions {
 		other := described.Configuration
-		member, isMember := own.FindByAddress(address)
-		if other == nil || other.ClusterID == own.ClusterID || !isMember || member.Learner || slices.Contains(own.Predecessors, other.ClusterID) {
+		if other == nil || other.ClusterID == own.ClusterID || slices.Contains(own.Predecessors, other.ClusterID) {
 			continue
 		}
-		if voterCounts[other.ClusterID]++; voterCounts[other.ClusterID] >= own.Quorum() || slices.Contains(other.Predecessors, own.ClusterID) {
+		isForeign := described.Role == RoleLeader && own.HasQuorum(func(voter Member) bool { return hasVoterAt(other, voter.PeerAddress) })
+		if hasVoterAt(own, address) {
+			voterCounts[other.ClusterID]++
+			isForeign = isForeign || voterCounts[other.ClusterID] >= own.Quorum() || slices.Contains(other.Predecessors, own.ClusterID)
+		}
+		if isForeign {
 			return fmt.Errorf("%w: it is from cluster %s, and the peer %s is in cluster %s; move it away and start this node with an empty one",
 				ErrForeignDirectory, own.ClusterID, address, other.ClusterID)
 		}
 	}
 	return nil
+}
+
+func hasVoterAt(configuration *membership.Configuration, address string) bool {
+	member, found := configuration.FindByAddress(address)
+	return found && !member.Learner
 }

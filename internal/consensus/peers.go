@@ -53,7 +53,11 @@ func (r *replica) startPeer(member Member) *peer {
 	started := &peer{stop: stop}
 	buildDial := func(service string) func(context.Context) (net.Conn, error) {
 		return func(ctx context.Context) (net.Conn, error) {
-			return r.node.transport.Dial(ctx, member.PeerAddress, r.node.buildHello(service, member.ID))
+			stream, err := r.node.transport.Dial(ctx, member.PeerAddress, r.node.buildHello(service, member.ID))
+			if errors.Is(err, transport.ErrRefused) {
+				r.node.unexpectedPeers.recordAddress(member.PeerAddress)
+			}
+			return stream, err
 		}
 	}
 	started.control = transport.NewLink(transport.LinkOptions[frame]{Dial: buildDial(controlService), Encode: encodeFrame, ReportLoss: func() {}})
@@ -129,11 +133,8 @@ func (n *Node) serveLink(_ context.Context, hello transport.Hello, stream net.Co
 		return
 	}
 	defer transport.CloseWhenDone(running.ctx, stream)()
-	if _, isKnown := n.views.load().configuration.FindByID(hello.From); !isKnown {
-		n.unknownPeerAddress.Store(&hello.FromAddress)
-	}
 	running.countIncomingLinks(hello.From, 1)
-	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello.From)
+	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello.From, hello.FromAddress)
 	n.logger.Debug("peer link ended", "peer", hello.FromAddress, "service", hello.Service, "error", err)
 	running.countIncomingLinks(hello.From, -1)
 }
@@ -149,7 +150,7 @@ func (r *replica) countIncomingLinks(from uint64, delta int) {
 	})
 }
 
-func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
+func (r *replica) receiveFrames(reader io.Reader, from uint64, fromAddress string) error {
 	var buffer []byte
 	for {
 		encoded, err := transport.ReadFrame(reader, buffer, maximumFrameSize)
@@ -170,6 +171,7 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64) error {
 				return r.ctx.Err()
 			}
 		case incoming.control.kind == frameReport:
+			r.node.recordIfUnknown(from, fromAddress)
 			r.node.reports.record(from, incoming.control.report)
 		case incoming.control.kind == frameStepDown:
 			_ = r.runInLoop(r.ctx, func() { // The next read fails if the replica has ended.

@@ -89,7 +89,7 @@ func (p *Proposal) resolve(err error) {
 }
 
 // Propose appends an entry in term, in call order, or not at all. It blocks
-// only for backpressure. After an error nothing was appended. It copies data.
+// only for backpressure, or to send files to new voters. After an error nothing was appended. It copies data.
 // If a proposal is not committed, no later proposal of its term is.
 func (n *Node) Propose(ctx context.Context, term uint64, data []byte, files []logentry.FileReference) (*Proposal, error) {
 	if len(data) > MaximumEntrySize || len(files) > maximumFileCount {
@@ -111,9 +111,19 @@ func (n *Node) submitProposal(ctx context.Context, proposal *Proposal, files []l
 	if err := n.uploads.markProposed(files, true); err != nil {
 		return err
 	}
-	err := n.proposals.enqueue(ctx, proposal)
+	err := n.enqueueProposal(ctx, current, proposal, files)
 	if err != nil {
 		_ = n.uploads.markProposed(files, false) // It fails only if the term has ended.
 	}
 	return err
+}
+
+func (n *Node) enqueueProposal(ctx context.Context, leading *view, proposal *Proposal, files []logentry.FileReference) error {
+	if len(files) > 0 {
+		if err := n.acquireFileQuorum(ctx, leading, files); err != nil {
+			return err
+		}
+		defer n.fileGate.Release(1)
+	}
+	return n.proposals.enqueue(ctx, proposal)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/consensus/bulk"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/witness"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -94,7 +95,12 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 		}
 	}
 	opened.identity = identity{ID: self.ID, PeerAddress: self.PeerAddress, Configuration: configuration}
-	return recovery, opened.writeIdentity()
+	if err := opened.beginIncarnation(0); err != nil {
+		return Recovery{}, err
+	}
+	// The witness distinguishes the first start, which needs no learner, from that of a copy of this directory after their promotion.
+	opened.witness = witness.New(config.WitnessDirectory, configuration.ClusterID, self.ID)
+	return recovery, opened.activateWitness()
 }
 
 // applyRemainingLog applies the log up to the first entry that lacks a file.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,15 +42,29 @@ func hasOtherInitialPeer(config Config) bool {
 	return slices.ContainsFunc(config.InitialPeers, func(address string) bool { return address != config.PeerAddress })
 }
 
-// refreshIdentity rewrites an identity file that is corrupt, or that predates the second voter of the cluster.
-// Nothing modifies n.identity while a replica runs.
-func (n *Node) refreshIdentity() error {
-	refreshed := n.identity
-	if !hasOtherVoter(refreshed.Configuration, refreshed.PeerAddress) {
-		refreshed.Configuration = n.views.load().configuration
+// maintainIdentity stores each configuration that the replica adopts.
+func (r *replica) maintainIdentity() error {
+	for {
+		current := r.node.views.load()
+		if err := r.node.refreshIdentity(current.configuration); err != nil {
+			return err
+		}
+		select {
+		case <-current.replaced:
+		case <-time.After(r.node.config.ElectionTimeout):
+		case <-r.ctx.Done():
+			return nil
+		}
 	}
+}
+
+// refreshIdentity rewrites an identity file that is corrupt, or that predates configuration.
+// Nothing modifies n.identity while a replica runs.
+func (n *Node) refreshIdentity(configuration *membership.Configuration) error {
+	refreshed := n.identity
+	refreshed.Configuration = configuration
 	stored, err := readIdentity(n.config)
-	isOutdated := err == nil && !hasOtherVoter(stored.Configuration, stored.PeerAddress) && hasOtherVoter(refreshed.Configuration, refreshed.PeerAddress)
+	isOutdated := errors.Is(err, fs.ErrNotExist) || err == nil && (stored.Configuration == nil || !bytes.Equal(stored.Configuration.Encode(), configuration.Encode()))
 	if !isOutdated && !errors.Is(err, diskfile.ErrCorrupt) {
 		return nil
 	}

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +11,7 @@ import (
 )
 
 // report is what each running member tells every other one at each heartbeat.
-// Reports steer retention, flow control, the entry format and the choice of peers, never safety.
+// Reports steer retention, flow control, the entry format and the choice of peers. Safety depends only on appliedIndex having been reached.
 type report struct {
 	role                    Role
 	lastIndex, appliedIndex uint64
@@ -69,23 +71,36 @@ func (n *Node) loadReport(id uint64) (last report, reachable bool) {
 	return last, time.Since(last.receiveTime) < 2*n.config.ElectionTimeout
 }
 
-// SupportsEntryFormat is false while a member's last report is from a release that cannot apply entries of version.
-// A member that has never reported to this process does not count: it stops at such an entry until it is upgraded.
-func (n *Node) SupportsEntryFormat(version byte) bool {
-	n.reports.mutex.Lock()
-	defer n.reports.mutex.Unlock()
-	for _, last := range n.reports.reports {
-		if last.entryFormatVersion < uint64(version) {
-			return false
-		}
+// getEntryFormatVersion returns the newest format that member can apply, or zero if that is unknown.
+func (n *Node) getEntryFormatVersion(member Member) uint64 {
+	if member.ID == n.views.load().id {
+		return logentry.NewestFormatVersion
 	}
-	return true
+	last, _ := n.loadReport(member.ID)
+	return cmp.Or(last.entryFormatVersion, member.EntryFormatVersion)
+}
+
+// SupportsEntryFormat is false while a member may run a release that cannot apply entries of version.
+// An address that was added and has not joined does not count.
+func (n *Node) SupportsEntryFormat(version byte) bool {
+	configuration := n.views.load().configuration
+	return configuration != nil && !slices.ContainsFunc(configuration.Members, func(member Member) bool {
+		if known := n.getEntryFormatVersion(member); known != 0 {
+			return known < uint64(version)
+		}
+		return member.SQLAddress != "" && n.config.GetMinimumEntryFormat() < version
+	})
 }
 
 // reachablePeer is another member with a recent report.
 type reachablePeer struct {
 	Member
 	report
+}
+
+// compareDiskShortage orders peers with enough disk space, which are equal, before those with less.
+func compareDiskShortage(a, b reachablePeer) int {
+	return cmp.Compare(max(a.diskLevel, diskspace.LevelSufficient), max(b.diskLevel, diskspace.LevelSufficient))
 }
 
 func (n *Node) listReachablePeers() []reachablePeer {

@@ -43,7 +43,7 @@ const (
 func (r *replica) maintainStorage() error {
 	node := r.node
 	for round := 1; poll.Sleep(r.ctx, node.config.ElectionTimeout) == nil; round++ {
-		if err := errors.Join(r.compactLog(), node.refreshIdentity()); err != nil {
+		if err := r.compactLog(); err != nil {
 			return err
 		}
 		if round%roundsPerSweep == 0 {

@@ -33,8 +33,10 @@ type Status struct {
 	// WaitingFor says why the node does not vote or answer, and the remedy.
 	WaitingFor string `json:"waiting_for,omitempty"`
 
-	FirstIndex   uint64 `json:"first_index"`
-	LastIndex    uint64 `json:"last_index"`
+	FirstIndex uint64 `json:"first_index"`
+	LastIndex  uint64 `json:"last_index"`
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm     uint64 `json:"last_term"`
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// LogBytes counts the retained log and bulk files.
@@ -71,10 +73,10 @@ type SnapshotStatus struct {
 // Status returns this node's view of the cluster. It does not use the network.
 func (n *Node) Status() Status {
 	current, state := n.views.load(), n.log.State()
-	own := n.buildReport()
+	own, lastEntry := n.buildReport(), n.loadLastEntry()
 	status := Status{
 		ClusterID: current.clusterID(), ID: current.id, Role: current.role, Term: current.term, LeaderID: current.leaderID,
-		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: own.lastIndex,
+		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: lastEntry.Index, LastTerm: lastEntry.Term,
 		CommitIndex: max(n.reads.loadCommitIndex(), own.appliedIndex), AppliedIndex: own.appliedIndex,
 		LogBytes: n.log.MeasureBytesAfter(0),
 	}

@@ -37,6 +37,10 @@ type identity struct {
 	Configuration *membership.Configuration `json:"configuration,omitempty"`
 	// WitnessToken is replaced whenever the node starts without a valid witness.
 	WitnessToken uint64 `json:"witness_token"`
+	// Incarnation increases whenever a member replaces WitnessToken.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// HasLedUnverified is true once the node has run as the only voter, with no witness and no peer to show that its directory was current.
+	HasLedUnverified bool `json:"has_led_unverified,omitempty"`
 	// HasLostEntries forbids any further use of ID.
 	HasLostEntries bool `json:"has_lost_entries,omitempty"`
 	// SalvagedCommitIndex is the highest commit index of a log that was replaced because it was corrupt.
@@ -205,8 +209,7 @@ func (s *store) checkWitness() error {
 	if verdict == witness.Current {
 		return nil
 	}
-	s.identity.WitnessToken = rand.Uint64()
-	return s.writeIdentity()
+	return s.beginIncarnation(s.identity.Incarnation)
 }
 
 // alignLog makes the log continue from the machine's last entry, which completes

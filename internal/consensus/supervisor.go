@@ -25,6 +25,14 @@ func (n *Node) superviseReplicas() error {
 			n.logger.Warn("the data directory lacks entries that this member acknowledged")
 			n.identity.HasLostEntries, n.isCurrent = true, false
 			err = n.writeIdentity()
+		case errors.Is(err, errStaleWitness):
+			n.logger.Warn("discarding the witness", "cause", err)
+			n.isCurrent = false
+			err = errors.Join(n.witness.Remove(), n.beginIncarnation(ended.supersedingIncarnation))
+		case errors.Is(err, ErrForeignDirectory) && ended != nil && n.identity.Configuration.IsOnlyVoter(n.identity.ID):
+			// Without a witness, the next start queries the peers before it leads.
+			n.identity.HasLedUnverified = true
+			err = errors.Join(err, n.writeIdentity(), n.witness.Remove())
 		}
 		if err != nil {
 			return err
@@ -41,9 +49,16 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 		}
 	}
 	n.publishIdentity()
+	isUnverified := !n.isCurrent || n.config.TrustDisk
 	if !n.isCurrent {
 		if voteFloor, err = n.verifyDisk(); err != nil || voteFloor != nil {
 			return voteFloor, err
+		}
+	}
+	if isUnverified && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
+		n.identity.HasLedUnverified = true
+		if err := n.writeIdentity(); err != nil {
+			return nil, err
 		}
 	}
 	return nil, n.activateWitness()
@@ -57,6 +72,7 @@ func (n *Node) isMember() bool {
 
 // publishIdentity publishes the view of a node without a replica.
 func (n *Node) publishIdentity() {
+	n.incarnation.Store(n.identity.Incarnation)
 	role := RoleJoining
 	if n.isMember() {
 		role = RoleRecovering

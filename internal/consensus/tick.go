@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/transload/transload/internal/base/diskspace"
 )
 
 // Durations in ticks. An election timeout has electionTickCount of them.
@@ -119,7 +121,15 @@ func (r *replica) handleLeaderLoss(from uint64) {
 }
 
 func (r *replica) mayCampaign() bool {
-	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader())
+	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.hasLessSpaceThanQuorum())
+}
+
+// hasLessSpaceThanQuorum reports whether this node's disk is nearly full, and those of a quorum are not.
+func (r *replica) hasLessSpaceThanQuorum() bool {
+	return r.node.config.GetDiskLevel() >= diskspace.LevelLow && r.configuration.HasQuorum(func(voter Member) bool {
+		last, reachable := r.node.loadReport(voter.ID)
+		return reachable && last.diskLevel < diskspace.LevelLow
+	})
 }
 
 // isPoorLeader reports whether this node would need long to apply its log, which
@@ -218,7 +228,7 @@ func (r *replica) computeQuorumAppliedIndex() uint64 {
 	return indexes[len(indexes)-r.configuration.Quorum()]
 }
 
-// chooseSuccessor returns the replicating voter that has applied most, or raft.None.
+// chooseSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice.
 func (r *replica) chooseSuccessor() uint64 {
 	progress := r.rawNode.Status().Progress
 	candidates := slices.DeleteFunc(r.node.listReachablePeers(), func(candidate reachablePeer) bool {
@@ -228,6 +238,6 @@ func (r *replica) chooseSuccessor() uint64 {
 		return raft.None
 	}
 	return slices.MaxFunc(candidates, func(a, b reachablePeer) int {
-		return cmp.Or(cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
+		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
 	}).ID
 }

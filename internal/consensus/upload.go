@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,13 +71,10 @@ func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentr
 	defer stopOffering()
 	relay := n.chooseRelay(file)
 	syncedIDs := make(chan uint64)
-	offered, synced := map[uint64]bool{}, map[uint64]bool{}
-	for current := leading; ; current = n.views.load() {
-		voterCount := 0
+	offered, holderIDs := map[uint64]bool{}, n.uploads.listHolderIDs(file.ID)
+	for {
+		current := n.views.load()
 		for _, member := range current.configuration.Members {
-			if synced[member.ID] && !member.Learner {
-				voterCount++
-			}
 			if member.ID != current.id && !offered[member.ID] {
 				offered[member.ID] = true
 				isReserved := n.reserveTransfer(member.ID)
@@ -90,20 +88,21 @@ func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentr
 				})
 			}
 		}
-		if voterCount >= current.configuration.Quorum() {
+		if hasFileQuorum(current.configuration, holderIDs) {
+			n.uploads.setHolderIDs(file.ID, holderIDs)
 			return nil
 		}
-		if !synced[current.id] {
+		if !slices.Contains(holderIDs, current.id) {
 			if err := n.files.Sync(file.ID); err != nil {
 				n.cancel(fmt.Errorf("sync file %s: %w", n.files.FormatPath(file.ID), err))
 				return err
 			}
-			synced[current.id] = true
+			holderIDs = append(holderIDs, current.id)
 			continue
 		}
 		select {
 		case id := <-syncedIDs:
-			synced[id] = true
+			holderIDs = append(holderIDs, id)
 		case <-current.replaced:
 		case <-time.After(reverificationDelay.scale(n.config.ElectionTimeout)):
 			// No member accepts a file that was corrupted after its import.
@@ -186,6 +185,8 @@ type upload struct {
 	// reference is zero until a quorum has synced the file.
 	reference  logentry.FileReference
 	isProposed bool
+	// holderIDs are members that have synced the file.
+	holderIDs []uint64
 }
 
 func (t *uploadTable) beginTerm(term uint64) {
@@ -205,12 +206,37 @@ func (t *uploadTable) addFile(term uint64, id string) bool {
 	return term == t.term
 }
 
+// addTransfer registers one count in transfers, if term is current.
+func (t *uploadTable) addTransfer(term uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if term == t.term {
+		t.transfers.Add(1)
+	}
+	return term == t.term
+}
+
+func (t *uploadTable) listHolderIDs(id string) []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.files[id].holderIDs)
+}
+
+func (t *uploadTable) setHolderIDs(id string, holderIDs []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if file, found := t.files[id]; found {
+		file.holderIDs = holderIDs
+		t.files[id] = file
+	}
+}
+
 func (t *uploadTable) markReplicated(file logentry.FileReference) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, found := t.files[file.ID]
 	if found {
-		t.files[file.ID] = upload{reference: file}
+		t.files[file.ID] = upload{reference: file, holderIDs: t.files[file.ID].holderIDs}
 	}
 	return found
 }
@@ -225,12 +251,12 @@ func (t *uploadTable) markProposed(files []logentry.FileReference, isProposed bo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, file := range files {
-		if t.files[file.ID] != (upload{file, !isProposed}) || file.ID == "" {
+		if known := t.files[file.ID]; known.reference != file || known.isProposed == isProposed || file.ID == "" {
 			return fmt.Errorf("%q %w", file.ID, errFileNotReplicated)
 		}
 	}
 	for _, file := range files {
-		t.files[file.ID] = upload{file, isProposed}
+		t.files[file.ID] = upload{file, isProposed, t.files[file.ID].holderIDs}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // view is an immutable copy of the slowly changing state of a node.
@@ -32,6 +33,13 @@ func (v *view) clusterID() string {
 		return ""
 	}
 	return v.configuration.ClusterID
+}
+
+func (v *view) hasMember(id uint64) (found bool) {
+	if v.configuration != nil {
+		_, found = v.configuration.FindByID(id)
+	}
+	return found
 }
 
 func (v *view) findLeader() (Member, bool) {
@@ -136,7 +144,7 @@ func (n *Node) WaitForLeader(ctx context.Context) (leader Member, leadership con
 func (n *Node) Self() Member {
 	current := n.views.load()
 	isVoter := current.configuration != nil && current.role != RoleJoining && current.configuration.IsVoter(current.id)
-	return Member{ID: current.id, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress, Learner: !isVoter}
+	return Member{ID: current.id, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress, Learner: !isVoter, EntryFormatVersion: logentry.NewestFormatVersion}
 }
 
 // Members returns the current members.

@@ -30,6 +30,7 @@ import (
 	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/txn"
@@ -39,7 +40,7 @@ const (
 	lockFileName      = "LOCK"
 	httpHeaderTimeout = 10 * time.Second
 	// maxFollowerReadAmplification is twice the number of sorted runs at which a leader stops accepting files.
-	maxFollowerReadAmplification = 400
+	maxFollowerReadAmplification = 2 * storage.MaxReadAmplification
 )
 
 type node struct {
@@ -161,6 +162,12 @@ func (n *node) getConsensusConfig() consensus.Config {
 	config.DeriveBulkFiles = load.DeriveIndexFiles
 	config.GetDiskLevel = func() diskspace.Level { return n.disk.GetStatus().Level }
 	config.HasCompactionDebt = func() bool { return n.machine.GetStatistics().ReadAmplification > maxFollowerReadAmplification }
+	config.GetMinimumEntryFormat = func() byte {
+		if n.machine.State().CompressesRows {
+			return logentry.NameCaseFormatVersion // The first release with compressed rows has this format too.
+		}
+		return logentry.FormatVersion
+	}
 	config.PrepareTransfer = func(ctx context.Context) {
 		if sqlServer := n.sqlServer.Load(); sqlServer != nil {
 			sqlServer.PauseTransactions(ctx)

@@ -33,6 +33,7 @@ func (n *node) GetStatus() admin.Status {
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+			LastLogTerm: status.LastTerm, LastLogIndex: status.LastIndex,
 			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
 			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0,
 		},

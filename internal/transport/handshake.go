@@ -28,6 +28,8 @@ type Hello struct {
 	ClusterID   string `json:"cluster_id,omitempty"`
 	From        uint64 `json:"from,omitempty"`
 	FromAddress string `json:"from_address,omitempty"`
+	// Incarnation distinguishes the copies of the data directory of From. A later one has a higher number.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// To is the Raft id that the client expects, or zero for any.
 	To uint64 `json:"to,omitempty"`
 }

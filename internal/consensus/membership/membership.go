@@ -26,6 +26,8 @@ type Member struct {
 	SQLAddress  string `json:"sql_address"`
 	// Learner is true for a member that receives the log and does not vote.
 	Learner bool `json:"learner"`
+	// EntryFormatVersion is the newest format of an entry that the member is known to apply, or zero if none was recorded.
+	EntryFormatVersion uint64 `json:"entry_format_version,omitempty"`
 }
 
 // Configuration is an immutable, committed member set. A log entry that changes
@@ -115,6 +117,25 @@ func (c *Configuration) VoterCount() int {
 
 // Quorum returns the size of a majority of the voters.
 func (c *Configuration) Quorum() int { return c.VoterCount()/2 + 1 }
+
+// HasQuorum reports whether a majority of the voters satisfies condition.
+func (c *Configuration) HasQuorum(condition func(voter Member) bool) bool {
+	count := 0
+	for _, member := range c.Members {
+		if !member.Learner && condition(member) {
+			count++
+		}
+	}
+	return count >= c.Quorum()
+}
+
+// IsOnlyVoter reports whether id is a quorum by itself.
+func (c *Configuration) IsOnlyVoter(id uint64) bool { return c.VoterCount() == 1 && c.IsVoter(id) }
+
+// HasSameVoters reports whether c and other differ at most in their learners.
+func (c *Configuration) HasSameVoters(other *Configuration) bool {
+	return slices.Equal(c.ConfState().Voters, other.ConfState().Voters)
+}
 
 // ListPeers returns every member except the one with the id.
 func (c *Configuration) ListPeers(id uint64) []Member {

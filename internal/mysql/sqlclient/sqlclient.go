@@ -2,6 +2,7 @@
 package sqlclient
 
 import (
+	"context"
 	"crypto/tls"
 	"database/sql"
 	"errors"
@@ -44,6 +45,12 @@ func (e Endpoint) Open(database string) *sql.DB {
 	config.User, config.Passwd, config.TLS = e.User, e.Password, e.TLS
 	if e.TrustsLoopback && IsLoopback(e.Address) {
 		config.TLS = &tls.Config{InsecureSkipVerify: true}
+	}
+	if e.Address == "" {
+		// The driver would send the password to its default address.
+		config.DialFunc = func(context.Context, string, string) (net.Conn, error) {
+			return nil, errors.New("the server address is empty")
+		}
 	}
 	config.Timeout = connectTimeout
 	// Every failure also reaches the caller as an error.

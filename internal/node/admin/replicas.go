@@ -30,6 +30,10 @@ func (c *Client) CheckReplicas(ctx context.Context) ([]ReplicaHash, error) {
 	hashes := make([]ReplicaHash, len(status.Nodes))
 	var calls sync.WaitGroup
 	for index, member := range status.Nodes {
+		if member.SQLAddress == "" {
+			hashes[index] = ReplicaHash{Address: member.PeerAddress, Error: "it was added and has not joined yet"}
+			continue
+		}
 		calls.Go(func() {
 			hash, err := WaitForHash.CallLiveNode(ctx, c.getEndpoint(member.SQLAddress), requestNumber)
 			hashes[index] = ReplicaHash{Address: member.SQLAddress, Hash: hash}

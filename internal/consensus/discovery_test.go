@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// startGrownCluster returns a cluster of three that its first node founded alone, and a copy of that node's disk from then.
+func startGrownCluster(t *testing.T) (cluster *testCluster, founder *testNode, oldDisk *vfs.MemFS) {
+	cluster = newTestCluster(t, 3, func(node *testNode) {
+		node.config.InitialPeers, node.config.ElectionTimeout = node.config.InitialPeers[:1], defaultElectionTimeout
+	})
+	founder = cluster.nodes[0]
+	cluster.startNodes(cluster.nodes...)
+	cluster.writeValues(2, 0)
+	oldDisk = founder.copyDisk()
+	for _, node := range cluster.nodes[1:] {
+		require.NoError(t, founder.node().AddMember(cluster.ctx, node.config.PeerAddress))
+	}
+	cluster.requireConverged(cluster.nodes...)
+	founder.kill()
+	return cluster, founder, oldDisk
+}
+
+func TestFounderWithAnOutdatedDiskRejoins(t *testing.T) {
+	t.Parallel()
+	for name, replaceDisk := range map[string]func(*testNode, *vfs.MemFS){
+		"empty":            func(node *testNode, _ *vfs.MemFS) { node.wipe() },
+		"old":              func(node *testNode, oldDisk *vfs.MemFS) { node.disk = oldDisk },
+		"old and rebooted": func(node *testNode, oldDisk *vfs.MemFS) { node.disk = oldDisk; node.removeWitness() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, founder, oldDisk := startGrownCluster(t)
+			replaceDisk(founder, oldDisk)
+			cluster.writeValues(2, 0)
+			cluster.startNodes(founder)
+			cluster.requireConverged(cluster.nodes...)
+		})
+	}
+}
+
+func TestFounderThatLedInAPartitionStopsAndNeverRejoinsWithItsData(t *testing.T) {
+	t.Parallel()
+	for name, isEmpty := range map[string]bool{"empty": true, "old": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, founder, oldDisk := startGrownCluster(t)
+			if founder.disk = oldDisk; isEmpty {
+				founder.wipe()
+			}
+			founder.removeWitness()
+			cluster.setPartition(founder)
+			cluster.startNodes(founder)
+			founder.waitForRole(RoleLeader)
+			cluster.setPartition()
+			require.ErrorIs(t, founder.waitForFault(), ErrForeignDirectory)
+			founder.kill()
+			cluster.startNodes(founder)
+			require.Error(t, founder.node().ReadIndex(cluster.ctx))
+			require.ErrorIs(t, founder.waitForFault(), ErrForeignDirectory)
+			cluster.requireConverged(cluster.listOthers(founder)...)
+		})
+	}
+}
+
+func TestCopyOfARecoveredDirectoryWaitsForItsLearners(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	first := cluster.nodes[0]
+	config, machine, err := first.openMachine()
+	require.NoError(t, err)
+	_, err = ForceNewCluster(config, machine)
+	require.NoError(t, err)
+	oldDisk := first.copyDisk()
+	cluster.startNodes(first)
+	cluster.writeValues(1, 0)
+	cluster.startNodes(cluster.listOthers(first)...)
+	cluster.requireConverged(cluster.nodes...)
+	first.cutPower(nil)
+	first.disk = oldDisk
+	cluster.setPartition(first)
+	cluster.startNodes(first)
+	first.waitForReason("(2 did not)")
+	cluster.setPartition()
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestWitnessOfAPreviousMachineIsDiscarded(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	holder, moved, uninformed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	moved.kill()
+	oldDisk, oldDirectory := moved.copyDisk(), moved.config.WitnessDirectory
+	moved.config.WitnessDirectory = filepath.Join(t.TempDir(), "witness")
+	cluster.startNodes(moved)
+	cluster.requireConverged(cluster.nodes...)
+	cluster.waitUntil("the incarnation is stored", func() bool { return uninformed.node().peerIncarnations.getIncarnation(moved.node().Self().ID) > 0 })
+	uninformed.kill()
+	cluster.writeValues(2, 0)
+	holder.kill()
+	moved.kill()
+	moved.disk, moved.config.WitnessDirectory = oldDisk, oldDirectory
+	cluster.startNodes(moved, uninformed)
+	cluster.requireNoLeader()
+	moved.waitForReason("old copy")
+	cluster.startNodes(holder)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestWipedNodeWithoutRunningInitialPeersRejoins(t *testing.T) {
+	cluster, founder, _ := startGrownCluster(t)
+	cluster.startNodes(founder)
+	wiped := cluster.nodes[2]
+	wiped.wipe()
+	wiped.config.InitialPeers = nil
+	cluster.startNodes(wiped)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestQuorumOfThePreviousClusterStopsAfterARecovery(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	recovered := cluster.nodes[0]
+	recovered.kill()
+	cluster.writeValues(1, 0)
+	recovered.config.InitialPeers = nil
+	config, machine, err := recovered.openMachine()
+	require.NoError(t, err)
+	_, err = ForceNewCluster(config, machine)
+	require.NoError(t, err)
+	cluster.startNodes(recovered)
+	for _, node := range cluster.listOthers(recovered) {
+		require.ErrorIs(t, node.waitForFault(), ErrForeignDirectory)
+	}
+	recovered.waitForRole(RoleLeader)
+}
+
+func TestAdditionToAnotherClusterDoesNotStopANode(t *testing.T) {
+	cluster := newTestCluster(t, 2, func(node *testNode) { node.config.InitialPeers = nil })
+	cluster.startNodes(cluster.nodes...)
+	for _, node := range cluster.nodes {
+		node.waitForRole(RoleLeader)
+	}
+	require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, cluster.nodes[1].config.PeerAddress))
+	cluster.requireStable("both clusters run", func() bool {
+		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.node().Status().Role != RoleLeader })
+	})
+}
+
+func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	for name, isRemoval := range map[string]bool{"removal": true, "two additions": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 4, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:2] })
+			voters := cluster.nodes[:2]
+			cluster.startNodes(voters...)
+			cluster.requireConverged(voters...)
+			if isRemoval {
+				require.NoError(t, voters[0].node().RemoveMember(cluster.ctx, voters[1].config.PeerAddress))
+				voters = voters[:1]
+			} else {
+				for _, added := range cluster.nodes[2:] {
+					require.NoError(t, voters[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+				}
+			}
+			for _, node := range cluster.nodes {
+				node.cutPower(nil)
+			}
+			cluster.startNodes(voters...)
+			cluster.requireConverged(voters...)
+		})
+	}
+}
