@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The cluster has no leader and refuses writes."}
       - alert: TransloadNoSpareNode
-        expr: transload_members_reachable <= floor(transload_members / 2) + 1 and transload_is_leader == 1 and transload_members > 1
+        expr: transload_voters_reachable <= floor(transload_voters / 2) + 1 and transload_is_leader == 1 and transload_members > 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "One more failure loses the quorum."}

@@ -84,6 +84,8 @@ func (n *Node) applyNextEntries(target uint64) (missingFiles []logentry.FileRefe
 	last := entries[len(entries)-1]
 	// The next call reports a discarded file as missing.
 	if files := listReferencedFiles(n.log, firstIndex, last.Index+1); len(files) > 0 {
+		n.isApplyingFiles.Store(true)
+		defer n.isApplyingFiles.Store(false)
 		if hasDiscarded, err := n.discardCorruptFiles(files); hasDiscarded || err != nil {
 			return nil, err
 		}

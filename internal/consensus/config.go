@@ -104,8 +104,8 @@ type Config struct {
 	PrepareTransfer func(context.Context)
 	// HasCompactionDebt reports whether the state machine should ingest no more files for now. It is polled, and may be nil.
 	HasCompactionDebt func() bool
-	// GetDiskLevel returns the level that this node reports to the other members. It must not block, and may be nil.
-	GetDiskLevel func() diskspace.Level
+	// GetDiskStatus returns the free space that this node reports to the other members. It must not block, and may be nil.
+	GetDiskStatus func() diskspace.Status
 	// GetMinimumEntryFormat returns an entry format that every release which can hold the current state applies. It may be nil.
 	GetMinimumEntryFormat func() byte
 	// SalvageState is called when an empty state machine needs a snapshot. It returns nil if there is no earlier state.
@@ -147,8 +147,8 @@ func resolveConfig(config Config) (Config, error) {
 	if config.ValidateBulkFile == nil {
 		config.ValidateBulkFile = func(vfs.FS, string) error { return nil }
 	}
-	if config.GetDiskLevel == nil {
-		config.GetDiskLevel = func() diskspace.Level { return diskspace.LevelAmple }
+	if config.GetDiskStatus == nil {
+		config.GetDiskStatus = func() diskspace.Status { return diskspace.Status{Level: diskspace.LevelAmple} }
 	}
 	if config.GetMinimumEntryFormat == nil {
 		config.GetMinimumEntryFormat = func() byte { return logentry.FormatVersion }

@@ -12,7 +12,7 @@ import (
 // then those that later releases added. A decoder ignores the ones that it does not know.
 //
 //	report     role, last index, applied index, is pinning, pinned index; entry format version; has compaction debt; disk level;
-//	           accepts coded entries
+//	           accepts coded entries; spare disk bytes
 //	probe      batch id, term
 //	answer     batch id, term, and from the leader: commit index, configuration version
 //	step down  term
@@ -30,7 +30,7 @@ func encodeControlMessage(buffer []byte, s controlMessage) []byte {
 	case frameReport:
 		role := uint64(max(0, slices.Index(reportedRoles, r.role)))
 		return transport.AppendVarints(buffer, role, r.lastIndex, r.appliedIndex, encodeFlag(r.isPinning), r.pinnedIndex, r.entryFormatVersion,
-			encodeFlag(r.hasCompactionDebt), uint64(r.diskLevel), encodeFlag(r.acceptsCodedEntries))
+			encodeFlag(r.hasCompactionDebt), uint64(r.diskLevel), encodeFlag(r.acceptsCodedEntries), uint64(r.spareDiskBytes))
 	case frameStepDown:
 		return transport.AppendVarints(buffer, s.term, 0, 0, 0, 0)
 	default:
@@ -54,6 +54,9 @@ func decodeControlMessage(kind frameKind, decoder *transport.Decoder) controlMes
 			s.report.diskLevel = diskspace.Level(decoder.ReadVarint())
 		}
 		s.report.acceptsCodedEntries = len(decoder.Remaining) > 0 && decoder.ReadVarint() != 0
+		if len(decoder.Remaining) > 0 {
+			s.report.spareDiskBytes = int64(decoder.ReadVarint())
+		}
 	case frameStepDown:
 		s.term = decoder.ReadVarint()
 	case frameReadProbe, frameReadResponse:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/diskspace"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/snapshot"
 	"github.com/transload/transload/internal/store/storage"
@@ -65,8 +66,10 @@ func (r *replica) fetchSnapshots() error {
 				r.stagedSenderTerm = manifest.SenderTerm
 				return errSnapshotStaged
 			}
-			if failureCounts[source.PeerAddress]++; receiver.Progress().ReceivedBytes > before.ReceivedBytes {
+			if receiver.Progress().ReceivedBytes > before.ReceivedBytes {
 				failureCounts[source.PeerAddress], lastProgressTime = 0, time.Now()
+			} else if r.waitForNextReport(source.ID) {
+				failureCounts[source.PeerAddress]++
 			}
 			if storage.IsCorruption(err) {
 				node.logger.Error("refused a corrupt snapshot", "source", source.PeerAddress, "cause", err)
@@ -82,7 +85,19 @@ func (r *replica) fetchSnapshots() error {
 	}
 }
 
-// chooseSnapshotSource prefers the source of the staged transfer, then a follower,
+// waitForNextReport returns false if the member id stays silent. Its last report remains recent for a while after its process has ended.
+func (r *replica) waitForNextReport(id uint64) bool {
+	startTime := time.Now()
+	for isReachable := true; isReachable && poll.Sleep(r.ctx, transferRetryDelay) == nil; {
+		var last report
+		if last, isReachable = r.node.loadReport(id); last.receiveTime.After(startTime) {
+			return true
+		}
+	}
+	return false
+}
+
+// chooseSnapshotSource prefers the source of the staged transfer, then one with the disk space for a checkpoint, then a follower,
 // which keeps the reads away from the leader. A zero Member means to wait.
 func (r *replica) chooseSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
 	node, staged, requiredIndex := r.node, r.node.snapshotReceiver.Progress(), r.requiredSnapshotIndex.Load()
@@ -101,26 +116,32 @@ func (r *replica) chooseSnapshotSource(failureCounts map[string]int, lastProgres
 		return Member{}
 	}
 	computePenalty := func(other reachablePeer) int {
+		penalty := 2 * failureCounts[other.PeerAddress]
 		if other.role == RoleLeader {
-			return 2*failureCounts[other.PeerAddress] + 1
+			penalty++
 		}
-		return 2 * failureCounts[other.PeerAddress]
+		if other.diskLevel >= diskspace.LevelLow {
+			penalty += 2 * maximumSourceFailureCount
+		}
+		return penalty
 	}
 	return slices.MinFunc(peers, func(a, b reachablePeer) int {
 		return cmp.Or(cmp.Compare(computePenalty(a), computePenalty(b)), cmp.Compare(b.appliedIndex, a.appliedIndex))
 	}).Member
 }
 
-// downloadSnapshot gives up early if the source stops reporting, or if the log
+// downloadSnapshot gives up early if the source stops reporting, if its disk is full before it has sent anything, or if the log
 // brings this node up to date after all.
 func (r *replica) downloadSnapshot(source Member) (snapshot.Manifest, error) {
 	node := r.node
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	before, startTime, timeout := node.snapshotReceiver.Progress(), time.Now(), minimumSourceTimeout.scale(node.config.ElectionTimeout)
 	r.workers.Go(func() {
 		for poll.Sleep(ctx, node.config.ElectionTimeout) == nil {
 			last, _ := node.loadReport(source.ID)
-			if !r.needsSnapshot() || time.Since(last.receiveTime) > minimumSourceTimeout.scale(node.config.ElectionTimeout) {
+			isStalled := last.diskLevel == diskspace.LevelExhausted && node.snapshotReceiver.Progress() == before && time.Since(startTime) > timeout
+			if !r.needsSnapshot() || isStalled || time.Since(last.receiveTime) > timeout {
 				cancel()
 			}
 		}
@@ -143,8 +164,7 @@ func (n *Node) installSnapshot(senderTerm uint64) error {
 	n.installMutex.Lock()
 	defer n.installMutex.Unlock()
 	n.isCatchingUp.Store(true)
-	n.snapshotReceiver.ReleaseSource(n.ctx)
-	if err := n.snapshotReceiver.Install(n.machine.Install); storage.IsCorruption(err) {
+	if err := n.snapshotReceiver.Install(n.ctx, n.machine.Install); storage.IsCorruption(err) {
 		n.logger.Error("discarded a corrupt snapshot", "cause", err)
 		return n.snapshotReceiver.Discard() // The state is unchanged, so the next replica fetches another.
 	} else if err != nil {

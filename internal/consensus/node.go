@@ -65,6 +65,8 @@ type Node struct {
 	peerIncarnations incarnationTable
 	// isCatchingUp is true from a snapshot install until the log is replayed.
 	isCatchingUp atomic.Bool
+	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
+	isApplyingFiles atomic.Bool
 	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
 	hasCompactionDebt atomic.Bool
 

@@ -112,13 +112,9 @@ func (s *store) quarantineLog() error {
 	return s.openLog()
 }
 
-// replaceIdentity opens the log, and replaces a corrupt identity with one that rejoins under a new id.
-func (s *store) replaceIdentity(machine StateMachine, cause error) error {
+// replaceIdentity replaces a corrupt or missing identity with one that rejoins under a new id. logErr is not nil if the log is corrupt too.
+func (s *store) replaceIdentity(machine StateMachine, cause, logErr error) error {
 	appliedIndex, _, encoded := machine.Applied()
-	logErr := s.openUnmarkedLog()
-	if logErr != nil && !errors.Is(logErr, diskfile.ErrCorrupt) {
-		return logErr
-	}
 	if logErr == nil {
 		for _, annotation := range s.log.ListAnnotations(appliedIndex+1, s.log.State().Commit+1) {
 			if decoded, _ := decodePayload(annotation.Type, annotation.Data); decoded.configuration != nil {

@@ -23,6 +23,8 @@ type report struct {
 	entryFormatVersion uint64
 	hasCompactionDebt  bool
 	diskLevel          diskspace.Level
+	// spareDiskBytes is zero if the member's release does not report it.
+	spareDiskBytes int64
 	// acceptsCodedEntries is true if the member's release knows codedEntryType.
 	acceptsCodedEntries bool
 	receiveTime         time.Time
@@ -35,8 +37,10 @@ func (n *Node) buildReport() report {
 	if running := n.replica.Load(); running != nil {
 		built.pinnedIndex = max(built.pinnedIndex, running.requiredSnapshotIndex.Load())
 	}
-	built.isPinning = built.isPinning || built.pinnedIndex > built.appliedIndex
-	built.hasCompactionDebt, built.diskLevel = n.hasCompactionDebt.Load(), n.config.GetDiskLevel()
+	// A node that cannot store a snapshot makes no progress, so its pin would only fill the other disks and slow the writes.
+	disk := n.config.GetDiskStatus()
+	built.isPinning = (built.isPinning || built.pinnedIndex > built.appliedIndex) && disk.Level < diskspace.LevelExhausted && !n.snapshotReceiver.LacksSpace()
+	built.hasCompactionDebt, built.diskLevel, built.spareDiskBytes = n.hasCompactionDebt.Load(), disk.Level, disk.SpareBytes
 	built.acceptsCodedEntries = true
 	return built
 }

@@ -56,6 +56,8 @@ type MemberStatus struct {
 	LastIndex    uint64          `json:"last_index"`
 	AppliedIndex uint64          `json:"applied_index"`
 	DiskLevel    diskspace.Level `json:"disk_level"`
+	// SpareDiskBytes is diskspace.Status.SpareBytes, or zero if the member's release does not report it.
+	SpareDiskBytes int64 `json:"-"`
 }
 
 // SnapshotStatus is the progress of a snapshot transfer.
@@ -95,7 +97,7 @@ func (n *Node) Status() Status {
 		case role == RoleLeader && current.leaderID != 0 && member.ID != current.leaderID:
 			role = RoleFollower // The last report of the previous leader predates the election.
 		}
-		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex, last.diskLevel})
+		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex, last.diskLevel, last.spareDiskBytes})
 	}
 	return status
 }

@@ -94,19 +94,27 @@ func openStore(config Config, machine StateMachine) (*store, error) {
 
 func (s *store) loadContent(machine StateMachine) (err error) {
 	s.identity, err = readIdentity(s.settings)
-	if machine != nil && errors.Is(err, diskfile.ErrCorrupt) {
-		return s.replaceIdentity(machine, err)
-	}
-	if s.isNew = errors.Is(err, fs.ErrNotExist); err != nil && !s.isNew {
+	isCorrupt := machine != nil && errors.Is(err, diskfile.ErrCorrupt)
+	if s.isNew = errors.Is(err, fs.ErrNotExist); err != nil && !s.isNew && !isCorrupt {
 		return err
 	}
 	if machine == nil {
 		return s.openLog()
 	}
-	if err = s.openUnmarkedLog(); errors.Is(err, diskfile.ErrCorrupt) {
-		return s.replaceLog(err)
+	logErr := s.openUnmarkedLog()
+	isLogCorrupt := errors.Is(logErr, diskfile.ErrCorrupt)
+	switch {
+	case logErr != nil && !isLogCorrupt:
+		return logErr
+	case isCorrupt:
+		return s.replaceIdentity(machine, err, logErr)
+	case s.isNew && (isLogCorrupt || s.log.State().Sequence > 0):
+		// A member stores its identity before the first batch of its log.
+		return s.replaceIdentity(machine, fmt.Errorf("%w (`transload recover` creates it for a cluster of one)", err), logErr)
+	case isLogCorrupt:
+		return s.replaceLog(logErr)
 	}
-	return err
+	return nil
 }
 
 func readIdentity(config Config) (identity, error) {

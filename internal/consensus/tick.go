@@ -32,6 +32,8 @@ const (
 	// progressTickCount is how long proposals may wait while nothing is applied. It
 	// is well above the write stalls of a saturated state machine.
 	progressTickCount = 16 * electionTickCount
+	// fileProgressTickCount replaces it for an entry with bulk files, which may have gigabytes of rows.
+	fileProgressTickCount = 1200 * electionTickCount
 	// windowTimeout bounds the wait for followers to apply.
 	windowTimeout relativeDuration = 4
 )
@@ -53,6 +55,8 @@ type timers struct {
 	stalledIndex     uint64
 	// A leader has had proposals and the applied index progressIndex since progressTick.
 	progressIndex, progressTick uint64
+	// noVoterAheadTick is the last tick of a long apply at which no other voter had completed it.
+	noVoterAheadTick uint64
 	// backlogTickCount counts from the time at which backlogIndex, which is not
 	// applied yet, was the last committed entry.
 	backlogTickCount int
@@ -126,7 +130,7 @@ func (r *replica) mayCampaign() bool {
 
 // hasLessSpaceThanQuorum reports whether this node's disk is nearly full, and those of a quorum are not.
 func (r *replica) hasLessSpaceThanQuorum() bool {
-	return r.node.config.GetDiskLevel() >= diskspace.LevelLow && r.configuration.HasQuorum(func(voter Member) bool {
+	return r.node.config.GetDiskStatus().Level >= diskspace.LevelLow && r.configuration.HasQuorum(func(voter Member) bool {
 		last, reachable := r.node.loadReport(voter.ID)
 		return reachable && last.diskLevel < diskspace.LevelLow
 	})
@@ -174,7 +178,7 @@ func (r *replica) checkProgress() {
 	if appliedIndex != r.progressIndex || !r.node.proposals.hasAppended() || !r.node.views.load().isEstablishedLeader() {
 		r.progressIndex, r.progressTick = appliedIndex, r.tickCount
 	}
-	if r.tickCount-r.progressTick < progressTickCount {
+	if r.tickCount-r.progressTick < progressTickCount || r.isApplyingFiles(appliedIndex) {
 		return
 	}
 	r.progressTick = r.tickCount
@@ -185,6 +189,19 @@ func (r *replica) checkProgress() {
 		_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, Term: new(r.status.GetTerm() + 1)})
 	}
 	r.stepDown()
+}
+
+// isApplyingFiles reports whether an apply of bulk files explains the time without progress. It no longer does on a full
+// disk, or once this node has needed twice as long as another voter.
+func (r *replica) isApplyingFiles(appliedIndex uint64) bool {
+	if !r.node.isApplyingFiles.Load() || r.node.config.GetDiskStatus().Level == diskspace.LevelExhausted {
+		return false
+	}
+	if !slices.ContainsFunc(r.node.listReachablePeers(), func(other reachablePeer) bool { return !other.Learner && other.appliedIndex > appliedIndex }) {
+		r.noVoterAheadTick = r.tickCount
+	}
+	requiredTickCount := max(r.noVoterAheadTick, r.progressTick+progressTickCount) - r.progressTick
+	return r.tickCount-r.progressTick < min(2*requiredTickCount, fileProgressTickCount)
 }
 
 func (r *replica) tickLeader() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,27 @@ func findLimitingMember(members []consensus.MemberStatus) (limiting consensus.Me
 	return limiting, limiting.DiskLevel >= diskspace.LevelLow
 }
 
+// computeSpareBytes returns the size of the rows that fit on every voter that findLimitingMember does not ignore, and on a quorum.
+func computeSpareBytes(members []consensus.MemberStatus, ownBytes int64) int64 {
+	var sizes []int64
+	voterCount := 0
+	for _, member := range members {
+		if member.Learner {
+			continue
+		}
+		if voterCount++; member.Reachable {
+			if member.SpareDiskBytes == 0 && member.DiskLevel < diskspace.LevelLow {
+				member.SpareDiskBytes = ownBytes
+			}
+			sizes = append(sizes, member.SpareDiskBytes)
+		}
+	}
+	if slices.Sort(sizes); hasAmpleQuorum(members) {
+		sizes = sizes[len(sizes)-(voterCount/2+1):]
+	}
+	return slices.Min(append(sizes, ownBytes))
+}
+
 func isAmpleVoter(member consensus.MemberStatus) bool {
 	return member.Reachable && !member.Learner && member.DiskLevel == diskspace.LevelAmple
 }
@@ -58,11 +80,20 @@ type spaceChecker struct {
 	refreshSpace func()
 	// limitingMember is nil while growth may continue.
 	limitingMember atomic.Pointer[consensus.MemberStatus]
+	spareBytes     atomic.Int64
 }
 
-func (c *spaceChecker) CheckGrowth() error {
+func (c *spaceChecker) CheckGrowth(byteCount int64) error {
 	if member := c.limitingMember.Load(); member != nil {
 		return fmt.Errorf("%w on node %s; writes resume once it has space, which DELETE, DROP and TRUNCATE can free", commit.ErrDiskFull, member.SQLAddress)
+	}
+	return c.checkRowsFit(byteCount)
+}
+
+// checkRowsFit refuses rows whose binlog would fill the disks. Once they are committed, no node could apply any later entry.
+func (c *spaceChecker) checkRowsFit(byteCount int64) error {
+	if spareBytes := c.spareBytes.Load(); byteCount > spareBytes {
+		return fmt.Errorf("%w: the log of %d bytes of changed rows exceeds the %d bytes that are spare; change fewer rows at once", commit.ErrDiskFull, byteCount, spareBytes)
 	}
 	return nil
 }
@@ -80,7 +111,10 @@ func (c *spaceChecker) checkDeletionFits(byteCount int64) error {
 	// A deleted row is written to the transaction's temporary storage, the Raft log and the binlog.
 	const copyCount = 3
 	member, status := c.limitingMember.Load(), c.GetStatus()
-	if member != nil && (member.DiskLevel == diskspace.LevelExhausted || copyCount*byteCount > min(status.UsableBytes, status.RequiredBytes)) {
+	if member == nil {
+		return c.checkRowsFit(byteCount)
+	}
+	if member.DiskLevel == diskspace.LevelExhausted || copyCount*byteCount > min(status.UsableBytes, status.RequiredBytes) {
 		return fmt.Errorf("%w on node %s, and the log of %d bytes of changed rows does not fit; delete fewer rows at once, or use DROP or TRUNCATE",
 			commit.ErrDiskFull, member.SQLAddress, byteCount)
 	}
@@ -93,7 +127,9 @@ func (n *node) refreshDiskSpace() {
 	if err := n.disk.Refresh(n.machine.Size() + status.LogBytes); err != nil {
 		n.Logger.Warn("cannot measure or reserve disk space", "error", err)
 	}
-	if member, found := findLimitingMember(n.consensus.Status().Members); !found {
+	members := n.consensus.Status().Members
+	n.disk.spareBytes.Store(computeSpareBytes(members, n.disk.GetStatus().SpareBytes))
+	if member, found := findLimitingMember(members); !found {
 		if n.disk.limitingMember.Swap(nil) != nil {
 			n.Logger.Info("there is disk space again; writes resume")
 		}
@@ -108,17 +144,26 @@ func (n *node) monitorDiskSpace(ctx context.Context) {
 	}
 }
 
-// reclaimSpaceWhileLow frees what this node stores without need, whenever its space is low.
-func (n *node) reclaimSpaceWhileLow(ctx context.Context) {
+// runWhileSpaceIsLow calls action periodically whenever this node's space is low. Each action needs its own goroutine,
+// because one that writes waits for as long as the disk is full.
+func (n *node) runWhileSpaceIsLow(ctx context.Context, action func(context.Context) error) {
 	for poll.Sleep(ctx, reclaimInterval) == nil {
 		if n.disk.GetStatus().Level < diskspace.LevelLow {
 			continue
 		}
-		err := errors.Join(n.transferToAmpleVoter(ctx), n.machine.ReclaimSpace(ctx), n.releasePinnedSpace(ctx))
-		if err != nil && ctx.Err() == nil {
+		if err := action(ctx); err != nil && ctx.Err() == nil {
 			n.Logger.Warn("cannot reclaim disk space", "error", err)
 		}
 	}
+}
+
+// reclaimSpaceWhileLow frees what this node stores without need, and hands leadership over, whenever its space is low.
+func (n *node) reclaimSpaceWhileLow(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, action := range []func(context.Context) error{n.transferToAmpleVoter, n.machine.ReclaimSpace, n.releasePinnedSpace} {
+		group.Go(func() { n.runWhileSpaceIsLow(ctx, action) })
+	}
+	group.Wait()
 }
 
 // transferToAmpleVoter hands leadership over if only this node's disk would stop the cluster's writes.
@@ -127,7 +172,7 @@ func (n *node) transferToAmpleVoter(ctx context.Context) error {
 	if status.Role != consensus.RoleLeader || !hasAmpleQuorum(status.Members) {
 		return nil
 	}
-	return n.consensus.TransferLeadership(ctx, status.Members[slices.IndexFunc(status.Members, isAmpleVoter)].PeerAddress)
+	return n.consensus.TransferLeadership(ctx, "")
 }
 
 // releasePinnedSpace ends the backups, snapshot transfers and old transactions that keep much obsolete data on disk.

@@ -4,14 +4,28 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/soheilhy/cmux"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/base/diskfile"
+)
+
+const (
+	// maximumHTTPConnectionCount is further limited to a 16th of RLIMIT_NOFILE, which is part of the reserved descriptors.
+	maximumHTTPConnectionCount = 256
+	// httpWriteTimeout ends a response that the client does not read. A profile extends it by its duration.
+	httpWriteTimeout = 30 * time.Second
 )
 
 // serveHTTPAndHTTPS serves both on one port: health checks use HTTP, and the status page's password needs HTTPS.
 func serveHTTPAndHTTPS(server *http.Server, listener net.Listener, config *tls.Config) error {
-	multiplexer := cmux.New(listener)
+	// Idle connections would take the limited slots from the health checks.
+	server.SetKeepAlivesEnabled(false)
+	server.ReadTimeout, server.WriteTimeout = httpHeaderTimeout, httpWriteTimeout
+	multiplexer := cmux.New(netutil.LimitListener(listener, min(maximumHTTPConnectionCount, diskfile.GetOpenFileLimit()/16)))
 	multiplexer.SetReadTimeout(httpHeaderTimeout)
 	encrypted, plain := multiplexer.Match(cmux.TLS()), multiplexer.Match(cmux.Any())
 	// Serve closes both listeners when it returns, so their errors report its failure.

@@ -160,7 +160,7 @@ func (n *node) getConsensusConfig() consensus.Config {
 	config.Directory, config.LogCacheBytes, config.Logger = n.getPath(consensusDirectory), n.memory.logCache, n.Logger
 	config.FS, config.ValidateBulkFile, config.RequestScrub, config.SalvageState = n.disk.GetFS(), storage.ValidateTable, n.requestScrub, n.salvageState
 	config.DeriveBulkFiles = load.DeriveIndexFiles
-	config.GetDiskLevel = func() diskspace.Level { return n.disk.GetStatus().Level }
+	config.GetDiskStatus = n.disk.GetStatus
 	config.HasCompactionDebt = func() bool { return n.machine.GetStatistics().ReadAmplification > maxFollowerReadAmplification }
 	config.GetMinimumEntryFormat = func() byte {
 		if n.machine.State().CompressesRows {

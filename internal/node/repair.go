@@ -79,7 +79,7 @@ func (n *node) salvageState(ctx context.Context) consensus.DeltaBase {
 	if !quarantine.IsOccupied() || n.hasSalvageFailed {
 		return nil
 	}
-	salvage, err := statemachine.CreateSalvage(ctx, vfs.Default, quarantine.GetVersionPath(1), filepath.Join(quarantine.GetDirectory(), "salvage"))
+	salvage, err := statemachine.CreateSalvage(ctx, n.disk.GetFS(), quarantine.GetVersionPath(1), filepath.Join(quarantine.GetDirectory(), "salvage"))
 	if err != nil {
 		n.Logger.Warn("the repair copies the whole state", "cause", err)
 		n.hasSalvageFailed = ctx.Err() == nil

@@ -40,7 +40,7 @@ func (n *node) GetStatus() admin.Status {
 	}
 	disk := n.disk.GetStatus()
 	result.Reporter.DiskFreeBytes, result.Reporter.DiskRequiredBytes = disk.FreeBytes, disk.RequiredBytes
-	if err := n.disk.CheckGrowth(); err != nil {
+	if err := n.disk.CheckGrowth(0); err != nil {
 		result.Reporter.DiskProblem = "Inserts and updates are refused, and a migration pauses: " + err.Error() + "."
 	}
 	if startTime := n.lastScrubStart.Load(); startTime != nil {

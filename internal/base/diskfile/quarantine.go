@@ -3,8 +3,10 @@ package diskfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strconv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +19,12 @@ const (
 
 // ErrCorrupt is wrapped by errors about stored bytes that differ from those that were written.
 var ErrCorrupt = errors.New("corrupt")
+
+// IsUnreadable reports whether err, from a read of bytes that were written and synced, means that they are lost: the file
+// is shorter than it was, or the device cannot read it.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
+}
 
 // Throttle blocks until the caller may read byteCount more bytes. Its error ends the read.
 type Throttle func(byteCount int) error

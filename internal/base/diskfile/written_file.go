@@ -1,9 +1,7 @@
 package diskfile
 
 import (
-	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +33,7 @@ func (f WrittenFile) Verify(filesystem vfs.FS, throttle Throttle) error {
 		_, _ = digest.Write(buffer[:byteCount])
 		size += int64(byteCount)
 	}
-	if !errors.Is(err, io.EOF) {
+	if !IsUnreadable(err) {
 		return err
 	}
 	if size != f.Size || digest.Sum64() != f.Checksum {

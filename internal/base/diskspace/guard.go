@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -57,6 +58,8 @@ type Status struct {
 	RequiredBytes int64
 	// UsableBytes is the part of FreeBytes that deletions and compactions may take. It may be negative.
 	UsableBytes int64
+	// SpareBytes is the part of FreeBytes that large transactions may take. It leaves half of RequiredBytes to the writes in transit.
+	SpareBytes int64
 }
 
 // classifySpace returns the status of freeBytes, of which missingReserveBytes belong in the reserve file.
@@ -65,6 +68,7 @@ func (l limits) classifySpace(previous Level, freeBytes, missingReserveBytes int
 	if previous >= LevelLow {
 		status.RequiredBytes += l.margin / 8 // Hysteresis.
 	}
+	status.SpareBytes = max(0, freeBytes-status.RequiredBytes/2)
 	switch {
 	case status.UsableBytes < 0:
 		status.Level = LevelExhausted
@@ -93,7 +97,7 @@ type Guard struct {
 // NewGuard returns a Guard whose level is LevelAmple until the first Refresh.
 func NewGuard(lifetime context.Context, filesystem vfs.FS, directory string, logger *slog.Logger) *Guard {
 	guard := &Guard{lifetime: lifetime, filesystem: filesystem, directory: directory, logger: logger}
-	guard.status.Store(&Status{})
+	guard.status.Store(&Status{SpareBytes: math.MaxInt64})
 	return guard
 }
 

@@ -3,10 +3,13 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/base/diskfile"
 )
 
 // recordOverhead is what an entry counts against a size limit beyond its data.
@@ -188,13 +191,17 @@ func (l *Log) locateRun(entries []*raftpb.Entry) (number uint64, positions []pos
 func (l *Log) readRecords(number uint64, positions []position, entries []*raftpb.Entry) error {
 	path := l.options.segmentPath(number)
 	file, err := l.options.FS.Open(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return fmt.Errorf("read the Raft log: %w", err)
 	}
 	defer file.Close()
 	start := positions[0].Offset
 	content := make([]byte, positions[len(positions)-1].endOffset()-int64(start))
-	if _, err := file.ReadAt(content, int64(start)); err != nil {
+	if _, err := file.ReadAt(content, int64(start)); diskfile.IsUnreadable(err) {
+		return fmt.Errorf("%w: read %d bytes at offset %d of %s: %w", ErrCorrupt, len(content), start, path, err)
+	} else if err != nil {
 		return fmt.Errorf("read the Raft log segment %s: %w", path, err)
 	}
 	for offset, entryPosition := range positions {

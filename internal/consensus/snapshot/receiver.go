@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,11 +60,12 @@ type transfer struct {
 }
 
 // Receiver stages one snapshot at a time. A file gets its final name only when
-// it is synced. Progress is safe for concurrent use; the other methods are not.
+// it is synced. Progress and LacksSpace are safe for concurrent use; the other methods are not.
 type Receiver struct {
-	options ReceiverOptions
-	limiter *rate.Limiter
-	staged  transfer
+	options    ReceiverOptions
+	limiter    *rate.Limiter
+	staged     transfer
+	lacksSpace atomic.Bool
 
 	mutex    sync.Mutex
 	progress Progress
@@ -96,6 +98,9 @@ func (r *Receiver) Progress() Progress {
 	defer r.mutex.Unlock()
 	return r.progress
 }
+
+// LacksSpace reports whether the last check of the free disk space has refused a transfer.
+func (r *Receiver) LacksSpace() bool { return r.lacksSpace.Load() }
 
 func (r *Receiver) resetProgress(receivedBytes int64) {
 	r.mutex.Lock()
@@ -206,7 +211,9 @@ func (r *Receiver) listMissingFiles() []int {
 func (r *Receiver) checkFreeSpace(size int64) error {
 	required := size + r.Progress().TotalBytes/spaceMarginDivisor
 	// A filesystem that reports no usage fails at the write instead.
-	if usage, err := r.options.FS.GetDiskUsage(r.options.Directory); err == nil && usage.AvailBytes < uint64(required) {
+	usage, err := r.options.FS.GetDiskUsage(r.options.Directory)
+	lacksSpace := err == nil && usage.AvailBytes < uint64(required)
+	if r.lacksSpace.Store(lacksSpace); lacksSpace {
 		return fmt.Errorf("the snapshot needs %d bytes of free disk space and %d are available: free some, or empty this node's data directory",
 			required, usage.AvailBytes)
 	}
@@ -275,18 +282,20 @@ func (r *Receiver) receiveContent(ctx context.Context, stream io.Reader, file io
 	return nil
 }
 
-// Install passes the completely staged checkpoint to install, then discards it.
-func (r *Receiver) Install(install func(directory string) error) error {
-	// install may modify the files, so a crash from here on must not resume.
-	if err := r.removeManifest(); err != nil {
-		return err
-	}
+// Install passes the completely staged checkpoint to install, which may link or move its files. It then releases the source
+// and discards the transfer.
+func (r *Receiver) Install(ctx context.Context, install func(directory string) error) error {
 	if r.staged.Ranges != nil {
+		// The patches modify the files, so a crash from here on must not resume.
+		if err := r.removeManifest(); err != nil {
+			return err
+		}
 		if err := r.applyPatches(); err != nil {
 			return fmt.Errorf("apply the patches: %w", err)
 		}
 	}
-	if err := install(r.formatPath(filesDirectoryName)); err != nil {
+	err := install(r.formatPath(filesDirectoryName))
+	if r.ReleaseSource(ctx); err != nil {
 		return err
 	}
 	return r.Discard()

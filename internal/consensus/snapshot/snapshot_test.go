@@ -140,7 +140,7 @@ func (s testSource) requireTransfer(t testing.TB, options ReceiverOptions) (prog
 	_, err = receiver.Download(t.Context(), s.address, 10)
 	require.NoError(t, err)
 	progress = receiver.Progress()
-	require.NoError(t, receiver.Install(func(directory string) error {
+	require.NoError(t, receiver.Install(context.Background(), func(directory string) error {
 		duration = time.Since(start)
 		installed, err := storage.OpenReadOnly(options.FS, directory)
 		require.NoError(t, err)

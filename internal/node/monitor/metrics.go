@@ -15,17 +15,19 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, sink := c.node.GetStatus(), metricSink(metrics)
 	reporter := status.Reporter
-	reachableCount := 0
+	var reachableCount, voterCount, reachableVoterCount float64
 	for _, member := range status.Nodes {
-		if member.Reachable {
-			reachableCount++
-		}
+		reachableCount += convertBool(member.Reachable)
+		voterCount += convertBool(!member.Learner)
+		reachableVoterCount += convertBool(member.Reachable && !member.Learner)
 	}
 	sink.addGauge("build_info", "The version of the node, as a label.", 1, prometheus.Labels{"version": reporter.Version})
 	sink.addGauge("is_leader", "Whether this node is the leader.", convertBool(status.IsFromLeader()), nil)
 	sink.addGauge("has_leader", "Whether this node knows a leader.", convertBool(status.Leader != ""), nil)
 	sink.addGauge("members", "Members of the cluster.", float64(len(status.Nodes)), nil)
-	sink.addGauge("members_reachable", "Members that this node has heard from recently.", float64(reachableCount), nil)
+	sink.addGauge("members_reachable", "Members that this node has heard from recently.", reachableCount, nil)
+	sink.addGauge("voters", "Members that count toward a quorum.", voterCount, nil)
+	sink.addGauge("voters_reachable", "Voters that this node has heard from recently.", reachableVoterCount, nil)
 	sink.addGauge("raft_term", "The current Raft term.", float64(reporter.Term), nil)
 	sink.addGauge("raft_commit_index", "The last log index known to be committed.", float64(reporter.CommitIndex), nil)
 	sink.addGauge("raft_applied_index", "The last log index applied on this node.", float64(reporter.AppliedIndex), nil)

@@ -16,8 +16,9 @@ var ErrDiskFull = errors.New("the disk is nearly full")
 
 // SpaceChecker decides whether the cluster has disk space for a change. Its errors wrap ErrDiskFull.
 type SpaceChecker interface {
-	// CheckGrowth is for a change that adds or replaces data.
-	CheckGrowth() error
+	// CheckGrowth is for a change that adds or replaces data. byteCount is the size of its uncompressed rows, which
+	// every node writes to its binlog at the apply, or zero.
+	CheckGrowth(byteCount int64) error
 	// CheckDeletion is for a change that only deletes rows of byteCount bytes.
 	CheckDeletion(byteCount int64) error
 }
@@ -31,7 +32,7 @@ func (e *Epoch) CheckSpace(isGrowth bool, byteCount int64) error {
 	case checker == nil:
 		return nil
 	case isGrowth:
-		return (*checker).CheckGrowth()
+		return (*checker).CheckGrowth(byteCount)
 	default:
 		return (*checker).CheckDeletion(byteCount)
 	}

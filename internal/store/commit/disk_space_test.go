@@ -18,7 +18,7 @@ type injectedSpace struct{ isSufficient atomic.Bool }
 
 func (*injectedSpace) CheckDeletion(int64) error { return nil }
 
-func (s *injectedSpace) CheckGrowth() error {
+func (s *injectedSpace) CheckGrowth(int64) error {
 	if s.isSufficient.Load() {
 		return nil
 	}

@@ -71,7 +71,7 @@ func (m *Machine) recoverDirectory() (err error) {
 		// Without a marker, only an interrupted creation of the first generation is expected. If
 		// the marker was lost, that generation is kept and opened.
 		if isGeneration && marker == "" && number != "1" {
-			return fmt.Errorf("%s exists, but the marker of the current generation is missing", name)
+			return fmt.Errorf("the directory is %w: %s exists, but the marker of the current generation is missing", diskfile.ErrCorrupt, name)
 		}
 		if name == stagingName || isGeneration && marker != "" && number != marker {
 			if err := fs.RemoveAll(fs.PathJoin(m.directory, name)); err != nil {
@@ -95,7 +95,9 @@ func (m *Machine) recoverDirectory() (err error) {
 // activateGeneration opens a generation, makes it the current one durably, and publishes its state.
 func (m *Machine) activateGeneration(number int, mustExist bool) error {
 	options := m.getStorageOptions()
-	options.MustExist = mustExist
+	if options.MustExist = mustExist; m.generation != nil {
+		options.Predecessor = m.generation.db
+	}
 	db, err := storage.Open(m.getGenerationPath(number), options)
 	if err != nil {
 		return err
@@ -117,6 +119,7 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 	if previous != nil {
 		state.RecordsIndex += m.State().RecordsIndex
 		previous.isObsolete.Store(true)
+		previous.db.ReleaseRowCache()
 		defer previous.release()
 	}
 	m.publish(state)

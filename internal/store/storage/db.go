@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,8 +19,9 @@ type DB struct {
 	filesystem  vfs.FS
 	directory   string
 	emptyRanges *emptyRangeCache
-	// rows is nil without Options.CachesRows.
-	rows *rowCache
+	blockCache  *pebble.Cache
+	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
+	rows atomic.Pointer[rowCache]
 	// failure ends with the first background error. Pebble retries a failed flush forever.
 	failure context.Context
 	// hasUnflushedBatch is false only if every committed batch is durable.
@@ -36,8 +38,17 @@ func Open(directory string, options Options) (*DB, error) {
 	}
 	var db *pebble.DB
 	err := validateCurrentManifest(options.FS, directory)
+	if err == nil && options.MustExist {
+		err = validateFormatMarker(options.FS, directory)
+	}
+	pebbleOptions := newPebbleOptions(options)
+	if options.Predecessor != nil {
+		pebbleOptions.Cache = options.Predecessor.blockCache
+	} else {
+		pebbleOptions.Cache = pebble.NewCache(pebbleOptions.CacheSize)
+		defer pebbleOptions.Cache.Unref()
+	}
 	if err == nil {
-		pebbleOptions := newPebbleOptions(options)
 		isOpening := &pebbleOptions.FS.(*orderingFS).isOpening
 		isOpening.Store(true)
 		db, err = pebble.Open(directory, pebbleOptions)
@@ -46,9 +57,9 @@ func Open(directory string, options Options) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, classifyError(directory, err))
 	}
-	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure}
+	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
 	if options.CachesRows {
-		opened.rows = newRowCache(options.MemoryBudget / rowCacheDivisor)
+		opened.rows.Store(newRowCache(options.MemoryBudget / rowCacheDivisor))
 	}
 	return opened, nil
 }
@@ -71,6 +82,9 @@ func openForOneChange(fs vfs.FS, directory string) (*DB, error) {
 
 // Close closes the database without a flush. Every Snapshot and Iterator must be closed first.
 func (d *DB) Close() error { return d.db.Close() }
+
+// ReleaseRowCache frees the row cache of a database that stays open only for its remaining readers.
+func (d *DB) ReleaseRowCache() { d.rows.Store(nil) }
 
 // Writer receives changes of keys. It copies its arguments.
 type Writer interface {
@@ -98,7 +112,7 @@ func (b Batch) DeleteRange(start, end []byte) error { return b.batch.DeleteRange
 // Commit makes batch visible and releases it.
 func (d *DB) Commit(batch Batch) error {
 	d.hasUnflushedBatch = true
-	if err := d.rows.recordBatch(batch.batch, d.emptyRanges.getNextVersion()); err != nil {
+	if err := d.rows.Load().recordBatch(batch.batch, d.emptyRanges.getNextVersion()); err != nil {
 		return err
 	}
 	defer d.emptyRanges.endWrite()
@@ -143,7 +157,7 @@ func (d *DB) Ingest(paths []string) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
-	d.rows.recordUnknownKeys(d.emptyRanges.getNextVersion())
+	d.rows.Load().recordUnknownKeys(d.emptyRanges.getNextVersion())
 	d.emptyRanges.beginIngestion()
 	defer d.emptyRanges.endWrite()
 	return d.db.Ingest(context.Background(), paths)
@@ -207,21 +221,21 @@ func (d *DB) GetStatistics() Statistics {
 // Snapshot is a Reader of the state at its creation.
 type Snapshot struct {
 	pebbleReader
-	rows *rowCache
+	rows *atomic.Pointer[rowCache]
 }
 
 // NewSnapshot returns a Snapshot of the batches committed so far.
 func (d *DB) NewSnapshot() Snapshot {
 	version := d.emptyRanges.getVisibleVersion()
-	return Snapshot{pebbleReader{d.db.NewSnapshot(), d.emptyRanges, version}, d.rows}
+	return Snapshot{pebbleReader{d.db.NewSnapshot(), d.emptyRanges, version}, &d.rows}
 }
 
 // Get implements Reader.
 func (s Snapshot) Get(dst, key []byte) ([]byte, bool, error) {
-	if s.rows == nil {
-		return s.pebbleReader.Get(dst, key)
+	if rows := s.rows.Load(); rows != nil {
+		return rows.readKey(s.pebbleReader, dst, key)
 	}
-	return s.rows.readKey(s.pebbleReader, dst, key)
+	return s.pebbleReader.Get(dst, key)
 }
 
 // Close releases the snapshot.

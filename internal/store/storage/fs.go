@@ -19,6 +19,7 @@ type orderingFS struct {
 	vfs.FS
 	beforeFlush        func() error
 	hasCompactionSpace func() bool
+	onFailure          func(error)
 	// isOpening defers compactions, because pebble.Open starts one that is due and waits for its end.
 	isOpening atomic.Bool
 }
@@ -54,7 +55,27 @@ func (fs *orderingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	if strings.HasPrefix(fs.PathBase(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	return fs.FS.Open(name, options...)
+	file, err := fs.FS.Open(name, options...)
+	if err == nil && strings.HasSuffix(name, tableSuffix) {
+		file = &tableFile{File: file, path: name, onFailure: fs.onFailure}
+	}
+	return file, err
+}
+
+// tableFile reports an unreadable part of an sstable as corruption. Pebble passes that error only to the reader.
+type tableFile struct {
+	vfs.File
+	path      string
+	onFailure func(error)
+}
+
+func (f *tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	if byteCount < len(buffer) && diskfile.IsUnreadable(err) {
+		err = newCorruptionError(f.path, err)
+		f.onFailure(err)
+	}
+	return byteCount, err
 }
 
 // Remove makes a new marker durable before it removes the old one, which Pebble does not.
@@ -68,7 +89,7 @@ func (fs *orderingFS) Remove(name string) error {
 }
 
 func (fs *orderingFS) isMarker(name string) bool {
-	return strings.HasPrefix(fs.PathBase(name), "marker.")
+	return strings.HasPrefix(fs.PathBase(name), markerPrefix)
 }
 
 func (fs *orderingFS) Unwrap() vfs.FS { return fs.FS }

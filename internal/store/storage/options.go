@@ -34,6 +34,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// CachesRows gives the point lookups of snapshots a cache of their own.
 	CachesRows bool
+	// Predecessor, if set, is an open database whose block cache this one shares, so that one MemoryBudget bounds both.
+	Predecessor *DB
 	// MustExist refuses to create a database.
 	MustExist bool
 	readOnly  bool
@@ -71,7 +73,7 @@ func GetFileCacheSize() int { return min(16384, diskfile.GetOpenFileLimit()/4) }
 
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
-	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush, hasCompactionSpace: o.HasCompactionSpace}
+	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush, hasCompactionSpace: o.HasCompactionSpace, onFailure: o.OnFailure}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly

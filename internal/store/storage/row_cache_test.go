@@ -74,7 +74,7 @@ func TestCachedLookupsEqualUncachedOnesInEverySnapshot(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	require.Positive(t, db.rows.rows.HitCount())
-	require.NotEmpty(t, db.rows.gaps.listGaps())
+	require.Positive(t, db.rows.Load().rows.HitCount())
+	require.NotEmpty(t, db.rows.Load().gaps.listGaps())
 	require.NoError(t, db.Close())
 }

@@ -1,42 +1,107 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
-	"slices"
+	"io"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/base/diskfile"
 )
 
 const salvageWorkerCount = 4
 
-// ExciseCorruptTables deletes the key range of each corrupt sstable from the closed database in directory, and
-// returns the size of the rest. The result is no consistent state; it serves as the base of a delta transfer.
+// deletedTableTag begins the part of a manifest record that removes a table. Its level and its number follow, as varints.
+const deletedTableTag = 6
+
+// ExciseCorruptTables removes the corrupt sstables from the closed database in directory, and returns the size of the rest.
+// The result is no consistent state, since older versions of their keys reappear; it serves as the base of a delta transfer.
 func ExciseCorruptTables(ctx context.Context, filesystem vfs.FS, directory string) (size int64, err error) {
+	// Pebble can only delete a key range from every level, and the range of one small file may cover all data.
+	edit, err := buildSalvageEdit(ctx, filesystem, directory)
+	if err == nil {
+		err = appendManifestRecord(filesystem, directory, edit)
+	}
+	if err != nil {
+		return 0, err
+	}
 	salvaged, err := openForOneChange(filesystem, directory)
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, salvaged.Close()) }()
-	levels, err := salvaged.db.SSTables()
+	return salvaged.GetStatistics().TableBytes, salvaged.Close()
+}
+
+// buildSalvageEdit returns the manifest record that removes the corrupt sstables.
+func buildSalvageEdit(ctx context.Context, filesystem vfs.FS, directory string) (edit []byte, err error) {
+	damaged, err := OpenReadOnly(filesystem, directory)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	defer func() { err = errors.Join(err, damaged.Close()) }()
+	levels, err := damaged.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(salvageWorkerCount)
-	for _, table := range slices.Concat(levels...) {
-		workers.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := ValidateTable(filesystem, salvaged.getTablePath(table)); !IsCorruption(err) {
-				return err
-			}
-			return salvaged.db.Excise(ctx, pebble.KeyRange{Start: table.Smallest.UserKey, End: slices.Concat(table.Largest.UserKey, []byte{0})})
-		})
+	for level, tables := range levels {
+		for _, table := range tables {
+			workers.Go(func() error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := ValidateTable(filesystem, damaged.getTablePath(table)); !IsCorruption(err) {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				edit = binary.AppendUvarint(append(edit, deletedTableTag, byte(level)), uint64(table.FileNum))
+				return nil
+			})
+		}
 	}
 	err = workers.Wait()
-	return salvaged.GetStatistics().TableBytes, err
+	return edit, err
+}
+
+// appendManifestRecord replaces the manifest, which may be a hard link, with one that ends in edit.
+func appendManifestRecord(filesystem vfs.FS, directory string, edit []byte) error {
+	name, err := atomicfs.ReadMarker(filesystem, directory, manifestMarker)
+	if err != nil {
+		return err
+	}
+	path := filesystem.PathJoin(directory, name)
+	content, err := diskfile.ReadAll(filesystem, path)
+	if err != nil {
+		return err
+	}
+	// Create replaces the name and leaves the other links intact.
+	file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// The manifest was validated, so the first unreadable record is its end or a torn write. Close returns any error of the writer.
+	writer := record.NewWriter(file)
+	for reader := record.NewReader(bytes.NewReader(content), 0); ; {
+		next, err := reader.Next()
+		if err != nil {
+			break
+		}
+		previous, err := io.ReadAll(next)
+		if err != nil {
+			break
+		}
+		_, _ = writer.WriteRecord(previous)
+	}
+	_, _ = writer.WriteRecord(edit)
+	return errors.Join(writer.Close(), diskfile.SyncAndClose(file))
 }

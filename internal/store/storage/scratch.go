@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -80,12 +81,31 @@ func (s *Scratch) WriteAscending(write func(Writer) error) error {
 // Close deletes the database. Every Snapshot and Iterator must be closed first.
 func (s *Scratch) Close() error { return errors.Join(s.DB.Close(), os.RemoveAll(s.directory)) }
 
-// unsyncedFS ignores syncs, because no Scratch is read after a crash.
+// unsyncedFS ignores syncs, because no Scratch is read after a crash. For the same reason it stores no manifest
+// and no marker, whose failed write Pebble treats as fatal.
 type unsyncedFS struct{ vfs.FS }
 
+func (fs unsyncedFS) isDiscarded(name string) bool {
+	return strings.HasPrefix(fs.PathBase(name), manifestPrefix) || strings.HasPrefix(fs.PathBase(name), markerPrefix)
+}
+
 func (fs unsyncedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.isDiscarded(name) {
+		return discardedFile{unsyncedFile{vfs.NewMemFile(nil)}}, nil
+	}
 	return disableSyncs(fs.FS.Create(name, category))
 }
+
+func (fs unsyncedFS) Remove(name string) error {
+	if fs.isDiscarded(name) {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+type discardedFile struct{ vfs.File }
+
+func (discardedFile) Write(data []byte) (int, error) { return len(data), nil }
 
 func (fs unsyncedFS) OpenDir(name string) (vfs.File, error) { return disableSyncs(fs.FS.OpenDir(name)) }
 

@@ -24,7 +24,9 @@ import (
 const (
 	tableSuffix    = ".sst"
 	manifestPrefix = "MANIFEST-"
+	markerPrefix   = "marker."
 	manifestMarker = "manifest"
+	formatMarker   = "format-version"
 
 	// A manifest record consists of chunks. The header of each is a checksum u32, a length u16 and a type u8.
 	chunkHeaderSize = 7
@@ -67,7 +69,7 @@ func validateTable(filesystem vfs.FS, path string, throttle diskfile.Throttle) e
 	if err == nil {
 		err = errors.Join(validateBlocks(reader, file, throttle), reader.Close())
 	}
-	if IsCorruption(err) {
+	if IsCorruption(err) || diskfile.IsUnreadable(err) {
 		return newCorruptionError(path, err)
 	}
 	return err
@@ -135,6 +137,15 @@ func validateCurrentManifest(filesystem vfs.FS, directory string) error {
 		return nil
 	}
 	return validateManifest(filesystem, filesystem.PathJoin(directory, name), true)
+}
+
+// validateFormatMarker is for a database whose creation has completed.
+func validateFormatMarker(filesystem vfs.FS, directory string) error {
+	version, err := atomicfs.ReadMarker(filesystem, directory, formatMarker)
+	if err == nil && version == "" {
+		return fmt.Errorf("marker %s: %w", formatMarker, fs.ErrNotExist)
+	}
+	return err
 }
 
 func validateManifest(filesystem vfs.FS, path string, allowsTornWrite bool) error {
@@ -222,7 +233,7 @@ func containsRecordStart(content []byte) bool {
 // classifyError marks the errors of opening or copying a database that Pebble does not mark as corruption: a missing
 // or truncated file, and an invalid manifest record.
 func classifyError(directory string, err error) error {
-	if err != nil && (errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") ||
+	if err != nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || strings.Contains(err.Error(), "size mismatch") ||
 		errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF)) {
 		return newCorruptionError(directory, err)
 	}
