@@ -19,6 +19,8 @@ const (
 	// A temporary database draws preferredSpillMemory from the shared budget if it can, and else has minimumSpillMemory.
 	preferredSpillMemory = 16 << 20
 	minimumSpillMemory   = maxPrivateSize
+	// maxUncountedCellSize is the average number of bytes by which a decoded cell may exceed the encoded one in a change.
+	maxUncountedCellSize = 8
 	// changeMemoryOverhead approximates the log, map, lock and intent of one change.
 	changeMemoryOverhead = 400
 )

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -43,7 +44,9 @@ func (o Operation[Request, Response]) CallLiveNode(ctx context.Context, endpoint
 
 func isConnectionFailure(err error) bool {
 	_, isNetworkError := errors.AsType[*net.OpError](err)
-	return isNetworkError || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) ||
+	// The driver does not export its error for a write that fails during the handshake.
+	isFailedWrite := err != nil && strings.HasSuffix(err.Error(), ": bad connection")
+	return isNetworkError || isFailedWrite || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) ||
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 

@@ -1,15 +1,21 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-const backpressurePollInterval = 20 * time.Millisecond
+const (
+	backpressurePollInterval = 20 * time.Millisecond
+	// measurementDelay is the time after an apply within which the members report its effect on their disks.
+	measurementDelay = time.Second
+)
 
 // ErrDiskFull refuses a client's transaction for which the cluster lacks disk space.
 var ErrDiskFull = errors.New("the disk is nearly full")
@@ -36,6 +42,29 @@ func (e *Epoch) CheckSpace(isGrowth bool, byteCount int64) error {
 	default:
 		return (*checker).CheckDeletion(byteCount)
 	}
+}
+
+// reserveSpace adds byteCount to Pipeline.reservedBytes, or returns the error of CheckSpace. It waits while the change
+// fits only without the other reservations.
+func (e *Epoch) reserveSpace(ctx context.Context, isGrowth bool, byteCount int64) error {
+	var refusal error
+	err := e.waitUntil(ctx, func() bool {
+		reservedBytes := e.pipeline.reservedBytes.Load()
+		if refusal = e.CheckSpace(isGrowth, reservedBytes+byteCount); refusal != nil {
+			return reservedBytes == 0
+		}
+		return e.pipeline.reservedBytes.CompareAndSwap(reservedBytes, reservedBytes+byteCount)
+	})
+	return cmp.Or(err, refusal)
+}
+
+// releaseSpaceAfter ends a reservation once its transaction is applied and measured. future is nil if it was not submitted.
+func (e *Epoch) releaseSpaceAfter(future *Future, byteCount int64) {
+	if future != nil {
+		<-future.done
+		_ = poll.Sleep(e.ctx, measurementDelay) // The next epoch begins after the apply.
+	}
+	e.pipeline.reservedBytes.Add(-byteCount)
 }
 
 // admitTransaction refuses a client's rows, and delays the migration's, while disk space is low. Files were admitted when they

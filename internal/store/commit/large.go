@@ -38,7 +38,7 @@ type LargeTransaction struct {
 // SubmitLarge is Submit for a client transaction of any size. Its rows travel as sstables: one set with the final keys and
 // values, and one with the rows in execution order for the binlog. The caller holds locks that fix the definitions of its
 // tables, and VisitRows must stay usable until the call returns.
-func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (*Future, error) {
+func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (submitted *Future, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(e.ctx, func() { cancel(errEpochEnded) })()
@@ -62,6 +62,10 @@ func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (*Futur
 	if err := e.pipeline.machine.Flush(); err != nil {
 		return nil, err
 	}
+	if err := e.reserveSpace(ctx, files.isGrowth, files.byteCount); err != nil {
+		return nil, err
+	}
+	defer func() { go e.releaseSpaceAfter(submitted, files.byteCount) }()
 	for {
 		schema := e.State().Catalog
 		for id, table := range files.tables {

@@ -76,6 +76,8 @@ type Pipeline struct {
 	current atomic.Pointer[epochSlot]
 	// spaceChecker is nil if disk space is unlimited.
 	spaceChecker atomic.Pointer[SpaceChecker]
+	// reservedBytes is the size of the admitted large transactions that the measurements of disk space may not include yet.
+	reservedBytes atomic.Int64
 }
 
 // epochSlot holds the newest Epoch, which may have ended, or nil before the first.
