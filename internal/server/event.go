@@ -47,7 +47,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 			e.server.committedEvents.Delete(p)
 			return nil, txn.ErrLeaderChanged
 		}
-		return hook(epoch)
+		return hook.Run(epoch)
 	})
 }
 

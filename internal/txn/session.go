@@ -44,10 +44,18 @@ type CommitHook func(epoch *commit.Epoch) ([]logentry.RecordWrite, error)
 
 // RunCommitHook returns nothing if s or its hook is nil.
 func (s *Session) RunCommitHook(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
-	if s == nil || s.CommitHook == nil {
+	if s == nil {
 		return nil, nil
 	}
-	return s.CommitHook(epoch)
+	return s.CommitHook.Run(epoch)
+}
+
+// Run returns nothing if h is nil.
+func (h CommitHook) Run(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
+	if h == nil {
+		return nil, nil
+	}
+	return h(epoch)
 }
 
 type namedLock struct {

@@ -40,6 +40,8 @@ type responseReader struct {
 	capabilities wire.Capabilities
 	// status holds the flags of the last completion.
 	status uint16
+	// hasOutputParameters is true after a result set of OUT values. An OK packet follows it, although its last EOF packet may not say so.
+	hasOutputParameters bool
 	// changedVariables has the system variables that the server has reported, with their values.
 	changedVariables map[string]string
 	// nextTransaction and hasChangedParsing have the meanings of those effects. The reader's user resets them.
@@ -73,7 +75,7 @@ func (r *responseReader) readResponse(command byte, visit packetVisitor) error {
 	}
 	for {
 		payload, err := r.readPacket()
-		switch {
+		switch r.hasOutputParameters = false; {
 		case err != nil:
 		case command == mysql.COM_STATISTICS:
 			return visit(packetOther, payload)
@@ -88,7 +90,7 @@ func (r *responseReader) readResponse(command byte, visit packetVisitor) error {
 		default:
 			err = r.readResultSet(payload, visit)
 		}
-		if err != nil || r.status&mysql.SERVER_MORE_RESULTS_EXISTS == 0 {
+		if err != nil || r.status&mysql.SERVER_MORE_RESULTS_EXISTS == 0 && !r.hasOutputParameters {
 			return err
 		}
 	}
@@ -131,7 +133,12 @@ func (r *responseReader) readDefinitions(count uint64, visit packetVisitor) erro
 	if count == 0 || r.capabilities.Has(mysql.CLIENT_DEPRECATE_EOF) {
 		return nil
 	}
-	return r.visitPacket(packetOther, visit)
+	return r.visitPacket(packetOther, func(kind packetKind, payload []byte) error {
+		decoder := wire.NewDecoder(payload)
+		decoder.ReadBytes(3) // header and warning count
+		r.hasOutputParameters = decoder.ReadUint(2)&wire.StatusOutputParameters != 0
+		return visit(kind, payload)
+	})
 }
 
 func (r *responseReader) visitPacket(kind packetKind, visit packetVisitor) error {

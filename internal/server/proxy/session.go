@@ -316,6 +316,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 		err = s.runOnCluster(ctx, payload)
 		s.relayed = nil
 	} else {
+		s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false // The proxy's own commands set them too.
 		err = convertFenceError(s.runOnSource(ctx, payload, s.relayPacket), found)
 	}
 	if err == nil || command == mysql.COM_QUERY && s.connection.GetWriter().Sequence != firstSequence {
@@ -340,7 +341,6 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 func (s *Session) applySourceReports(found *effects) {
 	// A procedure restores the parsing settings when it returns.
 	s.tracked.applyEffects(&effects{nextTransaction: s.source.nextTransaction, changesParsing: s.source.hasChangedParsing && found.executesByName}, false)
-	s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false
 	if slices.ContainsFunc(found.systemVariables, isTrackingVariable) {
 		s.tracked.systemVariables.add(found.systemVariables...)
 		_ = s.source.enableTracking(s.ctx) // A broken connection shows in the next command.
