@@ -117,7 +117,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	c.process.beginStatement(parsed)
 	c.encoder = wire.ResultEncoder{Packets: c.writer, Capabilities: c.login.Capabilities, Binary: parsed.isPrepared, Status: c.getStatusFlags()}
-	isRead := c.isAutocommitRead(parsed)
+	isRead, isCall := c.isAutocommitRead(parsed), parsed.engine != nil && c.session.engine.IsProcedureCall(parsed.engine)
 	if !isRead {
 		c.releaseWorker(parsed)
 	}
@@ -155,7 +155,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	if hasMore {
 		completion.Status |= mysql.SERVER_MORE_RESULTS_EXISTS
 	}
-	if parsed.keyword.Is("CALL") {
+	if isCall {
 		if result.HasOutputParameters { // The leader's encoder may have begun the result set.
 			c.encoder.Status |= wire.StatusOutputParameters
 		}

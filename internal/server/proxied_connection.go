@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/engine"
 )
 
 // proxyState is the part of a connection that serves the migration's proxy.
@@ -67,6 +68,9 @@ func (c *connection) openProxiedSession(account *accounts.Account) (err error) {
 			}
 			return err
 		},
+	}
+	if c.server.config.Engine.GetGlobalNumber(engine.ClientHandshakeVariable) == 0 {
+		login.Collation = uint16(c.loginCollation)
 	}
 	c.credential = nil
 	adapter := &proxiedConnection{connection: c, initialVariables: c.session.engine.DescribeState().SystemVariables}

@@ -25,13 +25,16 @@ const (
 	nullCell       = 0xfb
 	// A packet that starts with mysql.EOF_HEADER is a row if it is at least this long.
 	minimumLongRowSize = 9
+	// handshakeCollation is no server's default, so a session has it only if the server applies the handshake.
+	handshakeCollation = "utf8mb4_esperanto_ci"
 )
 
 // sessionSetup makes results independent of the source's defaults: values arrive in their column's
 // character set, TIMESTAMP in UTC, and SHOW CREATE in its plain form. Backpressure and throttling may
 // leave a connection unread or idle for long; a watchdog ends those that hold locks for an unresponsive process.
 // init_connect or a server option may have overridden the character set of the handshake.
-const sessionSetup = "SET NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = '', autocommit = 1, " +
+const sessionSetup = "SET @login_collation = @@session.collation_connection, " +
+	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = '', autocommit = 1, " +
 	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, sql_big_selects = 1, " +
 	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
 
@@ -61,6 +64,9 @@ func dial(ctx context.Context, config Config, isCompressed bool) (*client.Conn, 
 	conn, err := client.ConnectWithDialer(ctx, network, config.Address, config.User, config.Password, "", useSocket, func(conn *client.Conn) error {
 		handshake.client = conn
 		conn.SetTLSConfig(tlsConfig)
+		if err := conn.SetCollation(handshakeCollation); err != nil {
+			return err
+		}
 		// Conn.VisitRows speaks the protocol without these two extensions.
 		conn.UnsetCapability(mysql.CLIENT_QUERY_ATTRIBUTES | mysql.CLIENT_DEPRECATE_EOF)
 		if isCompressed {

@@ -66,6 +66,9 @@ func (c *Conn) readGlobalVariables(ctx context.Context, filter string) (map[stri
 // tell which zone it is.
 func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 	settings, err := c.readGlobalVariables(ctx, "")
+	if err == nil && c.Capabilities().HasServerOptions {
+		settings["transload_character_set_client_handshake"], err = c.readClientHandshakeOption(ctx)
+	}
 	if settings["time_zone"] == "SYSTEM" && slices.Contains(utcZoneNames, settings["system_time_zone"]) {
 		settings["time_zone"] = "+00:00"
 	}
@@ -73,6 +76,15 @@ func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 		upgradeSettings(settings)
 	}
 	return settings, err
+}
+
+// readClientHandshakeOption returns the value of --character-set-client-handshake, which no variable of MySQL shows.
+func (c *Conn) readClientHandshakeOption(ctx context.Context) (string, error) {
+	row, err := c.QueryRow(ctx, "SELECT @login_collation, @@global.collation_connection", 2)
+	if err == nil && row[0] != handshakeCollation && row[0] == row[1] {
+		return "OFF", nil
+	}
+	return "ON", err
 }
 
 // ReadRetention returns the age at which the source purges its binlog, or 0 if it never does.

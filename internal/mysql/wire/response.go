@@ -144,6 +144,11 @@ func (e *ResultEncoder) EndResultSet() error {
 // StatusOutputParameters is SERVER_PS_OUT_PARAMS, which marks the result set with the OUT parameters of a prepared CALL.
 const StatusOutputParameters = 0x1000
 
+// AcceptsOutputParameters reports whether the client expects a result set with StatusOutputParameters.
+func (e *ResultEncoder) AcceptsOutputParameters() bool {
+	return e.Capabilities.Has(mysql.CLIENT_PS_MULTI_RESULTS)
+}
+
 // BeginOutputParameters gives the next result set StatusOutputParameters.
 func (e *ResultEncoder) BeginOutputParameters() error {
 	err := e.EndResultSet()

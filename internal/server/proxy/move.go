@@ -215,7 +215,7 @@ func (s *Session) exportState() error {
 	s.namedStatements[s.side] = slices.Collect(maps.Keys(inventory.NamedStatements))
 	s.exported, err = readSnapshot(ctx, s.getBackend(s.side), snapshotRequest{
 		systemVariables: slices.Sorted(maps.Keys(s.tracked.systemVariables)), userVariables: slices.Sorted(maps.Keys(s.tracked.userVariables)),
-		namedStatements: inventory.NamedStatements, namedSettings: inventory.NamedSettings, includesRole: s.tracked.mayHaveRole,
+		namedStatements: inventory.NamedStatements, namedSettings: inventory.NamedSettings, includesRole: s.tracked.mayHaveRole, classifiesZone: s.side == Source && !s.source.isTransload,
 		requiresDatabase: s.database != "", requiresTracking: s.side == Source && s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK),
 	})
 	return err

@@ -28,6 +28,14 @@ var (
 	skippedVariables = []string{"character_set_connection", "character_set_database", "collation_database", "identity", "rand_seed1", "rand_seed2", "pseudo_thread_id"}
 )
 
+// zoneClassQuery tells how the time_zone of a session on the source moves to the cluster, where SYSTEM means UTC. If SYSTEM is another zone
+// on the source, only the cluster's default can stand for it, and only if it is the source's default too.
+const zoneClassQuery = "CASE WHEN @@session.time_zone <> 'SYSTEM' OR NOW() = UTC_TIMESTAMP() AND " +
+	"CONVERT_TZ(NOW() + INTERVAL 6 MONTH, 'SYSTEM', '+00:00') = NOW() + INTERVAL 6 MONTH THEN 0 " +
+	"WHEN @@global.time_zone = 'SYSTEM' OR CONVERT_TZ(NOW(), 'SYSTEM', @@global.time_zone) = NOW() THEN " + zoneClassDefault + " ELSE " + zoneClassUnknown + " END"
+
+const zoneClassDefault, zoneClassUnknown = "1", "2"
+
 // snapshot is the state of a session, as the statements that recreate it.
 type snapshot []string
 
@@ -41,6 +49,8 @@ type snapshotRequest struct {
 	requiresDatabase bool
 	// requiresTracking says that systemVariables is complete only under trackingCondition.
 	requiresTracking bool
+	// classifiesZone requests zoneClassQuery.
+	classifiesZone bool
 }
 
 func isTrackingVariable(name string) bool { return strings.HasPrefix(name, "session_track_") }
@@ -53,9 +63,12 @@ func isTransferableVariable(name string) bool {
 
 // readSnapshot always includes the database and parsingVariables.
 func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) (snapshot, error) {
-	const fixedColumnCount, columnsPerUserVariable = 3, 3
+	const fixedColumnCount, columnsPerUserVariable = 4, 3
 	systemVariables := slices.Concat(parsingVariables, request.systemVariables)
-	expressions := []string{"CAST(DATABASE() AS BINARY)", "CAST(CURRENT_ROLE() AS BINARY)", "1"}
+	expressions := []string{"CAST(DATABASE() AS BINARY)", "CAST(CURRENT_ROLE() AS BINARY)", "1", "0"}
+	if request.classifiesZone {
+		expressions[3] = zoneClassQuery
+	}
 	if request.requiresTracking {
 		expressions[2] = trackingCondition
 	}
@@ -70,7 +83,10 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	if err != nil {
 		return nil, err
 	}
-	database, role, isTracked, sqlMode, characterSet := row[0], row[1], string(row[2]) == "1", string(row[3]), string(row[4])
+	database, role, isTracked, zoneClass, sqlMode, characterSet := row[0], row[1], string(row[2]) == "1", string(row[3]), string(row[4]), string(row[5])
+	if zoneClass == zoneClassUnknown {
+		return nil, newObstacleError("the time zone SYSTEM, which is neither UTC nor the source's default")
+	}
 	if !isTracked {
 		return nil, newObstacleError(ObstacleUnknownState)
 	}
@@ -81,6 +97,9 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	index := fixedColumnCount
 	for _, name := range systemVariables {
 		value := formatSystemValue(row[index], columns[index])
+		if name == "time_zone" && zoneClass == zoneClassDefault {
+			value = "DEFAULT"
+		}
 		if name == "timestamp" { // It reads as the current time unless it is fixed.
 			if later, _, err := queryRow(ctx, origin, expressions[index]); err != nil {
 				return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -105,6 +106,9 @@ func (p *Proxy) connectToSource(ctx context.Context, login *Login) (*sourceConn,
 	}
 	if err == nil {
 		err = p.confirmRoute(ctx)
+	}
+	if err == nil {
+		err = conn.selectExtendedCollation(ctx, catalog.Collation(login.Collation))
 	}
 	if err == nil {
 		err = conn.enableTracking(ctx)

@@ -13,12 +13,15 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 )
@@ -28,7 +31,7 @@ const NodeAttribute = "transload_proxy"
 
 const (
 	// relayedCapabilities change the behavior of a session, so the source gets the client's choice.
-	relayedCapabilities = wire.Capabilities(mysql.CLIENT_FOUND_ROWS | mysql.CLIENT_LOCAL_FILES | mysql.CLIENT_INTERACTIVE |
+	relayedCapabilities = wire.Capabilities(mysql.CLIENT_FOUND_ROWS | mysql.CLIENT_LOCAL_FILES | mysql.CLIENT_INTERACTIVE | mysql.CLIENT_IGNORE_SPACE |
 		mysql.CLIENT_MULTI_STATEMENTS | mysql.CLIENT_MULTI_RESULTS | mysql.CLIENT_PS_MULTI_RESULTS | mysql.CLIENT_DEPRECATE_EOF)
 	ownCapabilities = wire.Capabilities(mysql.CLIENT_LONG_PASSWORD | mysql.CLIENT_LONG_FLAG | mysql.CLIENT_PROTOCOL_41 |
 		mysql.CLIENT_TRANSACTIONS | mysql.CLIENT_SECURE_CONNECTION | mysql.CLIENT_PLUGIN_AUTH | mysql.CLIENT_CONNECT_ATTRS | mysql.CLIENT_CONNECT_WITH_DB)
@@ -109,7 +112,7 @@ func (c *sourceConn) sendLogin(tlsConfig *tls.Config, login *Login, nonce []byte
 		c.capabilities |= wire.Capabilities(mysql.CLIENT_SSL)
 	}
 	payload := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(c.capabilities)), maxPacketSize)
-	payload = append(append(payload, byte(login.Collation)), make([]byte, 23)...)
+	payload = append(append(payload, byte(min(login.Collation, math.MaxUint8))), make([]byte, 23)...)
 	c.writer.Sequence = 1
 	if tlsConfig != nil {
 		if err := c.sendPacket(payload); err != nil {
@@ -126,6 +129,19 @@ func (c *sourceConn) sendLogin(tlsConfig *tls.Config, login *Login, nonce []byte
 		attributes = wire.AppendString(attributes, text)
 	}
 	return c.sendPacket(wire.AppendString(payload, attributes))
+}
+
+// selectExtendedCollation applies a collation of COM_CHANGE_USER that exceeds the one byte of a handshake. All of those belong to
+// utf8mb4. A source that does not know the collation ignores it, as it would at login.
+func (c *sourceConn) selectExtendedCollation(ctx context.Context, collation catalog.Collation) error {
+	const unknownCollation = 1273
+	if collation <= math.MaxUint8 || !collation.IsSupported() {
+		return nil
+	}
+	if err := executeStatements(ctx, c, "SET NAMES utf8mb4 COLLATE "+collation.Name()); !sqlerror.HasNumber(err, unknownCollation) {
+		return err
+	}
+	return nil
 }
 
 func (c *sourceConn) authenticate(credential Credential, nonce []byte) error {

@@ -12,6 +12,7 @@ type procedureWriter interface {
 	ResultWriter
 	// EndResultSet completes the current result set, if any, so that a later error is not taken for a part of it.
 	EndResultSet() error
+	AcceptsOutputParameters() bool
 	// BeginOutputParameters marks the next result set, which is the last one.
 	BeginOutputParameters() error
 }

@@ -292,8 +292,9 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 			}
 		}
 	}
-	if err == nil && output.row != nil {
+	sendsOutput := err == nil && output.row != nil && f.writer.(procedureWriter).AcceptsOutputParameters()
+	if sendsOutput {
 		err = s.sendOutputParameters(f, output)
 	}
-	return Result{AffectedRows: uint64(max(s.counters.RowCount, 0)), HasOutputParameters: output.row != nil}, err
+	return Result{AffectedRows: uint64(max(s.counters.RowCount, 0)), HasOutputParameters: sendsOutput}, err
 }

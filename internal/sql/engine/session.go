@@ -89,8 +89,8 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 	s.locks.ReplicaRules = &replicaRules{session: s}
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.values.CheckMemory, s.values.Session = s.values.Memory.Check, s
-	s.variables = readSettings(e.config.Pipeline.Machine().State())
-	s.applyLoginSettings()
+	s.roles = e.listInitialRoles(s.account)
+	s.resetVariables()
 	s.refreshSettings()
 	return s
 }

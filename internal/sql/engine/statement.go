@@ -75,6 +75,20 @@ func (s *Statement) IsPlainBegin() bool {
 	return isBegin && *begin == ast.Begin{}
 }
 
+// resolveExecute returns the prepared statement that an EXECUTE names, or else statement.
+func (s *Session) resolveExecute(statement *Statement) *Statement {
+	if execute, isExecute := statement.command.(*ast.Execute); isExecute && s.prepared[execute.Name] != nil {
+		return s.prepared[execute.Name]
+	}
+	return statement
+}
+
+// IsProcedureCall reports whether the statement is CALL, or EXECUTE of one.
+func (s *Session) IsProcedureCall(statement *Statement) bool {
+	_, isCall := s.resolveExecute(statement).command.(*ast.ProcedureCall)
+	return isCall
+}
+
 // NeedsLeader reports whether the statement must run on the leader: it writes, locks, or starts a transaction that is not
 // READ ONLY. In an open transaction, every statement runs where the transaction is.
 func (s *Session) NeedsLeader(statement *Statement) bool {
@@ -191,15 +205,8 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 
 // getExecutionTimeout returns the limit of max_execution_time, which applies only to SELECT, or 0.
 func (s *Session) getExecutionTimeout(statement *Statement) time.Duration {
-	switch command := statement.command.(type) {
-	case *ast.Execute:
-		if prepared := s.prepared[command.Name]; prepared != nil {
-			return s.getExecutionTimeout(prepared)
-		}
-	case *ast.Query:
-		if !command.Writes && !command.DiscardsRows {
-			return cmp.Or(command.Timeout, s.settings.executionTimeout)
-		}
+	if query, isQuery := s.resolveExecute(statement).command.(*ast.Query); isQuery && !query.Writes && !query.DiscardsRows {
+		return cmp.Or(query.Timeout, s.settings.executionTimeout)
 	}
 	return 0
 }
