@@ -42,13 +42,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_INIT_DB:
 		return c.acknowledge(c.selectDatabase(ctx, string(arguments)))
 	case mysql.COM_RESET_CONNECTION:
-		// As in MySQL, the active roles stay, and the server's character set replaces that of the handshake.
-		roles := c.session.engine.Roles()
-		if c.resetConnection(); roles != nil {
-			c.session.engine.SetRoles(*roles)
-		}
-		c.session.engine.SetNames(c.server.getDefaultClientCollation())
-		return c.writeOK()
+		return c.runReset(ctx)
 	case mysql.COM_CHANGE_USER:
 		return c.runLogin(func() (wire.Login, error) { return wire.DecodeChangeUser(arguments, c.login) })
 	case mysql.COM_SET_OPTION:
@@ -173,6 +167,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 func (c *connection) refreshTimeouts() {
 	c.idleTimeout.Store(int64(c.getTimeoutVariable("wait_timeout", 8*time.Hour)))
 	c.writeTimeout.Store(int64(c.getTimeoutVariable("net_write_timeout", time.Minute)))
+	c.readTimeout.Store(int64(c.getTimeoutVariable("net_read_timeout", 30*time.Second)))
 }
 
 func (c *connection) getTimeoutVariable(name string, fallback time.Duration) time.Duration {
@@ -191,6 +186,20 @@ func (c *connection) selectDatabase(ctx context.Context, name string) error {
 	c.process.begin("Init DB", "")
 	defer func() { c.process.end(c.session.engine.GetCurrentDatabase(), statementOutcome{}) }()
 	return c.session.engine.SelectDatabase(ctx, name)
+}
+
+// runReset serves COM_RESET_CONNECTION. As in MySQL, the active roles stay, and the server's character set and sql_mode replace
+// those of the handshake.
+func (c *connection) runReset(ctx context.Context) error {
+	roles, isCurrent := c.session.engine.Roles(), c.server.refreshAccounts(ctx)
+	c.process.Capabilities &^= mysql.CLIENT_IGNORE_SPACE
+	if c.resetConnection(); roles != nil {
+		c.session.engine.SetRoles(*roles)
+	}
+	if c.session.engine.SetNames(c.server.getDefaultClientCollation()); !isCurrent {
+		c.session.engine.MarkDefaultsUnconfirmed()
+	}
+	return c.writeOK()
 }
 
 func (c *connection) resetConnection() {
@@ -220,7 +229,7 @@ func (c *connection) listFields(ctx context.Context, arguments []byte) error {
 	if err != nil {
 		return err
 	}
-	fields, err := c.session.engine.Describe(ctx, parsed.engine)
+	fields, err := c.describeStatement(ctx, parsed)
 	if err != nil {
 		return err
 	}

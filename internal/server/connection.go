@@ -39,8 +39,8 @@ type connection struct {
 	commandMutex  sync.Mutex
 	cancelCurrent context.CancelFunc
 
-	idleTimeout, writeTimeout atomic.Int64
-	activity                  activity
+	idleTimeout, readTimeout, writeTimeout atomic.Int64
+	activity                               activity
 
 	login wire.Login
 	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
@@ -58,6 +58,9 @@ type connection struct {
 	isBeginDeferred bool
 	// isAtChainBoundary is true from a chained start of a transaction until its first statement.
 	isAtChainBoundary bool
+	// isAheadOfNode is true if the session has local reads, and may have read a state on the leader that this node lacks.
+	isAheadOfNode     bool
+	packetReservation packetReservation
 	// remote is the session on the leader, or nil.
 	remote   *remoteSession
 	encoder  wire.ResultEncoder
@@ -146,7 +149,7 @@ func (c *connection) openSession() {
 
 // resetSession discards all state of the session, here and on the leader.
 func (c *connection) resetSession() {
-	c.closeRemoteSession()
+	c.endRemoteSession()
 	c.isBeginDeferred, c.isAtChainBoundary = false, false
 	c.prepared.closeAll()
 	c.session.close()
@@ -162,7 +165,13 @@ func (c *connection) closeSession() {
 }
 
 func (c *connection) readPacket(maxSize int) ([]byte, error) {
-	payload, err := c.reader.ReadPacket(maxSize)
+	return c.readReservedPacket(maxSize, nil)
+}
+
+// readReservedPacket passes reserve to wire.Reader.ReadReservedPacket.
+func (c *connection) readReservedPacket(maxSize int, reserve func(size int) error) ([]byte, error) {
+	defer c.socket.setWait(c.socket.setWait(waitForRead))
+	payload, err := c.reader.ReadReservedPacket(maxSize, reserve)
 	c.writer.Sequence = c.reader.Sequence + 1
 	if errors.Is(err, wire.ErrPacketTooLarge) {
 		err = sqlerror.New(1153, "Got a packet bigger than 'max_allowed_packet' bytes")
@@ -197,36 +206,15 @@ func (c *connection) inTransaction() bool {
 	return c.session.engine.InTransaction() || c.hasRemoteTransaction() || c.isBeginDeferred
 }
 
-// reservePacketMemory leaves the packet unread while it waits, so the client's data stays in the network.
-func (c *connection) reservePacketMemory(size int) error {
-	ctx, cancel := context.WithTimeout(c.ctx, packetMemoryTimeout)
-	defer cancel()
-	if c.server.packetMemory.Acquire(ctx, int64(size)) != nil {
-		c.writer.Sequence = c.reader.Sequence + 1
-		return fatalError{newPacketMemoryError()}
-	}
-	return nil
-}
-
-func newPacketMemoryError() error {
-	return sqlerror.New(1041, "Out of memory: the large statements and long data of this node's clients exceed %d MiB; nothing was executed", packetMemoryLimit>>20)
-}
-
 // serveCommand reads and answers one command, and reports whether the connection stays open.
 func (c *connection) serveCommand() bool {
 	defer c.pendingRead.Discard()
-	size, err := c.reader.PeekSize(c.maxPacketSize)
-	if err != nil {
+	if c.reader.WaitForPacket() != nil {
 		return false
 	}
-	if size >= largePacketSize {
-		size = min(size, packetMemoryLimit) // A larger command runs alone.
-		if err := c.reservePacketMemory(size); err != nil {
-			return c.reply(err)
-		}
-		defer c.server.packetMemory.Release(int64(size))
-	}
-	payload, err := c.readPacket(c.maxPacketSize)
+	defer c.socket.setWait(c.socket.setWait(waitForNothing))
+	defer c.releasePacketMemory()
+	payload, err := c.readReservedPacket(c.maxPacketSize, c.reserveFrame)
 	if err != nil {
 		return c.reply(err)
 	}

@@ -30,7 +30,7 @@ func (s *Server) serveForwardedSession(socket net.Conn) {
 	f := &forwardedSession{}
 	f.link = newLink(s.config.Scheduler.WithTask(s.ctx), socket, f.interceptMessage)
 	defer f.link.close()
-	owner := &process{}
+	owner := &process{forwarded: f}
 	if body, err := f.receive(messageOpen); err != nil || json.Unmarshal(body, &owner.identity) != nil {
 		return
 	}
@@ -85,6 +85,9 @@ func (f *forwardedSession) serveRequest() error {
 	if err != nil {
 		return err
 	}
+	if len(body) == 0 {
+		return io.EOF
+	}
 	received, err := decodeRequest(body)
 	if err != nil {
 		return err
@@ -104,7 +107,7 @@ func (f *forwardedSession) serveRequest() error {
 		}
 		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
-	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks()}
+	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks(), hasTemporaryTables: engine.HasTemporaryTables()}
 	reply.counters, reply.snapshot = engine.Counters(), engine.ShareSnapshot()
 	if version := engine.StateVersion(); version != f.stateVersion {
 		if reply.state, err = engine.ExportState(); err != nil {
@@ -139,6 +142,10 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 	parsed, err := f.parseRequest(received)
 	if err != nil {
 		return reply, err
+	}
+	if received.isDescription && parsed.engine != nil {
+		fields, err := f.session.engine.Describe(ctx, parsed.engine)
+		return response{description: &description{fields: fields, binding: parsed.engine.GetBinding()}}, err
 	}
 	if parsed.isPrepared {
 		parsed.parameters = received.parameters

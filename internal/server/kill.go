@@ -30,6 +30,8 @@ type killRequest struct {
 	AnyUser bool   `json:"any_user"`
 	// LacksSystemUser protects the connections of accounts with SYSTEM_USER. SUPER, which can remove whole nodes, counts as that privilege.
 	LacksSystemUser bool `json:"lacks_system_user,omitempty"`
+	// ForwardedID, unless zero, replaces the other fields. It names a connection of the sender whose forwarded statement must end.
+	ForwardedID uint32 `json:"forwarded_id,omitempty"`
 }
 
 type killOutcome string
@@ -73,6 +75,14 @@ func (s *session) kill(ctx context.Context, connectionID uint64, queryOnly bool)
 }
 
 func (s *Server) killLocal(request killRequest) killOutcome {
+	if request.ForwardedID != 0 {
+		for _, p := range s.processes.list() {
+			if p.forwarded != nil && p.ConnectionID == request.ForwardedID {
+				p.forwarded.interceptMessage(p.forwarded.link, messageCancel)
+			}
+		}
+		return killDone
+	}
 	target := s.processes.findClient(request.ConnectionID)
 	if target == nil {
 		target = s.processes.findEvent(request.ConnectionID)
@@ -111,6 +121,15 @@ func (s *Server) killOnPeers(ctx context.Context, request killRequest) killOutco
 		}
 	}
 	return killNotFound
+}
+
+// cancelForwardedStatement has the effect of messageCancel, without using the link.
+func (s *Server) cancelForwardedStatement(leaderID uint64, connectionID uint32) {
+	ctx, cancel := context.WithTimeout(s.ctx, killTimeout)
+	defer cancel()
+	if leader, isKnown := s.config.Cluster.Leader(); isKnown && leader.ID == leaderID {
+		s.killOnPeer(ctx, leader, killRequest{ForwardedID: connectionID})
+	}
 }
 
 func (s *Server) killOnPeer(ctx context.Context, member consensus.Member, request killRequest) killOutcome {

@@ -17,10 +17,10 @@ type messageKind byte
 
 // From the follower: one messageOpen, then requests, one at a time.
 const (
-	messageOpen messageKind = iota + 1 // an identity, in JSON
-	messageRequest
-	messageCancel    // interrupts the last request
-	messageFileChunk // empty after the last chunk
+	messageOpen      messageKind = iota + 1 // an identity, in JSON
+	messageRequest                          // an empty one ends the session, after which the leader closes the link
+	messageCancel                           // interrupts the last request
+	messageFileChunk                        // empty after the last chunk
 )
 
 // From the leader: for each request any number of the first two, then one messageResponse.
@@ -35,8 +35,10 @@ type request struct {
 	isPrepared bool
 	// beginsTransaction requests a BEGIN before the statement. Only a leader with multiplexedForwardService knows it.
 	beginsTransaction bool
-	parameters        []wire.Value
-	counters          engine.Counters
+	// isDescription requests a description instead of an execution. It is set only if the leader has reported hasTemporaryTables.
+	isDescription bool
+	parameters    []wire.Value
+	counters      engine.Counters
 	// state is the session's exported state, or empty if the leader has it already.
 	state []byte
 	// preparation is nil unless the settings that a prepared statement keeps differ from the session's.
@@ -48,7 +50,7 @@ type request struct {
 }
 
 func (r *request) append(buffer []byte) []byte {
-	buffer = wire.AppendString(wire.AppendString(appendFlags(buffer, r.isPrepared, r.preparation != nil, r.binding.Collation != 0, r.history != nil, r.beginsTransaction), r.text), r.state)
+	buffer = wire.AppendString(wire.AppendString(appendFlags(buffer, r.isPrepared, r.preparation != nil, r.binding.Collation != 0, r.history != nil, r.beginsTransaction, r.isDescription), r.text), r.state)
 	buffer = wire.AppendLength(appendCounters(buffer, r.counters), uint64(len(r.parameters)))
 	for _, value := range r.parameters {
 		buffer = wire.AppendString(wire.AppendLength(buffer, uint64(value.Type)), value.Text)
@@ -57,10 +59,7 @@ func (r *request) append(buffer []byte) []byte {
 		buffer = wire.AppendString(wire.AppendString(buffer, r.preparation.SQLMode), r.preparation.Database)
 	}
 	if r.binding.Collation != 0 {
-		buffer = wire.AppendLength(wire.AppendLength(buffer, uint64(r.binding.Collation)), uint64(len(r.binding.ViewNames)))
-		for _, view := range r.binding.ViewNames {
-			buffer = wire.AppendString(wire.AppendString(buffer, view.Database), view.Name)
-		}
+		buffer = appendBinding(buffer, r.binding)
 	}
 	if r.history != nil {
 		buffer = wire.AppendString(buffer, r.history)
@@ -71,7 +70,7 @@ func (r *request) append(buffer []byte) []byte {
 func decodeRequest(body []byte) (r request, err error) {
 	decoder := wire.NewDecoder(body)
 	var hasPreparation, hasBinding, hasHistory bool
-	readFlags(&decoder, &r.isPrepared, &hasPreparation, &hasBinding, &hasHistory, &r.beginsTransaction)
+	readFlags(&decoder, &r.isPrepared, &hasPreparation, &hasBinding, &hasHistory, &r.beginsTransaction, &r.isDescription)
 	r.text, r.state = string(decoder.ReadString()), decoder.ReadString()
 	r.counters = readCounters(&decoder)
 	r.parameters = make([]wire.Value, min(decoder.ReadLength(), uint64(len(body))))
@@ -82,10 +81,7 @@ func decodeRequest(body []byte) (r request, err error) {
 		r.preparation = &engine.Preparation{SQLMode: string(decoder.ReadString()), Database: string(decoder.ReadString())}
 	}
 	if hasBinding {
-		r.binding.Collation = catalog.Collation(decoder.ReadLength())
-		for range min(decoder.ReadLength(), uint64(len(body))) {
-			r.binding.ViewNames = append(r.binding.ViewNames, ddl.Name{Database: string(decoder.ReadString()), Name: string(decoder.ReadString())})
-		}
+		r.binding = readBinding(&decoder)
 	}
 	if hasHistory {
 		r.history = decoder.ReadString()
@@ -95,7 +91,13 @@ func decodeRequest(body []byte) (r request, err error) {
 
 // remoteState is what a session on the leader holds that its exported state cannot carry.
 type remoteState struct {
-	isPinned, inTransaction, holdsLocks bool
+	isPinned, inTransaction, holdsLocks, hasTemporaryTables bool
+}
+
+// description is the outcome of preparing a statement.
+type description struct {
+	fields  []*wire.Field
+	binding engine.Binding
 }
 
 type response struct {
@@ -112,6 +114,8 @@ type response struct {
 	snapshot *txn.SharedSnapshot
 	// history is nil unless the statement has changed that of the request.
 	history []byte
+	// description is nil unless the request has isDescription.
+	description *description
 }
 
 func (r *response) append(buffer []byte) []byte {
@@ -132,6 +136,9 @@ func (r *response) append(buffer []byte) []byte {
 	if r.history != nil {
 		buffer = wire.AppendString(buffer, r.history)
 	}
+	if buffer = appendFlags(buffer, r.hasTemporaryTables, r.description != nil); r.description != nil {
+		buffer = appendFields(appendBinding(buffer, r.description.binding), r.description.fields)
+	}
 	return buffer
 }
 
@@ -151,7 +158,60 @@ func decodeResponse(body []byte) (r response, err error) {
 	if hasHistory {
 		r.history = decoder.ReadString()
 	}
+	extension := decoder.ReadRemaining()
+	if len(extension) == 0 {
+		return r, decoder.Err()
+	}
+	var hasDescription bool
+	decoder = wire.NewDecoder(extension)
+	if readFlags(&decoder, &r.hasTemporaryTables, &hasDescription); hasDescription {
+		r.description = &description{binding: readBinding(&decoder), fields: readFields(&decoder)}
+	}
 	return r, decoder.Err()
+}
+
+func appendBinding(buffer []byte, binding engine.Binding) []byte {
+	buffer = wire.AppendLength(wire.AppendLength(buffer, uint64(binding.Collation)), uint64(len(binding.ViewNames)))
+	for _, view := range binding.ViewNames {
+		buffer = wire.AppendString(wire.AppendString(buffer, view.Database), view.Name)
+	}
+	return buffer
+}
+
+func readBinding(decoder *wire.Decoder) engine.Binding {
+	binding := engine.Binding{Collation: catalog.Collation(decoder.ReadLength())}
+	for count := decoder.ReadLength(); count > 0 && decoder.Err() == nil; count-- {
+		binding.ViewNames = append(binding.ViewNames, ddl.Name{Database: string(decoder.ReadString()), Name: string(decoder.ReadString())})
+	}
+	return binding
+}
+
+func appendFields(buffer []byte, fields []*wire.Field) []byte {
+	buffer = wire.AppendLength(buffer, uint64(len(fields)))
+	for _, field := range fields {
+		for _, name := range [...]string{field.Name, field.Table, field.OrgName, field.OrgTable, field.Database} {
+			buffer = wire.AppendString(buffer, name)
+		}
+		for _, number := range [...]uint32{field.ColumnLength, field.Charset, field.Decimals, field.Flags, uint32(field.Type)} {
+			buffer = wire.AppendLength(buffer, uint64(number))
+		}
+	}
+	return buffer
+}
+
+func readFields(decoder *wire.Decoder) (fields []*wire.Field) {
+	for count := decoder.ReadLength(); count > 0 && decoder.Err() == nil; count-- {
+		field := &wire.Field{}
+		for _, name := range [...]*string{&field.Name, &field.Table, &field.OrgName, &field.OrgTable, &field.Database} {
+			*name = string(decoder.ReadString())
+		}
+		for _, number := range [...]*uint32{&field.ColumnLength, &field.Charset, &field.Decimals, &field.Flags} {
+			*number = uint32(decoder.ReadLength())
+		}
+		field.Type = wire.Type(decoder.ReadLength())
+		fields = append(fields, field)
+	}
+	return fields
 }
 
 func appendCounters(buffer []byte, counters engine.Counters) []byte {

@@ -135,7 +135,9 @@ func (c *connection) logIn(login wire.Login) error {
 		state := c.tls.ConnectionState()
 		c.process.TLSVersion, c.process.TLSCipher = strings.Replace(tls.VersionName(state.Version), " ", "v", 1), tls.CipherSuiteName(state.CipherSuite)
 	}
-	c.openSession()
+	if c.openSession(); !isCurrent {
+		c.session.engine.MarkDefaultsUnconfirmed()
+	}
 	if err := c.server.checkConnectionLimits(account, c.server.processes.add(c.process)); err != nil {
 		return err
 	}
@@ -273,7 +275,10 @@ func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *stateme
 			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
 		}
 	}
-	return c.confirmLogin(ctx, parsed.keyword.Is(adminKeyword))
+	if err := c.confirmLogin(ctx, parsed.keyword.Is(adminKeyword)); err != nil {
+		return err
+	}
+	return c.confirmDefaults(ctx, parsed)
 }
 
 // confirmLogin checks a login that used stale accounts, or the bootstrap password, again once the accounts are current:

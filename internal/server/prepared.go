@@ -48,12 +48,22 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 		if prepared.parameters.Count = parsed.ParameterCount; parsed.ParameterCount > math.MaxUint16 {
 			return sqlerror.New(1390, "Prepared statement contains too many placeholders")
 		}
-		if fields, err = c.session.engine.Describe(ctx, parsed); err != nil {
+		if fields, err = c.describeStatement(ctx, prepared.statement); err != nil {
 			return err
 		}
 	}
 	id := c.prepared.add(prepared)
 	return wire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, fields, c.getStatusFlags())
+}
+
+// describeStatement returns the result columns of a statement of the engine. Only the leader knows the session's temporary tables.
+func (c *connection) describeStatement(ctx context.Context, parsed statement) (fields []*wire.Field, err error) {
+	if c.remote == nil || !c.remote.hasTemporaryTables {
+		return c.session.engine.Describe(ctx, parsed.engine)
+	}
+	parsed.describedFields = &fields
+	_, err = c.forward(ctx, &parsed)
+	return fields, err
 }
 
 func (c *connection) executePrepared(ctx context.Context, arguments []byte) error {

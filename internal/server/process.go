@@ -38,6 +38,8 @@ type process struct {
 	identity
 	// client is nil for a forwarded session.
 	client *connection
+	// forwarded is nil for any other session.
+	forwarded *forwardedSession
 	// proxyNode is the address of the node of another cluster whose proxy has opened the connection, or empty.
 	proxyNode string
 	// cancelEvent is set for the session of an event.

@@ -137,8 +137,9 @@ func (c *proxiedConnection) ReadPacket() ([]byte, error) {
 	return c.readPacket(max(c.maxPacketSize, defaultMaxPacketSize))
 }
 
-func (c *proxiedConnection) SetTimeouts(idleSeconds, writeSeconds string) {
+func (c *proxiedConnection) SetTimeouts(idleSeconds, readSeconds, writeSeconds string) {
 	storeTimeout(&c.idleTimeout, idleSeconds)
+	storeTimeout(&c.readTimeout, readSeconds)
 	storeTimeout(&c.writeTimeout, writeSeconds)
 }
 

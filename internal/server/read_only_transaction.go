@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
-	"slices"
+	"errors"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // A READ ONLY transaction is open on the client's node. It may still take named locks and shared row locks, which exist only on
@@ -20,7 +22,7 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 		return result, false, err
 	}
 	needsForwarding := c.session.needsLeader(parsed) && !c.server.isLeader()
-	if needsForwarding && c.endsTransaction(parsed) && !slices.ContainsFunc([]string{"CALL", "EXECUTE", "SET"}, parsed.keyword.Is) {
+	if needsForwarding && (parsed.engine == nil || session.StartsWithCommit(ctx, parsed.engine)) {
 		// The implicit commit frees the statement to go to the leader.
 		session.Rollback()
 		return c.route(ctx, parsed)
@@ -28,6 +30,9 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 	transaction := session.GetReadOnlyTransaction()
 	if !needsForwarding || transaction.HasSnapshot() {
 		result, err = c.session.execute(ctx, parsed, &c.encoder)
+		if needsForwarding && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
+			err = engine.ErrProcedureNeedsLeader
+		}
 		if session.GetReadOnlyTransaction() != transaction {
 			return result, false, c.endRemoteTransaction(ctx, err)
 		}
@@ -49,11 +54,16 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 func (c *connection) hasRemoteTransaction() bool { return c.remote != nil && c.remote.inTransaction }
 
 func (c *connection) beginRemoteTransaction(ctx context.Context) error {
+	savepoints := c.session.engine.GetReadOnlyTransaction().ListSavepoints()
 	return c.session.engine.BeginRemoteTransaction(func() error {
 		if err := c.connectToLeader(ctx, getLeaderDeadline()); err != nil {
 			return err
 		}
-		return c.forwardText(ctx, "BEGIN")
+		err := c.forwardText(ctx, "BEGIN")
+		for index := 0; index < len(savepoints) && err == nil; index++ {
+			err = c.forwardText(context.WithoutCancel(ctx), "SAVEPOINT "+catalog.QuoteIdentifier(savepoints[index]))
+		}
+		return err
 	})
 }
 

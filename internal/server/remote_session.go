@@ -64,6 +64,16 @@ func (c *connection) closeRemoteSession() {
 	}
 }
 
+// endRemoteSession is closeRemoteSession, but first waits until the leader has released the session's locks or is unreachable.
+func (c *connection) endRemoteSession() {
+	if c.remote != nil && c.remote.isPinned && c.remote.link.ctx.Err() == nil {
+		if l := c.remote.link; l.sendMessage(l.beginMessage(messageRequest)) == nil {
+			<-l.ctx.Done()
+		}
+	}
+	c.closeRemoteSession()
+}
+
 // waitForLeaderChange returns when the links to leaderID must close, or ctx has ended.
 func (s *Server) waitForLeaderChange(ctx context.Context, leaderID uint64, leadership context.Context) {
 	for {
@@ -93,7 +103,7 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 	if remote.link.ctx.Err() != nil {
 		return reply, errNotSent
 	}
-	sent := request{text: parsed.text, isPrepared: parsed.isPrepared, counters: engine.Counters(), beginsTransaction: c.isBeginDeferred}
+	sent := request{text: parsed.text, isPrepared: parsed.isPrepared, counters: engine.Counters(), beginsTransaction: c.isBeginDeferred, isDescription: parsed.describedFields != nil}
 	if parsed.isPrepared {
 		if sent.parameters = parsed.parameters; parsed.engine != nil {
 			sent.binding, sent.history = parsed.engine.GetBinding(), parsed.engine.ExportHistory()
@@ -118,9 +128,14 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 		remote.link.close()
 		return reply, errLinkClosed
 	}
+	if parsed.describedFields != nil && reply.description != nil {
+		*parsed.describedFields = reply.description.fields
+		parsed.engine.SetBinding(reply.description.binding)
+	}
 	engine.SetCounters(reply.counters)
 	c.setSharedSnapshot(reply.snapshot)
 	remote.remoteState, remote.stateVersion, remote.hasState = reply.remoteState, engine.StateVersion(), true
+	c.recordLeaderRead(ctx, &reply)
 	return reply, nil
 }
 
@@ -142,7 +157,7 @@ func (c *connection) receiveResponse(ctx context.Context) (response, error) {
 				c.encoder.CountRelayedPacket(message[1:])
 				err = c.writer.WritePacket(message[1:])
 			case messageKind(message[0]) == messageFileRequest:
-				err = c.relayLocalFile(string(message[1:]))
+				err = c.relayLocalFile(ctx, string(message[1:]))
 			default:
 				return decodeResponse(message[1:])
 			}
@@ -153,10 +168,21 @@ func (c *connection) receiveResponse(ctx context.Context) (response, error) {
 	}
 }
 
-func (c *connection) relayLocalFile(name string) error {
+func (c *connection) relayLocalFile(ctx context.Context, name string) error {
 	if _, err := c.openLocalFile(name); err != nil {
 		return err
 	}
+	// While the statement waits, its chunks fill the link, and neither messageCancel nor the link's end can overtake them.
+	leaderID, cancelled := c.remote.leaderID, make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(cancelled)
+		c.server.cancelForwardedStatement(leaderID, c.id)
+	})
+	defer func() {
+		if !stop() {
+			<-cancelled // The cancellation must not reach the next statement.
+		}
+	}()
 	for l := c.remote.link; ; {
 		chunk, readErr := c.localFile.nextChunk()
 		if readErr != nil && !errors.Is(readErr, io.EOF) {

@@ -45,6 +45,9 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 	if err := c.waitForRemoval(ctx, parsed); err != nil {
 		return result, false, err
 	}
+	if err := c.catchUpWithSession(ctx, parsed); err != nil {
+		return result, false, err
+	}
 	if c.isBeginDeferred && parsed.local == nil {
 		c.isAtChainBoundary = false
 		return c.routeAfterDeferredBegin(ctx, parsed)
@@ -174,7 +177,7 @@ func (c *connection) endsTransaction(parsed *statement) bool {
 
 func (c *connection) mayCommit(parsed *statement, inTransaction bool) bool {
 	switch keyword := parsed.keyword; {
-	case keyword.Is("ROLLBACK"):
+	case keyword.Is("ROLLBACK"), parsed.describedFields != nil:
 		return false
 	case keyword.Is("BEGIN"), keyword.Is("START"), keyword.Is("COMMIT"):
 		return inTransaction

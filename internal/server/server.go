@@ -129,6 +129,8 @@ type Server struct {
 	digests           digestTable
 	leaderDialer      leaderDialer
 	packetMemory      *semaphore.Weighted
+	// hasCommandOverLimit is true while a command has frames that packetMemory does not count.
+	hasCommandOverLimit atomic.Bool
 	// clientPause and eventPause are like pause, for the two values of PauseScope.
 	clientPause, eventPause atomic.Pointer[context.Context]
 	// committedEvents maps the *process of each running event that has begun a commit to its *catalog.Object.

@@ -28,6 +28,8 @@ type statement struct {
 	mode lexer.Mode
 	// digestText is empty unless isPrepared.
 	digestText string
+	// describedFields, unless nil, receives the result columns from the leader, which then does not execute the statement.
+	describedFields *[]*wire.Field
 
 	engine  *engine.Statement
 	account *accounts.Statement

@@ -13,28 +13,61 @@ import (
 // so that a statement sets no timer.
 const watchInterval = 250 * time.Millisecond
 
-// watchedSocket counts the calls of Write, at entry and at exit, so the count is odd during a write.
+// maxWriteSize bounds one write to the socket, so that a slow reader of a large packet shows progress.
+const maxWriteSize = 64 << 10
+
+// socketWait is what a connection waits for from its client.
+type socketWait = uint32
+
+const (
+	waitForCommand socketWait = iota
+	waitForNothing
+	waitForRead
+	waitForWrite
+)
+
+// watchedSocket tells the watchdog what its connection waits for, and whether that makes progress.
 type watchedSocket struct {
 	*eventloop.Socket
-	writePhase atomic.Uint64
+	// wait holds a socketWait. progressCount increases when it changes, and with each transfer.
+	wait          atomic.Uint32
+	progressCount atomic.Uint64
 
-	// observedPhase and observedAt belong to the watchdog.
-	observedPhase uint64
+	// observedCount and observedAt belong to the watchdog.
+	observedCount uint64
 	observedAt    time.Time
 }
 
-func (s *watchedSocket) Write(data []byte) (int, error) {
-	s.writePhase.Add(1)
-	defer s.writePhase.Add(1)
-	return s.Socket.Write(data)
+// setWait returns the previous value.
+func (s *watchedSocket) setWait(wait socketWait) socketWait {
+	s.progressCount.Add(1)
+	return s.wait.Swap(wait)
 }
 
-// getBlockedDuration returns for how long the watchdog has seen the same Write in progress.
-func (s *watchedSocket) getBlockedDuration(now time.Time) time.Duration {
-	if phase := s.writePhase.Load(); phase%2 == 0 || phase != s.observedPhase {
-		s.observedPhase, s.observedAt = phase, now
+func (s *watchedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Socket.Read(buffer)
+	s.progressCount.Add(uint64(max(count, 0)))
+	return count, err
+}
+
+func (s *watchedSocket) Write(data []byte) (writtenSize int, err error) {
+	defer s.setWait(s.setWait(waitForWrite))
+	for writtenSize < len(data) && err == nil {
+		var count int
+		count, err = s.Socket.Write(data[writtenSize:min(len(data), writtenSize+maxWriteSize)])
+		writtenSize += count
+		s.progressCount.Add(1)
 	}
-	return now.Sub(s.observedAt)
+	return writtenSize, err
+}
+
+// observeWait returns the current wait, and for how long the watchdog has seen it without progress.
+func (s *watchedSocket) observeWait(now time.Time) (socketWait, time.Duration) {
+	wait := s.wait.Load()
+	if count := s.progressCount.Load(); count != s.observedCount {
+		s.observedCount, s.observedAt = count, now
+	}
+	return wait, now.Sub(s.observedAt)
 }
 
 // isClosedByPeer detects a disconnect without reading from the socket.
@@ -62,17 +95,21 @@ func (s *Server) watchConnections() {
 	}
 }
 
-// isAbandoned reports whether the client exceeded wait_timeout or net_write_timeout, or disconnected during a statement.
+// isAbandoned reports whether the client exceeded wait_timeout, net_read_timeout or net_write_timeout, or disconnected during a statement.
 func (p *process) isAbandoned(now time.Time) bool {
-	p.mutex.Lock()
-	isIdle, duration := p.command == "", now.Sub(p.changedAt)
-	p.mutex.Unlock()
 	client := p.client
-	switch {
-	case client.socket.getBlockedDuration(now) > time.Duration(client.writeTimeout.Load()):
-		return true
-	case isIdle:
+	switch wait, duration := client.socket.observeWait(now); wait {
+	case waitForCommand:
 		return duration > time.Duration(client.idleTimeout.Load())
+	case waitForRead:
+		return duration > time.Duration(client.readTimeout.Load())
+	case waitForWrite:
+		if duration > time.Duration(client.writeTimeout.Load()) {
+			return true
+		}
 	}
-	return duration > watchInterval && client.socket.isClosedByPeer()
+	p.mutex.Lock()
+	isLongStatement := p.command != "" && now.Sub(p.changedAt) > watchInterval
+	p.mutex.Unlock()
+	return isLongStatement && client.socket.isClosedByPeer()
 }

@@ -41,6 +41,14 @@ func (t *Transaction) findSavepoint(name string) (int, error) {
 	return position, nil
 }
 
+// ListSavepoints returns the names of the savepoints, oldest first.
+func (t *Transaction) ListSavepoints() (names []string) {
+	for _, s := range t.savepoints {
+		names = append(names, s.name)
+	}
+	return names
+}
+
 // SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
 func (t *Transaction) SetSavepoint(name string) {
 	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })

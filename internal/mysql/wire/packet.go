@@ -38,13 +38,10 @@ func NewReader(source io.Reader) *Reader {
 // Read returns the raw bytes after the last packet, for a TLS handshake that has already been buffered.
 func (r *Reader) Read(destination []byte) (int, error) { return r.source.Read(destination) }
 
-// PeekSize waits for the next packet and returns its size, or maxSize if it has several frames.
-func (r *Reader) PeekSize(maxSize int) (int, error) {
-	size, err := r.peekHeader()
-	if size == maxFragmentSize {
-		size = maxSize
-	}
-	return size, err
+// WaitForPacket returns once the header of the next packet has arrived.
+func (r *Reader) WaitForPacket() error {
+	_, err := r.peekHeader()
+	return err
 }
 
 func (r *Reader) peekHeader() (size int, err error) {
@@ -71,7 +68,10 @@ func (r *Reader) PeekPacket() ([]byte, error) {
 
 // ReadPacket returns the next payload, which is valid until the next call. A payload above maxSize is refused from its
 // header. Memory grows with the bytes that arrive, not with the size that a header claims.
-func (r *Reader) ReadPacket(maxSize int) ([]byte, error) {
+func (r *Reader) ReadPacket(maxSize int) ([]byte, error) { return r.ReadReservedPacket(maxSize, nil) }
+
+// ReadReservedPacket is ReadPacket. It calls reserve, unless nil, with the size of each frame before it allocates memory for that.
+func (r *Reader) ReadReservedPacket(maxSize int, reserve func(size int) error) ([]byte, error) {
 	var payload []byte
 	for {
 		size, err := r.peekHeader()
@@ -88,6 +88,11 @@ func (r *Reader) ReadPacket(maxSize int) ([]byte, error) {
 			}
 			_, err = r.source.Discard(len(frame))
 			return frame[headerSize:], err
+		}
+		if reserve != nil {
+			if err := reserve(size); err != nil {
+				return nil, err
+			}
 		}
 		if _, err := r.source.Discard(headerSize); err != nil {
 			return nil, err

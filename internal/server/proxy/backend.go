@@ -16,8 +16,8 @@ type Connection interface {
 	// GetWriter and ReadPacket reach the client.
 	GetWriter() *wire.Writer
 	ReadPacket() ([]byte, error)
-	// SetTimeouts takes the values of wait_timeout and net_write_timeout on the source, or "" for an unchanged one.
-	SetTimeouts(idleSeconds, writeSeconds string)
+	// SetTimeouts takes the values of wait_timeout, net_read_timeout and net_write_timeout on the source, or "" for an unchanged one.
+	SetTimeouts(idleSeconds, readSeconds, writeSeconds string)
 
 	// RunCommand executes a command on the cluster, and writes its response, except for an error, to output.
 	RunCommand(ctx context.Context, payload []byte, output *wire.Writer) error

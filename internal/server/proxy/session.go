@@ -362,7 +362,7 @@ func (s *Session) runOnSource(ctx context.Context, payload []byte, visit packetV
 		// An error packet does not say whether a transaction is open. A broken connection shows in the next command.
 		_ = source.exchange(s.ctx, []byte{mysql.COM_PING}, discardPacket)
 	}
-	s.connection.SetTimeouts(source.changedVariables["wait_timeout"], source.changedVariables["net_write_timeout"])
+	s.connection.SetTimeouts(source.changedVariables["wait_timeout"], source.changedVariables["net_read_timeout"], source.changedVariables["net_write_timeout"])
 	source.lastCommandTime = time.Now()
 	return err
 }

@@ -276,7 +276,7 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 	parameters, wasReadOnly := call.scope.variables, s.isReadOnlyHere()
 	if err = s.runProgram(ctx, call, f.writer); errors.Is(err, commit.ErrNotLeader) && !s.statement.isRunning {
 		if wasReadOnly {
-			return Result{}, sqlerror.NewUnsupported("a procedure that locks or writes, called after the first read of a READ ONLY transaction on a follower")
+			return Result{}, ErrProcedureNeedsLeader
 		}
 		// Earlier statements of the procedure may have committed, so the caller must not run it again elsewhere.
 		return Result{}, txn.ErrOutcomeUnknown

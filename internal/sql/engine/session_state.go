@@ -67,6 +67,9 @@ func (s *Session) IsPinned() bool { return s.InTransaction() || s.HoldsLocks() }
 // HoldsLocks reports whether the session holds a lock that outlives its transactions, or a temporary table.
 func (s *Session) HoldsLocks() bool { return s.locks.HasLocks() }
 
+// HasTemporaryTables reports whether the session has a temporary table.
+func (s *Session) HasTemporaryTables() bool { return s.locks.TemporaryCatalog() != nil }
+
 // HasLostLocks reports whether a leader change has taken such locks or tables from the session, which is then unusable.
 func (s *Session) HasLostLocks() bool { return s.locks.Err() != nil }
 

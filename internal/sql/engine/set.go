@@ -74,8 +74,8 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	normalized := s.engine.getDefault(definition)
 	if !isWord || !strings.EqualFold(assignment.Word, "DEFAULT") {
 		normalized, err = convertVariable(ctx, definition, value)
-	} else if global, ok := readSettings(s.engine.config.Pipeline.Machine().State())[target.Name]; ok && !isGlobal {
-		normalized = global
+	} else if !isGlobal {
+		normalized, err = s.readSessionDefault(ctx, definition)
 	}
 	if isGlobal {
 		return func() error { return s.setGlobalVariable(ctx, definition, normalized) }, err
@@ -162,11 +162,9 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	case name == "transaction_read_only":
 		s.next.ReadOnly = nil
 	}
-	s.saveSystemVariable(target.Name)
-	s.variables[target.Name] = value
+	s.storeVariable(target.Name, value)
 	if companion, companionValue := getCompanion(target.Name, value); companion != "" {
-		s.saveSystemVariable(companion)
-		s.variables[companion] = companionValue
+		s.storeVariable(companion, companionValue)
 	}
 	s.refreshSettings()
 	return nil

@@ -1,12 +1,18 @@
 package engine
 
 import (
+	"context"
 	"errors"
+	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
+
+// ErrProcedureNeedsLeader ends a procedure that has started on a follower.
+var ErrProcedureNeedsLeader = sqlerror.NewUnsupported("a procedure that locks or writes, called after the first read of a READ ONLY transaction on a follower")
 
 // IsPlainRead reports whether the statement's text reads tables without a lock or a write.
 func (s *Statement) IsPlainRead() bool {
@@ -45,6 +51,52 @@ func (s *Session) GetReadOnlyTransaction() *txn.Transaction {
 // isReadOnlyHere is false for a plain read of a transaction that is open on the leader, whose access mode only the leader knows.
 func (s *Session) isReadOnlyHere() bool {
 	return s.GetReadOnlyTransaction() != nil && !s.locks.IsUsingSnapshot()
+}
+
+// StartsWithCommit reports whether the statement ends the open transaction before it does anything else.
+func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) bool {
+	statement = s.resolveExecute(statement)
+	call, isCall := statement.command.(*ast.ProcedureCall)
+	if _, isSet := statement.command.(*ast.Set); !isCall {
+		return !isSet && statement.MayCommit()
+	}
+	if statement.history != nil && statement.database != s.database ||
+		slices.ContainsFunc(call.Arguments, func(argument ast.Argument) bool { return mayStartTransaction(argument.Value) }) {
+		return false
+	}
+	procedure, err := s.findProcedure(s.NewContext(ctx), call)
+	if err != nil {
+		return false
+	}
+	switch first := findFirstCommand(procedure.Body).(type) {
+	case *ast.Begin:
+		return true
+	case *ast.EndTransaction:
+		return !first.Chain
+	case *ast.DDL:
+		return !first.IsTemporary
+	}
+	return false
+}
+
+// findFirstCommand skips the declarations of a program that use no table. It returns nil if nothing else follows.
+func findFirstCommand(command ast.Command) ast.Command {
+	switch command := command.(type) {
+	case *ast.DeclareCondition, *ast.DeclareCursor, *ast.DeclareHandler:
+		return nil
+	case *ast.DeclareVariables:
+		if command.Default == nil || !mayStartTransaction(command.Default) {
+			return nil
+		}
+	case *ast.Block:
+		for _, statement := range command.Statements {
+			if first := findFirstCommand(statement); first != nil {
+				return first
+			}
+		}
+		return nil
+	}
+	return command
 }
 
 // BeginRemoteTransaction calls forwardBegin to start a transaction on the leader that takes the locks of the open READ ONLY one.

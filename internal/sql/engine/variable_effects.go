@@ -6,11 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-mysql-org/go-mysql/mysql"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
@@ -52,22 +49,6 @@ func (e *Engine) getDefault(definition *sysvar.Definition) any {
 
 // GetSlowQueryThreshold returns long_query_time, or zero if it was never set.
 func (s *Session) GetSlowQueryThreshold() time.Duration { return s.settings.slowQueryThreshold }
-
-// ClientHandshakeVariable stands for MySQL's option --character-set-client-handshake.
-const ClientHandshakeVariable = "transload_character_set_client_handshake"
-
-// resetVariables gives the variables the values of a new session.
-func (s *Session) resetVariables() {
-	s.variables = readSettings(s.engine.config.Pipeline.Machine().State())
-	delete(s.variables, ClientHandshakeVariable) // A leader of a release without it could not import the session.
-	capabilities := wire.Capabilities(s.options.Client.Capabilities)
-	if capabilities.Has(mysql.CLIENT_INTERACTIVE) {
-		s.variables["wait_timeout"] = s.getVariable("interactive_timeout")
-	}
-	if capabilities.Has(mysql.CLIENT_IGNORE_SPACE) {
-		s.variables["sql_mode"], _ = parseVariable("sql_mode", s.getText("sql_mode")+",IGNORE_SPACE") // Each member is valid.
-	}
-}
 
 // listInitialRoles returns the roles that are active for a new session or for a definer. Nil stands for the default roles.
 func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {

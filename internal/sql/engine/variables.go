@@ -154,6 +154,11 @@ func (s *Session) getState(ctx *expression.Context) (*statemachine.State, error)
 		}
 		return view.State, nil
 	}
+	return s.getCurrentState(ctx)
+}
+
+// getCurrentState returns a state as recent as a read outside a transaction would see.
+func (s *Session) getCurrentState(ctx *expression.Context) (*statemachine.State, error) {
 	open := s.engine.config.Pipeline.ReadView
 	if s.settings.readsLocally {
 		open = s.engine.config.Pipeline.LocalView

@@ -1,11 +1,4 @@
-"""SQL-3: a follower gives the leader's results.
-
-Triggers, each on a follower. Control: the same statements on the leader.
-1. SET insert_id = DEFAULT succeeds, and then each write of the session gets error 1180, "may or may not have been committed". Cause (a
-   lead): the leader cannot import the exported value (internal/sql/engine/session_state.go:115) and closes the link.
-2. In a READ ONLY transaction that has read, CALL of a procedure that starts its own transaction gets error 1213, "the leader changed",
-   without any change. Cause (a lead): internal/server/read_only_transaction.go:30 runs it on the follower.
-"""
+"""SET insert_id = DEFAULT, and a procedure that ends a READ ONLY transaction, act on a follower as on the leader."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, Server, expect, run_scenario
@@ -13,6 +6,7 @@ from harness import IS_CONTROL, Cluster, Server, expect, run_scenario
 SEQUENCES = [
     ["SET insert_id = DEFAULT", "INSERT INTO t VALUES ()"],
     ["START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL insert_row()"],
+    ["START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL leave_open()", "COMMIT", "SELECT COUNT(*) FROM t WHERE id = LAST_INSERT_ID()"],
 ]
 
 
@@ -28,10 +22,14 @@ def scenario() -> None:
     leader = cluster.get_leader()
     other, differences = leader if IS_CONTROL else cluster.get_followers()[0], []
     leader.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT AUTO_INCREMENT PRIMARY KEY)",
-                 "CREATE PROCEDURE d.insert_row() BEGIN START TRANSACTION READ WRITE; INSERT INTO t VALUES (); COMMIT; END")
+                 "CREATE PROCEDURE d.insert_row() BEGIN START TRANSACTION READ WRITE; INSERT INTO t VALUES (); COMMIT; END",
+                 "CREATE PROCEDURE d.leave_open() BEGIN DECLARE n INT DEFAULT 0; START TRANSACTION; INSERT INTO t VALUES (n); END",
+                 "CREATE PROCEDURE d.read_first() BEGIN DO (SELECT COUNT(*) FROM t); CALL insert_row(); END")
+    outcome = execute(cluster.get_followers()[0], ["START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL read_first()"])
+    expect(outcome == 1235, f"a procedure that needs the snapshot and then the leader gave {outcome} instead of error 1235")
     for statements in SEQUENCES:
         expected, actual = execute(leader, statements), execute(other, statements)
-        if actual not in (expected, 1235):
+        if actual != expected:
             differences.append(f"\n{statements}: leader {expected}, follower {actual}")
     expect(not differences, "".join(differences))
 

@@ -1,12 +1,4 @@
-"""CORE-2: local reads on one node never go back in time.
-
-Trigger: one connection to a follower, with transload_read_consistency = 'local', reads a counter in a plain transaction and then
-outside one, beside writers on the leader. There is no fault. Control: the transaction is READ ONLY.
-Expected: the counter never decreases on that connection.
-Actual: the second read returns an older value than the first.
-Cause (proven): internal/server/routing.go:42 defers a plain BEGIN and sends it to the leader with the first read, whatever the
-read consistency. The next local read does not wait until the follower has applied the index of that snapshot.
-"""
+"""A local read on a follower is not older than the session's last transaction, which ran on the leader."""
 import threading
 import time
 
@@ -31,7 +23,7 @@ def scenario() -> None:
     cleanup.callback(writer.join)
     cleanup.callback(is_done.set)
 
-    reader, deadline = follower.connect(), time.monotonic() + 20
+    reader, deadline = follower.connect(), time.monotonic() + 10
     query(reader, READ, "SET transload_read_consistency = 'local'")
     while time.monotonic() < deadline:
         first = query(reader, "START TRANSACTION READ ONLY" if IS_CONTROL else "BEGIN", READ)

@@ -1,12 +1,4 @@
-"""CLIENT-4, SQL-3: KILL QUERY ends a waiting statement on any node.
-
-Trigger: LOAD DATA LOCAL of a 10 MB file through a follower waits for a row lock, and gets KILL QUERY.
-Control: the same on the leader.
-Expected: error 1317 at once.
-Actual: KILL returns OK, but the statement keeps waiting and keeps its locks, until the lock wait ends.
-Cause (proven): relayLocalFile (internal/server/remote_session.go:156) blocks on the link and does not watch the command's
-context, so the cancellation is sent only after the whole file.
-"""
+"""KILL QUERY ends a LOAD DATA LOCAL through a follower that waits for a lock while its file fills the link."""
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -26,6 +18,8 @@ def scenario() -> None:
         has_ended = bool(wait([load], timeout=10).done)
         query(blocker, "ROLLBACK")
     expect(has_ended, "LOAD DATA was still waiting 10 s after KILL QUERY")
+    expect(load.exception() and load.exception().args[0] == 1317, f"expected error 1317, got {load.exception()}")
+    expect(query(loader, "SELECT COUNT(*) FROM d.t FOR UPDATE") == [(0,)], "the killed statement left rows")
 
 
 run_scenario(scenario)

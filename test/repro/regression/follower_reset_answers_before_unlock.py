@@ -1,11 +1,4 @@
-"""SQL-3, TXN-11: through a follower, COM_RESET_CONNECTION has released the session's locks when it returns.
-
-Trigger: a connection to a follower takes a named lock, is reset as a pool does, and takes the lock again. No other client, no fault.
-Control: the same on the leader.
-Expected: GET_LOCK always returns 1.
-Actual: it sometimes returns 0, because the connection's own earlier session still holds the lock.
-Cause (lead): resetSession (internal/server/connection.go:146) only closes the link, and does not wait for the leader to end that session.
-"""
+"""Through a follower, COM_RESET_CONNECTION has released the session's locks when it returns."""
 from harness import IS_CONTROL, Cluster, expect, query, run_scenario
 
 COM_RESET_CONNECTION, ROUND_COUNT = 0x1F, 10_000

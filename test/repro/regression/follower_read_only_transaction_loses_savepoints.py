@@ -1,12 +1,4 @@
-"""SQL-3: a READ ONLY transaction on a follower acts as on the leader, or gets error 1235.
-
-Trigger: on a follower, a READ ONLY transaction sets a savepoint and then takes its first lock; or it executes prepared DDL.
-Control: the same statements on the leader.
-Expected (MySQL 8.4, the leader): every statement succeeds.
-Actual: the savepoint is gone (1305). EXECUTE gets 1290, "this node is not the leader", on a healthy cluster.
-Cause (proven): internal/sql/engine/shared_snapshot.go:57 replaces the local transaction with a new one on the leader, without
-its savepoints. internal/server/read_only_transaction.go:23 runs EXECUTE locally and does not forward it after its implicit commit.
-"""
+"""A READ ONLY transaction on a follower keeps its savepoints when it locks, and ends before prepared DDL."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario
@@ -27,8 +19,7 @@ def scenario() -> None:
         try:
             node.query(*statements, database="d")
         except pymysql.MySQLError as error:
-            if error.args[0] != 1235:
-                failures.append(f"{statements[-1]}: {error}")
+            failures.append(f"{statements[-1]}: {error}")
     expect(not failures, "; ".join(failures))
 
 

@@ -1,13 +1,4 @@
-"""LIMIT-5: error 1041 means that the large commands and long data of a node together exceed 256 MiB.
-
-Trigger: max_allowed_packet is 256 MiB or more, and one statement of 17 MiB is running, here waiting for a row lock. Control: 15 MiB.
-Expected: other clients are not affected, as in MySQL.
-Actual: while it runs, any long data on that node, here 3 bytes, gets error 1041 at once. A statement of 128 KiB waits, and after 30 s gets
-1041 and loses its connection, also if its transaction holds the lock that the large one waits for. With the default of 64 MiB, four
-such statements have the same effect (by reading).
-Cause (proven by reading): internal/mysql/wire/packet.go:45 reports max_allowed_packet as the size of any command of 16 MiB or more, and
-internal/server/connection.go:215 keeps that reservation until the statement ends. Long data does not wait (internal/server/prepared.go:124).
-"""
+"""A command of several frames holds only its own size of the node's packet memory."""
 import struct
 import time
 

@@ -1,14 +1,4 @@
-"""SQL-3, DDL-8, CLIENT-5: prepared statements act through a follower as on one server.
-
-Trigger: a connection to a follower creates a temporary table and prepares a statement on it with COM_STMT_PREPARE, as
-go-sql-driver/mysql does for every statement with arguments. No fault.
-Control: the connection goes to the leader.
-Expected (MySQL 8.4, the leader): the statement is prepared.
-Actual: error 1146, "Table 'd.work' doesn't exist". If the temporary table hides a permanent one, the statement is checked
-and described against the permanent table (1054, or the wrong columns).
-Cause (proven): internal/server/prepared.go:54 always describes the statement in the follower's own session, while the
-temporary tables exist only in its session on the leader.
-"""
+"""COM_STMT_PREPARE on a follower sees the session's temporary tables."""
 import struct
 
 import pymysql

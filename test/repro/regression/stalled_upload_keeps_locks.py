@@ -1,12 +1,4 @@
-"""LIMIT-6, SQL-6: a stalled client is closed; a variable that would change behavior acts as in MySQL or accepts only its default.
-
-Trigger: a client stops sending in the middle of the file of LOAD DATA LOCAL, such as when its process is suspended or its input pipe
-stalls. Control: it stops between the statements of a transaction.
-Expected: the connection is closed after net_read_timeout, as in MySQL, or at least after wait_timeout, which releases its locks.
-Actual: no timeout applies. The statement keeps its row locks for as long as the socket is open, and other writers get error 1205.
-Cause (proven by reading): internal/server/local_file.go:55 reads without a deadline, and internal/server/watchdog.go:66 watches only
-writes and idle connections. net_read_timeout can be set and has no effect.
-"""
+"""net_read_timeout closes a client that stalls within the file of LOAD DATA LOCAL, which releases its locks."""
 import time
 
 import pymysql
