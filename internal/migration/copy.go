@@ -71,10 +71,11 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	}
 	t.getLoadStatus(t.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(t.machine.State())
+	checks := t.manager.newPreflightOptions(current, current.StoresUnencrypted)
 	err := load.Run(ctx, t.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: t.throttle,
 		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
-		CheckTable: t.manager.newPreflightOptions(current, current.StoresUnencrypted).CheckRecopiedTable, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
+		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter

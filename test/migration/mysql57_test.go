@@ -173,3 +173,16 @@ func TestMySQL57EventStartedUnderTheFenceIsNotRepeated(t *testing.T) {
 	clustertest.Execute(t, cluster, "DO SLEEP(2)")
 	require.Equal(t, "1", queryValue(t, cluster, "SELECT COUNT(*) FROM runs"))
 }
+
+func TestMySQL57StatementsThatFailPartly(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MySQL57)
+	k.execute("CREATE TABLE dropped (id INT)", "CREATE TABLE parent (id INT PRIMARY KEY)", "INSERT INTO parent VALUES (1)",
+		"CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES parent (id))", "CREATE USER dropped")
+	k.follow()
+	for _, statement := range []string{"DROP USER dropped, absent", "DROP TABLE dropped, parent, absent"} {
+		_, err := k.source.ExecContext(t.Context(), statement)
+		require.Error(t, err)
+	}
+	k.requireRecopied()
+	k.RunCLI("migrate", "verify")
+}

@@ -289,3 +289,17 @@ func TestTableWithoutSnapshotsIsCopiedOnlyWhileIdle(t *testing.T) {
 	k.requireRecopied()
 	k.RunCLI("migrate", "cutover")
 }
+
+func TestRecopyDoesNotDropATableThatTheAccountCannotSee(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT RELOAD, PROCESS, REPLICATION SLAVE, REPLICATION CLIENT, SHOW_ROUTINE ON *.* TO mover",
+		"GRANT SELECT ON mysql.* TO mover", "GRANT ALL ON shop.* TO mover", "GRANT SELECT ON shop.totals TO mover")
+	k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "mover-password"
+	k.follow("--databases", database)
+	k.execute("REVOKE ALL ON shop.* FROM mover", "SET binlog_format = STATEMENT", "INSERT INTO entries VALUES (1, 'entry')")
+	k.waitForFailure("the account needs")
+	k.execute("GRANT ALL ON shop.* TO mover")
+	k.runRecopyCommand("shop.entries")
+	k.requireRecopied()
+}

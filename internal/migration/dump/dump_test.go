@@ -165,7 +165,7 @@ func TestMydumperDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, testGTIDSet, strings.ReplaceAll(dump.GTIDSet.String(), "\n", ""))
 		require.Equal(t, []string{
-			"shop : CREATE DATABASE shop", "shop : CREATE TABLE t (a text)", "shop : CREATE VIEW a AS SELECT 1", `shop.t: 3"x\""`, `shop.t: 3"{}"`,
+			"shop ANSI_QUOTES: CREATE DATABASE shop", "shop ANSI_QUOTES: CREATE TABLE t (a text)", "shop ANSI_QUOTES: CREATE VIEW a AS SELECT 1", `shop.t: 3"x\""`, `shop.t: 3"{}"`,
 		}, events)
 	}
 	writeFile(t, directory, "metadata", "Started dump at: 1\n\tGTID:\n\nFinished dump at: 2\n")

@@ -36,6 +36,12 @@ func openMydumper(directory string) (*Dump, error) {
 	if err != nil {
 		return nil, err
 	}
+	var dottedDatabases []string
+	for _, entry := range entries {
+		if database, _, isCreation := strings.Cut(entry.Name(), "-schema-create.sql"); isCreation && strings.Contains(database, ".") {
+			dottedDatabases = append(dottedDatabases, database)
+		}
+	}
 	dump := &Dump{GTIDSet: set}
 	var schemaFiles []mydumperFile
 	views := map[[2]string]bool{}
@@ -44,11 +50,18 @@ func openMydumper(directory string) (*Dump, error) {
 		if strings.Contains(entry.Name(), ".dat") && !strings.Contains(entry.Name(), ".sql") {
 			return nil, fmt.Errorf("%s is in LOAD DATA format; dump without --load-data and --csv", path)
 		}
-		match := fileNamePattern.FindStringSubmatch(entry.Name())
+		// Only the file that creates a database shows that its name has dots.
+		prefix := ""
+		for _, database := range dottedDatabases {
+			if strings.HasPrefix(entry.Name(), database+".") || strings.HasPrefix(entry.Name(), database+"-schema-") {
+				prefix = max(prefix, database[:strings.LastIndexByte(database, '.')+1])
+			}
+		}
+		match := fileNamePattern.FindStringSubmatch(entry.Name()[len(prefix):])
 		if match == nil {
 			continue
 		}
-		file := mydumperFile{path: path, database: match[1], table: match[2], kind: match[3]}
+		file := mydumperFile{path: path, database: prefix + match[1], table: match[2], kind: match[3]}
 		if file.kind == "" {
 			dump.dataScripts = append(dump.dataScripts, file.newScript())
 		} else if slices.Contains(schemaFileOrder, file.kind) {
@@ -71,7 +84,12 @@ func openMydumper(directory string) (*Dump, error) {
 }
 
 func (f mydumperFile) newScript() script {
-	return script{path: f.path, session: Statement{Database: f.database}}
+	session := Statement{Database: f.database}
+	if f.kind != "" {
+		// mydumper 0.10 does not record the source's sql_mode, and SHOW CREATE has double quotes only around names.
+		session.SQLMode = "ANSI_QUOTES"
+	}
+	return script{path: f.path, session: session}
 }
 
 func readMetadata(directory string) (gtid.Set, error) {

@@ -53,6 +53,8 @@ type Options struct {
 	Throttle *rate.Limiter
 	// CatchUp applies the stream, restricted by filter, and returns once the committed set contains until.
 	CatchUp func(ctx context.Context, until gtid.Set, filter stream.Filter) error
+	// CheckPrivileges, if set, returns what hides objects of database from the account, or "". A copy would take them for dropped.
+	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
 	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
 	CheckTable func(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error)
 	// Evaluator, if set, computes the indexed virtual columns that depend on the time zone.

@@ -63,6 +63,16 @@ func (l *loader) redefineTables(ctx context.Context, conn *source.Conn, snapshot
 // planRedefinition returns the transaction of redefineTables, or one that only blocks a table.
 func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, current *catalog.Catalog) (*logentry.Transaction, error) {
 	pending := current.ListRecopiedTables(catalog.RecopyPending)
+	for i, table := range pending {
+		if l.options.CheckPrivileges == nil || (i > 0 && pending[i-1].Database == table.Database) {
+			continue
+		}
+		if problem, err := l.options.CheckPrivileges(ctx, conn, table.Database); err != nil {
+			return nil, err
+		} else if problem != "" {
+			return blockTable(current, ddl.GetTableName(table), errors.New(problem)), nil
+		}
+	}
 	// The new columns could change the meaning of a view's text, unless the source has resolved that.
 	dropped := current.PlanDropTables(pending)
 	views := slices.DeleteFunc(stream.ListDependentViews(current, pending), func(name ddl.Name) bool { return !l.options.IncludesTable(name) })

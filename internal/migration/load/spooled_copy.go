@@ -69,6 +69,10 @@ func (l *loader) copyBesideStream(ctx context.Context, conn *source.Conn, snapsh
 		return err
 	}
 	defer func() {
+		// After a failure, rounds may do better: they keep the prefix of a table without a key across DDL.
+		for _, table := range tables {
+			delete(l.spooledTableIDs, table.ID)
+		}
 		l.spool.Close()
 		if l.spool = nil; errors.Is(err, stream.ErrSpoolIncomplete) {
 			err = fmt.Errorf("%w: %w", err, source.ErrRetry)

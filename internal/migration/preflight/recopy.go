@@ -12,10 +12,7 @@ import (
 
 // CheckRecopiedTable returns what keeps table, which the source has defined in place of previous, from being copied exactly, or "".
 func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error) {
-	c := &checker{options: o, conn: conn, report: Report{Databases: []string{table.Database}}}
-	if err := c.checkAccount(ctx); err != nil {
-		return "", err
-	}
+	c := &checker{options: o, conn: conn}
 	if conn.Capabilities().HasStorageEngines {
 		_, isEncrypted, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))
 		if err != nil {
@@ -37,6 +34,17 @@ func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, prev
 			}
 		}
 	}
+	return c.formatRecopyProblems(), nil
+}
+
+// CheckRecopyPrivileges returns what keeps the account from seeing every object of database, or "".
+func (o Options) CheckRecopyPrivileges(ctx context.Context, conn *source.Conn, database string) (string, error) {
+	c := &checker{options: o, conn: conn, report: Report{Databases: []string{database}}}
+	err := c.checkAccount(ctx)
+	return c.formatRecopyProblems(), err
+}
+
+func (c *checker) formatRecopyProblems() string {
 	var problems []string
 	for _, finding := range c.report.Findings {
 		// The cutover refuses an omission.
@@ -44,5 +52,5 @@ func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, prev
 			problems = append(problems, finding.Subject+": "+finding.Problem+"; "+finding.Remedy)
 		}
 	}
-	return strings.Join(problems, "; "), nil
+	return strings.Join(problems, "; ")
 }

@@ -19,6 +19,8 @@ import (
 // refuseInexactText judges a statement before it is planned.
 func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
 	switch classification := statement.classification; {
+	case statement.ErrorNumber != 0:
+		return sqlerror.NewUnsupported("DDL that failed on the source with error %d after a part of it had taken effect", statement.ErrorNumber)
 	case r.options.replay != nil:
 		return nil
 	case len(listRespelledPrograms(classification, r.rows.catalog)) > 0:

@@ -35,6 +35,8 @@ type Spool struct {
 	size, committedSize, appliedSize int64
 	gtids                            gtid.Set
 	actions                          []referentialAction
+	// cascadedTables lasts across the calls of Apply, which may end within a transaction.
+	cascadedTables map[uint32]bool
 }
 
 // spoolHeader precedes two fields. They are a rows event and nothing, or the parent's rows before and after a cascading change.
@@ -53,7 +55,7 @@ func OpenSpool(epoch *commit.Epoch, tables []*catalog.Table) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Spool{tables: tables, file: file, writer: bufio.NewWriterSize(file, 1<<20)}, nil
+	return &Spool{tables: tables, file: file, writer: bufio.NewWriterSize(file, 1<<20), cascadedTables: map[uint32]bool{}}, nil
 }
 
 // Close discards the file, so errors do not matter.
@@ -163,6 +165,7 @@ func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Du
 	rows.ctx, rows.filter, rows.spool, rows.view = ctx, spoolFilter{spool: s}, nil, epoch.Machine().View()
 	defer rows.view.Close()
 	rows.startGeneration(changes)
+	rows.cascadedTables = s.cascadedTables
 	reader := bufio.NewReader(io.NewSectionReader(s.file, s.appliedSize, s.committedSize-s.appliedSize))
 	for deadline := time.Now().Add(duration); s.appliedSize < s.committedSize && time.Now().Before(deadline); {
 		if err := s.applyEntry(reader, rows); err != nil {

@@ -169,6 +169,10 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		if r.options.replay != nil {
 			return r.replayAccountStatement(ctx, committed, session, text)
 		}
+		if errorNumber := transaction.Statement.ErrorNumber; errorNumber != 0 {
+			r.options.Logger.Warn("account statement is left to the cutover", "gtid", transaction.GTID.String(), "source_error", errorNumber)
+			return r.epoch.Commit(ctx, committed)
+		}
 		text, err := r.escapeGrantedDatabase(ctx, session, text)
 		if err != nil {
 			return err

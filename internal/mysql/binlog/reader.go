@@ -270,8 +270,6 @@ func (r *Reader) processQuery(header Header, body []byte) (*Transaction, error) 
 		return nil, newCorruptError("Query event has no GTID event before it")
 	case r.hasBegun:
 		return r.processQueryInTransaction(event)
-	case event.errorNumber != 0:
-		return nil, newUnsupportedError("a statement failed on the source with error %d after it had changed data", event.errorNumber)
 	case string(event.text) == "BEGIN":
 		r.hasBegun = true
 		return nil, nil

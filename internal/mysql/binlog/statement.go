@@ -39,6 +39,8 @@ type Statement struct {
 	// IsSessionSpecific is true if the statement may have used a temporary table, and IsGenerated if SQL is the source's text
 	// for the table of CREATE TABLE ... SELECT. The encoder ignores both.
 	IsSessionSpecific, IsGenerated bool
+	// ErrorNumber is not 0 if the statement failed after a part of it had taken effect. The encoder ignores it.
+	ErrorNumber uint16
 
 	// InvokerUser and InvokerHost are the value of CURRENT_USER(), if the statement used it.
 	InvokerUser, InvokerHost string
@@ -99,7 +101,7 @@ func (e queryEvent) decodeStatement() (*Statement, error) {
 	statement := &Statement{
 		SQL: string(e.text), Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
 		AutoIncrementIncrement: 1, AutoIncrementOffset: 1, ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true,
-		IsSessionSpecific: e.flags&eventFlagThreadSpecific != 0,
+		IsSessionSpecific: e.flags&eventFlagThreadSpecific != 0, ErrorNumber: e.errorNumber,
 	}
 	fields := cursor{data: e.statusVariables}
 	for len(fields.data) > 0 {

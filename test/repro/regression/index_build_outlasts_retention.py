@@ -32,7 +32,7 @@ def write_until(source: Server, is_done: threading.Event) -> None:
 def scenario() -> None:
     source, cluster, is_done = start_source(), Cluster(1, ["--memory=512MiB"]), threading.Event()
     source.query("CREATE DATABASE d", "CREATE TABLE d.hot (id INT PRIMARY KEY, body LONGBLOB)", "INSERT INTO d.hot VALUES (1, '')",
-                 "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES " + ",".join(f"({i})" for i in range(10000, 22000)))
+                 "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES " + ",".join(f"({i})" for i in range(10000, 16000)))
     cluster.follow(source)
     if not IS_CONTROL:
         source.query(f"ALTER TABLE d.t ADD digest CHAR(32) AS ({EXPRESSION}) STORED" if "--rewrite" in sys.argv
