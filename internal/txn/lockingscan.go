@@ -28,6 +28,8 @@ type lockingScan struct {
 	commitCount uint64
 	// hasEntry is true if the iterator is at an entry.
 	hasEntry bool
+	// hasOnlyKeyLock is true if the last candidate got the lock of its referenced keys, which does not exclude an insert.
+	hasOnlyKeyLock bool
 	// returned is the lock that the cursor took on the row that it returned last.
 	returned grant
 }
@@ -126,7 +128,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		if !bytes.Equal(primaryKey, heldKey) {
+		if !bytes.Equal(primaryKey, heldKey) || isIntent && s.hasOnlyKeyLock {
 			t.unlockRow(held)
 			held, heldKey = grant{}, nil
 			isSkipped := false
@@ -185,6 +187,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 // lockCandidate locks a row, unless SKIP LOCKED or a semi-consistent read skips it.
 func (s *lockingScan) lockCandidate(ctx context.Context, primaryKey []byte, isIntent bool) (granted grant, isSkipped bool, err error) {
 	t, mode := s.transaction, s.options.Lock.toModeSet()
+	s.hasOnlyKeyLock = false
 	// In ReadCommitted the statement may release the lock again.
 	if s.isPrimary && t.options.Isolation != ReadCommitted {
 		if isLocked, err := t.scope.lockInRun(primaryKey, mode, t.manager.maxLockCount); isLocked || err != nil {
@@ -210,7 +213,7 @@ func (s *lockingScan) lockCandidate(ctx context.Context, primaryKey []byte, isIn
 		if granted, err = t.lockRow(ctx, primaryKey, mode, 0); !errors.Is(err, ErrLockNotAvailable) {
 			return granted, false, err
 		}
-		primaryKey = getReferencedKeyLock(primaryKey)
+		primaryKey, s.hasOnlyKeyLock = getReferencedKeyLock(primaryKey), true
 	}
 	granted, err = t.lockRow(ctx, primaryKey, mode, t.getTimeout(s.options.Wait))
 	if s.options.Wait == SkipLocked && errors.Is(err, ErrLockNotAvailable) {

@@ -15,6 +15,21 @@ type savepoint struct {
 // Mark is a position in the changes of a transaction.
 type Mark struct{ count, temporaryCount int }
 
+func (m *Mark) limitTo(limit Mark) {
+	*m = Mark{min(m.count, limit.count), min(m.temporaryCount, limit.temporaryCount)}
+}
+
+// BeginClientStatement precedes a statement of the client, which is several statements of the transaction if it is CALL.
+func (t *Transaction) BeginClientStatement() { t.clientStatementStart = t.Mark() }
+
+// UndoClientStatement undoes the changes since BeginClientStatement, or all of them in a transaction that began later.
+func (t *Transaction) UndoClientStatement() {
+	t.RollbackTo(t.clientStatementStart)
+	for i := range t.savepoints {
+		t.savepoints[i].mark.limitTo(t.clientStatementStart)
+	}
+}
+
 // Mark returns the current position.
 func (t *Transaction) Mark() Mark { return Mark{t.changes.count, len(t.temporaryChanges)} }
 
@@ -24,7 +39,8 @@ func (t *Transaction) RollbackTo(mark Mark) {
 		return
 	}
 	t.undoTemporaryChanges(mark.temporaryCount)
-	t.statement.start = Mark{min(t.statement.start.count, mark.count), min(t.statement.start.temporaryCount, mark.temporaryCount)}
+	t.statement.start.limitTo(mark)
+	t.clientStatementStart.limitTo(mark)
 	if mark.count < t.changes.count {
 		t.changes.truncate(mark.count)
 		t.scope.changeCount.Store(int64(mark.count))

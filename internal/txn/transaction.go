@@ -86,9 +86,10 @@ type Transaction struct {
 	// answer has depended on it yet. A read that could show those changes waits for it.
 	deferredDependency *commit.Future
 	// dryRun is nil except during TryCommittedVersion.
-	dryRun     *dryRunRow
-	savepoints []savepoint
-	statement  statementState
+	dryRun               *dryRunRow
+	savepoints           []savepoint
+	clientStatementStart Mark
+	statement            statementState
 
 	// Other goroutines may read the fields below. publishedScope equals scope.
 	id             uint64

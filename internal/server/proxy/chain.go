@@ -14,11 +14,11 @@ const (
 	controlNone transactionControl = iota
 	// controlCharacteristics is SET TRANSACTION.
 	controlCharacteristics
-	// controlBegin is BEGIN or START TRANSACTION, without a snapshot.
+	// controlBegin is START TRANSACTION with an access mode and without a snapshot.
 	controlBegin
-	// controlChain is COMMIT or ROLLBACK with AND CHAIN.
+	// controlChain is AND CHAIN or a plain BEGIN, which inherit the characteristics of an open transaction.
 	controlChain
-	// controlOpaque may start a transaction in a way that cannot be repeated. It includes a command of several statements.
+	// controlOpaque may start a transaction, or change the defaults, so that the start cannot be repeated. It includes a command of several statements.
 	controlOpaque
 )
 
@@ -26,9 +26,18 @@ func classifyControl(cursor lexer.Cursor) transactionControl {
 	switch {
 	case cursor.Accept("SET", "TRANSACTION"):
 		return controlCharacteristics
+	case cursor.Accept("SET"):
+		for !cursor.IsAtEnd() {
+			if name := strings.ToLower(strings.Trim(cursor.Advance().Text, "`")); strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "tx_") {
+				return controlOpaque
+			}
+		}
 	case cursor.IsAt("CALL", "EXECUTE", "XA"):
 		return controlOpaque
 	case cursor.Accept("BEGIN"), cursor.Accept("START", "TRANSACTION"):
+		if cursor.Accept("WORK"); cursor.IsAtEnd() {
+			return controlChain
+		}
 		for !cursor.IsAtEnd() {
 			if cursor.Advance().Is("SNAPSHOT") {
 				return controlOpaque
@@ -61,16 +70,15 @@ func (c *transactionChain) applyCommand(found *effects, hasFailed, wasOpen, isOp
 	if isOpen && (found.text == "" || found.readsDiagnostics) {
 		return // A command such as COM_PING does not use the transaction.
 	}
-	if found.control == controlBegin && wasOpen {
-		*c = transactionChain{}
-	}
 	switch {
 	case !isOpen && !isPending:
 		*c = transactionChain{}
-	case found.control == controlOpaque, found.control != controlNone && hasFailed, len(c.opening) == maxOpeningLength,
-		slices.ContainsFunc(found.systemVariables, func(name string) bool { return strings.HasPrefix(name, "transaction_") }):
+	case found.control == controlOpaque, found.control != controlNone && hasFailed, len(c.opening) == maxOpeningLength:
 		c.isUnknown = true
 	case found.control == controlCharacteristics, found.control == controlBegin:
+		if c.hasBegin { // The new access mode replaces the earlier one.
+			c.opening = c.opening[:len(c.opening)-1]
+		}
 		c.opening, c.hasBegin = append(c.opening, found.text), found.control == controlBegin
 	}
 	c.isAtBoundary = wasOpen && isOpen && !c.isUnknown && (found.control == controlBegin || found.control == controlChain)

@@ -22,6 +22,8 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 		if !statement.IsPlainBegin() {
 			s.chain.isRepeatable = false
 			return
+		} else if inTransaction {
+			return
 		}
 	case *ast.EndTransaction:
 		if inTransaction {
@@ -43,17 +45,14 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 // former, or "" for any other statement. After that text and prepareBegin, a plain BEGIN completes the statement.
 func (s *Session) SplitChain(statement *Statement) (endText string, prepareBegin func()) {
 	end, isEnd := statement.command.(*ast.EndTransaction)
-	switch isolation := s.chain.isolation; {
-	case s.settings.readOnly:
-	case statement.IsPlainBegin():
-		return "COMMIT", func() { s.chain = chainState{s.settings.isolation, true} }
-	case isEnd && end.Chain && s.chain.isRepeatable:
-		return choose(end.Commit, "COMMIT", "ROLLBACK"), func() {
-			if isolation != s.settings.isolation {
-				s.next.Isolation = &isolation
-				s.stateVersion++
-			}
+	if s.settings.readOnly || !s.chain.isRepeatable || !statement.IsPlainBegin() && (!isEnd || !end.Chain) {
+		return "", nil
+	}
+	isolation := s.chain.isolation
+	return choose(isEnd && !end.Commit, "ROLLBACK", "COMMIT"), func() {
+		if isolation != s.settings.isolation {
+			s.next.Isolation = &isolation
+			s.stateVersion++
 		}
 	}
-	return "", nil
 }

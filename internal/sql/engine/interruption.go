@@ -27,9 +27,9 @@ func IsInterruption(err error) bool {
 // RunClientStatement calls execute, which runs one statement of a client. If the cluster interrupts it, the statement is undone,
 // or else its error becomes 1180.
 func (s *Session) RunClientStatement(execute func() error) error {
-	transaction, start := s.transaction, txn.Mark{}
+	transaction := s.transaction
 	if transaction != nil {
-		start = transaction.Mark()
+		transaction.BeginClientStatement()
 	}
 	s.hasCompletedEffects, s.hasCommitted = false, false
 	err := execute()
@@ -40,7 +40,7 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	if s.transaction != transaction && (transaction != nil || s.settings.autocommit) {
 		s.rollback()
 	} else if s.transaction != nil {
-		s.transaction.RollbackTo(start)
+		s.transaction.UndoClientStatement()
 	}
 	switch cause := toSQLError(txn.ConvertError(err)); {
 	case s.hasCommitted && cause.Number != sqlerror.ErrorDuringCommit:

@@ -97,7 +97,7 @@ func (s *Session) NeedsLeader(statement *Statement) bool {
 	case *ast.Query:
 		return command.Writes || command.Locks || startsWritableTransaction && mayStartTransaction(command)
 	case *ast.Begin:
-		return command.ReadWrite || !command.ReadOnly && !s.isNextTransactionReadOnly()
+		return command.ReadWrite || !command.ReadOnly && !s.isNextTransactionReadOnly() && s.GetReadOnlyTransaction() == nil
 	case *ast.EndTransaction:
 		return command.Chain && s.transaction == nil
 	case *ast.Savepoint:

@@ -122,7 +122,7 @@ func (e *lockExpansion) addProgram(object *catalog.Object) {
 func (e *lockExpansion) visitLock(lock txn.TableLock) {
 	if view := e.schema.Object(catalog.ObjectView, lock.Database, lock.Name); view != nil {
 		if query, err := parser.ParseQuery(view.Body, parser.ParseMode(view.SQLMode, e.schema.NameCase)); err == nil {
-			e.visitQuery(query, binder.GetViewDatabase(view), lock.Exclusive)
+			e.visitTree(query.GetTree(), binder.GetViewDatabase(view), lock.Exclusive)
 		}
 	} else if table := e.schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {
 		for _, trigger := range e.schema.Triggers(table) {
@@ -139,7 +139,7 @@ func (e *lockExpansion) visitProgram(object *catalog.Object) {
 	commandSearch{
 		matchQuery: func(query *ast.Query) bool {
 			if query != nil {
-				e.visitQuery(query, object.Database, query.Writes)
+				e.visitStatement(query.GetTree(), object.Database)
 			}
 			return false
 		},
@@ -153,8 +153,22 @@ func (e *lockExpansion) visitProgram(object *catalog.Object) {
 	}.matchCommand(parsed.Body)
 }
 
-func (e *lockExpansion) visitQuery(query *ast.Query, database string, isExclusive bool) {
-	ast.Walk(query.GetTree(), func(node ast.Node) bool {
+// visitStatement locks the tables that tree may write exclusively, and those of its subqueries for reading.
+func (e *lockExpansion) visitStatement(tree ast.Statement, database string) {
+	e.visitTree(tree, database, false)
+	ast.Walk(tree, func(node ast.Node) bool {
+		switch node.(type) {
+		case *ast.Insert, *ast.Update, *ast.Delete, *ast.Join:
+			return true
+		case *ast.Table:
+			e.visitTree(node, database, true)
+		}
+		return false
+	})
+}
+
+func (e *lockExpansion) visitTree(tree ast.Node, database string, isExclusive bool) {
+	ast.Walk(tree, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.Table:
 			e.addLock(txn.TableLock{Database: cmp.Or(node.Name.Database, database), Name: node.Name.Name, Exclusive: isExclusive})

@@ -249,8 +249,16 @@ func (s *Session) AbandonDeferredBegin() {
 	s.stateVersion++
 }
 
+// getChainedCharacteristics returns those of the transaction that BEGIN or AND CHAIN starts. As in MySQL, both inherit from an open one.
+func (s *Session) getChainedCharacteristics() characteristics {
+	if s.transaction == nil {
+		return s.next
+	}
+	return characteristics{Isolation: new(s.current.Isolation), ReadOnly: new(s.current.ReadOnly)}
+}
+
 func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) error {
-	next := s.next
+	next := s.getChainedCharacteristics()
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
@@ -274,7 +282,7 @@ func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) erro
 }
 
 func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.EndTransaction) error {
-	previous, next, wasOpen := s.current, s.next, s.transaction != nil
+	next := s.getChainedCharacteristics()
 	if !command.Commit && !s.statement.isRunning {
 		s.rollback()
 	}
@@ -282,9 +290,7 @@ func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.En
 		return err
 	}
 	s.releaseTableLocks()
-	if s.next = next; wasOpen {
-		s.next = characteristics{Isolation: &previous.Isolation, ReadOnly: &previous.ReadOnly}
-	}
+	s.next = next
 	s.begin(false)
 	return nil
 }
