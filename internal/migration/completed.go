@@ -55,6 +55,8 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			}
 			if err == nil && status.LagTransactions == 0 {
 				err = t.unmarkReplicatedAccounts(ctx, session)
+			} else if err == nil {
+				t.endApplierBlockers(ctx, session)
 			}
 			if err == nil {
 				err = t.extendSchemaFence(ctx, session)

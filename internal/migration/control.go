@@ -103,6 +103,9 @@ func (t *term) discardMigration(current *record, transaction *logentry.Transacti
 	if current.Phase != PhaseAborted && current.Phase != PhaseRolledBack {
 		return newPhaseError("discard", current.Phase)
 	}
+	if current.HasUnfinishedRollback {
+		return fmt.Errorf("cannot discard: %w", errUnfinishedRollback)
+	}
 	state := t.machine.State()
 	change := &catalog.Change{BaseVersion: state.Catalog.Version}
 	for _, database := range state.Catalog.Databases() {

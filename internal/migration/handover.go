@@ -3,12 +3,15 @@ package migration
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -31,6 +34,11 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
+	}
+	if !current.isFollowing() && conn.Dialect() == source.MySQL8 {
+		if err := openAutoIncrementTables(ctx, conn, t.machine.State().Catalog, databases); err != nil {
+			return nil, err
+		}
 	}
 	taken := &handover{}
 	if len(databases) > 0 {
@@ -66,6 +74,26 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 		return nil, err
 	}
 	return taken, server.AddToTransaction(&taken.accountsAndSettings, t.machine.State())
+}
+
+// openAutoIncrementTables precedes a read of information_schema.tables, which shows the last used value
+// instead of the next one for a table that is not in InnoDB's dictionary cache.
+func openAutoIncrementTables(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, databases []string) error {
+	const tablesPerQuery = 50
+	var selects []string
+	for _, table := range schema.AllTables() {
+		if table.FindAutoIncrementColumn() >= 0 && !table.IsInvalid() && slices.Contains(databases, table.Database) {
+			selects = append(selects, "SELECT 1 FROM "+table.QualifiedName()+" WHERE 0")
+		}
+	}
+	for chunk := range slices.Chunk(selects, tablesPerQuery) {
+		if _, err := conn.Query(ctx, strings.Join(chunk, " UNION ALL ")); source.GetErrorNumber(err) == sqlerror.NoSuchTable {
+			return fmt.Errorf("the stream has not applied the last DDL (%s): %w", describeError(err), source.ErrRetry)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addToTransaction needs the catalog at the source's final GTID set.

@@ -77,7 +77,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		case state.Gate.Mode == logentry.GateLoading:
 			return errors.New("cannot promote: the load is not complete")
 		}
-		if checked.getFenceGuarantee() != fencedContinuously {
+		if checked.getFenceGuarantee() != fencedContinuously && (!checked.HasUnfinishedRollback || !isSourceFenced(ctx, checked.Source)) {
 			if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 				return fmt.Errorf("cannot promote: %w", err)
 			}
@@ -138,13 +138,23 @@ func (t *term) promoteCluster(current *record, transaction *logentry.Transaction
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &applied, &logentry.Gate{Mode: logentry.GateOpen}
 	current.Phase, current.Attempt, current.AttemptFailure, current.Paused, current.Failure = PhaseCompleted, nil, cause, false, ""
 	// The external fence of an earlier cutover has ended with its rollback or abort.
-	current.Fence.IsExternal = false
+	current.Fence.IsExternal, current.HasUnfinishedRollback = false, false
 	// A reverse stream would overwrite rows that only the source has.
 	current.Reverse, current.Cutover = nil, &CutoverResult{
 		FinalGTIDSet: applied.String(),
 		Notes:        []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."},
 	}
 	return changeAccounts(transaction, state, formatDropUser(reverseUser))
+}
+
+func isSourceFenced(ctx context.Context, config source.Config) bool {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	found, err := readFence(ctx, conn)
+	return err == nil && found.WasSuperReadOnly
 }
 
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.

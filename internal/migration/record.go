@@ -71,6 +71,8 @@ type record struct {
 	CleanupFailure string `json:"cleanup_failure,omitempty"`
 	// IsDetached means that the record comes from a backup, and that no operator has resumed it.
 	IsDetached bool `json:"is_detached,omitempty"`
+	// HasUnfinishedRollback means that a restore or recovery has set PhaseRolledBack, so the source may lack the cluster's writes.
+	HasUnfinishedRollback bool `json:"has_unfinished_rollback,omitempty"`
 	// HasLeftoverFence means that an attempt has ended without lifting Fence.
 	HasLeftoverFence bool `json:"has_leftover_fence,omitempty"`
 	// SourceUUID is the server_uuid of the source at the start. It is empty if an earlier release wrote the record.

@@ -12,7 +12,7 @@ import (
 // The source's binlog has the cluster's own transactions, so they join the upstream set: the stream then starts
 // exactly after them, and the two sides' sets are comparable again. Client writes stay refused throughout.
 func followAfterRollback(current *record, transaction *logentry.Transaction, state *statemachine.State) {
-	current.FollowsAfterRollback, current.IsFinished = true, false
+	current.FollowsAfterRollback, current.IsFinished, current.HasUnfinishedRollback = true, false, false
 	if state.Gate.Mode.AcceptsUpstream() {
 		return
 	}

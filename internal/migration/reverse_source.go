@@ -2,10 +2,13 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // The old source follows the leader. Each node has its own binlog, though, and the leader's may lack transactions that the
@@ -41,7 +44,7 @@ func (t *term) selectReverseSource(executed gtid.Set) string {
 	return address
 }
 
-// redirectReverseStream restarts the channel if it is missing or stopped, if its node has refused it, or if it should leave a node other than the leader.
+// redirectReverseStream restarts the channel if it is missing, stopped or has failed at a lock, if its node has refused it, or if it should leave a node other than the leader.
 func (t *term) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
 	if time.Since(t.reverseSource.selectionTime) < reverseRedirectInterval {
 		return nil
@@ -61,8 +64,10 @@ func (t *term) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, erro
 		t.reverseSource.runningTime = time.Now()
 	}
 	switch {
-	case err != nil || state.applierError != "":
+	case err != nil:
 		return false, err
+	case state.applierError != "":
+		return hasLockError(ctx, conn)
 	case !state.isConfigured, isStopped && (t.rollbackWaiterCount.Load() > 0 || time.Since(t.reverseSource.runningTime) > stoppedChannelTimeout):
 		return true, nil
 	case !state.isReceiving:
@@ -72,4 +77,10 @@ func (t *term) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, erro
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	return err == nil && executed.ContainsSet(t.manager.config.PurgedGTIDSet()), err
+}
+
+func hasLockError(ctx context.Context, conn *source.Conn) (bool, error) {
+	rows, err := conn.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %s AND LAST_ERROR_NUMBER IN (%d, %d)",
+		catalog.QuoteString(reverseChannel), sqlerror.LockWaitTimeout, sqlerror.Deadlock))
+	return len(rows) > 0, err
 }

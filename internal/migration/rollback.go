@@ -142,7 +142,11 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 	if err := t.detectSourceRestart(ctx, session); err != nil {
 		return err
 	}
-	for isRestarted := false; ; {
+	for isRestarted, unblockTime := false, time.Now(); ; {
+		if time.Since(unblockTime) > reverseStatusInterval {
+			t.endApplierBlockers(ctx, session)
+			unblockTime = time.Now()
+		}
 		status, err := t.measureReverseStream(ctx, session)
 		switch {
 		case err != nil:

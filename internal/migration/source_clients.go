@@ -56,6 +56,26 @@ func (s controlSession) endUndrainedSessions(ctx context.Context, ownUser string
 	return err
 }
 
+// endApplierBlockers ends the client sessions for whose row locks the source's applier waits. Such a transaction was open
+// at the fence, and can commit no write. Without the privileges for this, the applier waits until the client ends it.
+func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	waits := "performance_schema.data_lock_waits w JOIN performance_schema.threads waiter ON waiter.THREAD_ID = w.REQUESTING_THREAD_ID " +
+		"JOIN performance_schema.threads holder ON holder.THREAD_ID = w.BLOCKING_THREAD_ID"
+	if session.Dialect() == source.MySQL57 {
+		waits = "information_schema.INNODB_LOCK_WAITS w JOIN information_schema.INNODB_TRX r ON r.trx_id = w.requesting_trx_id " +
+			"JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id JOIN performance_schema.threads waiter ON waiter.PROCESSLIST_ID = r.trx_mysql_thread_id " +
+			"JOIN performance_schema.threads holder ON holder.PROCESSLIST_ID = b.trx_mysql_thread_id"
+	}
+	rows, _ := session.Query(ctx, "SELECT DISTINCT holder.PROCESSLIST_ID FROM "+waits+" WHERE waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND holder.CONNECTION_TYPE IS NOT NULL")
+	for _, row := range rows {
+		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil && killSession(ctx, session.Conn, id) == nil {
+			t.logger.Warn("ended a session of the old source whose row lock blocked the reverse stream", "connection_id", id)
+		}
+	}
+}
+
 // describeDirectClients returns a sentence that names the clients that are connected to the source, or none. The
 // operation that asks does not depend on the answer.
 func (t *term) describeDirectClients(ctx context.Context, current record) []string {

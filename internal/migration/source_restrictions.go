@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -52,6 +53,9 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	zoneRows, err := conn.Query(ctx, "SELECT 1 FROM mysql.time_zone_name LIMIT 1")
 	limits.LacksTimeZoneTables = err == nil && len(zoneRows) == 0
 	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat)
+	if err == nil {
+		err = readUnavailableWords(ctx, conn, &limits)
+	}
 	if err != nil || len(selection.Databases)+len(selection.ExcludedTables) == 0 {
 		return limits, err
 	}
@@ -64,6 +68,21 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 		}
 	}
 	return limits, err
+}
+
+// readUnavailableWords sets ReservedWords and MissingFunctions of limits for a source that is newer than the cluster's dialect.
+func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.SourceLimits) error {
+	const firstNewerVersion, firstVersionWithoutClassicHashes = 90000, 90600
+	if conn.VersionNumber() < firstNewerVersion {
+		return nil
+	}
+	if conn.VersionNumber() >= firstVersionWithoutClassicHashes {
+		limits.MissingFunctions = []string{"MD5", "SHA", "SHA1"}
+	}
+	// MySQL 9.6 rejects the two listed words as names, but does not mark them.
+	rows, err := conn.Query(ctx, "SELECT WORD FROM information_schema.KEYWORDS WHERE RESERVED OR WORD IN ('EXTERNAL', 'SETS')")
+	limits.ReservedWords = slices.DeleteFunc(slices.Concat(rows...), func(word string) bool { return lexer.Token{Kind: lexer.Word, Text: word}.IsReserved() })
+	return err
 }
 
 // CheckAccountChange refuses the transaction of an account statement that the old source would refuse, and adapts any other to the reverse stream.

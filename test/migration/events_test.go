@@ -152,7 +152,7 @@ func TestEventsObeyPrivilegesTheSchedulerVariableAndKill(t *testing.T) {
 	require.Equal(t, "job@% +05:30", queryValue(t, k.source, "TABLE allowed UNION ALL TABLE denied"))
 
 	// ALTER EVENT makes any account the definer, or its new body would run with another's privileges.
-	k.execute("CREATE USER hostless@'' IDENTIFIED BY 'secret'", "GRANT EVENT ON shop.* TO hostless@''", "CREATE EVENT altered ON SCHEDULE EVERY 1 DAY DISABLE DO DO 1")
+	k.execute("CREATE USER hostless@'' IDENTIFIED BY 'secret'", "GRANT EVENT ON shop.* TO hostless@''", "CREATE DEFINER = job EVENT altered ON SCHEDULE EVERY 1 DAY DISABLE DO DO 1")
 	endpoint.User = "hostless"
 	clustertest.Execute(t, clustertest.Connect(t, endpoint, database), "ALTER EVENT altered DO DELETE FROM denied")
 	require.Equal(t, "hostless@", queryValue(t, k.source, "SELECT DEFINER FROM information_schema.EVENTS WHERE EVENT_NAME = 'altered'"))

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -104,14 +105,26 @@ func listClauses(table *catalog.Table) (clauses []string) {
 		clauses = append(clauses, strings.TrimPrefix(strings.Trim(line, " ,\n"), ") ENGINE=InnoDB "))
 	}
 	if partitioning := table.Partitioning; partitioning != nil {
-		clauses = append(clauses, "PARTITION BY "+partitioning.Method)
-		for _, partition := range partitioning.Partitions {
-			if len(partition.Values) > 0 {
+		clauses = append(clauses, "PARTITION BY "+describePartitionMethod(partitioning, len(partitioning.Partitions)))
+		if subpartitioning := partitioning.Subpartitioning; subpartitioning != nil && len(partitioning.Partitions) > 0 {
+			clauses = append(clauses, "SUBPARTITION BY "+describePartitionMethod(subpartitioning, len(partitioning.Partitions[0].Subpartitions)))
+		}
+		for index, partition := range partitioning.Partitions {
+			if len(partition.Values) > 0 || partition.Name != fmt.Sprint("p", index) {
 				clauses = append(clauses, "PARTITION "+catalog.QuoteIdentifier(partition.Name))
 			}
 		}
 	}
 	return clauses
+}
+
+// describePartitionMethod takes the number of partitions that the definition lists, which is 0 if they have default names.
+func describePartitionMethod(method *catalog.Partitioning, listedCount int) string {
+	text := fmt.Sprintf("%s (%s) with %d parts", method.Method, cmp.Or(method.Expression, strings.ToLower(catalog.JoinIdentifiers(method.Columns, ","))), cmp.Or(listedCount, method.Count, 1))
+	if method.Linear {
+		return "LINEAR " + text
+	}
+	return text
 }
 
 func compareClauses(prefix string, onSource, inCluster *catalog.Table) (comparison definitionComparison) {
@@ -148,6 +161,9 @@ func listExpressions(table *catalog.Table) (expressions []*string) {
 		for position := range index.Parts {
 			expressions = append(expressions, &index.Parts[position].Expression)
 		}
+	}
+	for method := table.Partitioning; method != nil; method = method.Subpartitioning {
+		expressions = append(expressions, &method.Expression)
 	}
 	return slices.DeleteFunc(expressions, func(expression *string) bool { return *expression == "" })
 }

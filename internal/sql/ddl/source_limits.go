@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -22,6 +23,9 @@ type SourceLimits struct {
 	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
 	DefaultWeekFormat      *int   `json:"default_week_format,omitempty"`
 	LacksTimeZoneTables    bool   `json:"lacks_time_zone_tables,omitempty"`
+	// ReservedWords are those that only the source reserves, and MissingFunctions those that it lacks.
+	ReservedWords    []string `json:"reserved_words,omitempty"`
+	MissingFunctions []string `json:"missing_functions,omitempty"`
 	// ExternalReferences are the foreign keys of the tables that only the source has.
 	ExternalReferences []ExternalReference `json:"external_references,omitempty"`
 }
@@ -30,6 +34,21 @@ type SourceLimits struct {
 type ExternalReference struct {
 	Parent Name   `json:"parent"`
 	Column string `json:"column"`
+}
+
+// CheckWords refuses a logged statement that has one of ReservedWords as an identifier, or defines a table with one of MissingFunctions.
+// A stored program resolves its functions only when it runs.
+func (l *SourceLimits) CheckWords(sql string, mode lexer.Mode, resolvesFunctions bool) error {
+	for cursor, isQualified := lexer.NewCursor(sql, mode), false; cursor.Token.Kind != lexer.End && cursor.Err() == nil; isQualified = cursor.Advance().Is(".") {
+		switch next := cursor.Peek(); {
+		case isQualified || next.Is("."):
+		case cursor.IsAt(l.ReservedWords...):
+			return NewReplayError("the unquoted name %s, which the old source reserves,", cursor.Token.Text)
+		case resolvesFunctions && cursor.IsAt(l.MissingFunctions...) && next.Is("("):
+			return NewReplayError("the function %s, which the old source lacks,", cursor.Token.Text)
+		}
+	}
+	return nil
 }
 
 // CheckExternalReferences refuses the change of a statement with action, if it may violate one of ExternalReferences.

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -77,6 +78,9 @@ func (e *execution) checkScope(transaction *logentry.Transaction, encoded []byte
 	}
 	classification, err := ddl.Classify(e.Session, e.SQL)
 	if err != nil {
+		return err
+	}
+	if err := scope.CheckWords(transaction.Statement.SQL, lexer.ParseMode(e.Session.SQLMode), classification.NamesTables()); err != nil {
 		return err
 	}
 	for _, target := range classification.Targets {

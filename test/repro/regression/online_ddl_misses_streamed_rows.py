@@ -1,4 +1,4 @@
-"""ADD UNIQUE and DROP PARTITION that span a rollback and a second cutover fail, or see every streamed row."""
+"""ADD UNIQUE and DROP PARTITION that wait through a rollback and a second cutover fail, or cover a large streamed transaction."""
 import concurrent.futures
 import contextlib
 import time
