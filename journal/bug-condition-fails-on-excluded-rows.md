@@ -10,4 +10,4 @@ Found by an independent model's test (`condition_fails_on_excluded_rows.py`).
 
 **Test.** guarded_conditions.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 
-**Cost.** Such a condition no longer reduces the input of a join.
+**Cost.** Such a condition is evaluated twice in a join; see [the slow join](bug-json-filter-after-join-is-quadratic.md).

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -58,6 +59,9 @@ func (d textDecoder) decodeName(text string) string {
 	return text
 }
 
+// operandPrefixes are the tokens after which a literal is an expression, and so may have an introducer.
+var operandPrefixes = strings.Fields("( , = := < > <= >= <> != <=> || SELECT DO WHERE AND OR NOT LIKE BETWEEN CASE WHEN THEN ELSE BINARY")
+
 // decodeStatements converts SQL text. The result has the same tokens, except for added introducers.
 func (d textDecoder) decodeStatements(text string) string {
 	if d.client == 0 || sqlvalue.IsASCII(text) {
@@ -65,10 +69,11 @@ func (d textDecoder) decodeStatements(text string) string {
 	}
 	var decoded strings.Builder
 	var keyword lexer.Token
-	copiedOffset := 0
+	copiedOffset, isInProgram := 0, false
 	for cursor := lexer.NewCursor(text, d.mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		token, previous := cursor.Token, cursor.Previous
-		if keyword.Kind == lexer.End || previous.Is(";") {
+		// The semicolons after BEGIN in a definition may belong to its body.
+		if isInProgram = isInProgram || token.Is("BEGIN") && (keyword.Is("CREATE") || keyword.Is("ALTER")); keyword.Kind == lexer.End || previous.Is(";") && !isInProgram {
 			keyword = token
 		}
 		if token.Kind != lexer.String || sqlvalue.IsASCII(token.Text) {
@@ -77,9 +82,9 @@ func (d textDecoder) decodeStatements(text string) string {
 		decoded.WriteString(d.decodeName(text[copiedOffset:token.Offset]))
 		copiedOffset = token.EndOffset()
 		value := token.Unquote(d.mode)
-		if !isIntroducer(previous, token) {
-			// Comments, labels, passwords and the later parts of a concatenation cannot have an introducer.
-			needsPlainLiteral := keyword.Is("CREATE") || keyword.Is("ALTER") || previous.Kind == lexer.String || previous.Is("AS")
+		// The delimiters of LOAD DATA are bytes of its file.
+		if !isIntroducer(previous, token) && (!keyword.Is("LOAD") || !previous.Is("BY")) {
+			needsPlainLiteral := keyword.Is("CREATE") || keyword.Is("ALTER") || keyword.Is("SHOW") || !slices.ContainsFunc(operandPrefixes, previous.Is)
 			if converted, isValid, isExact := d.convert(value); isExact || isValid && needsPlainLiteral {
 				value = converted
 			} else {

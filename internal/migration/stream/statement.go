@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
@@ -287,7 +288,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
-		return accounts.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost})
+		return engine.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, nil)
 	}
 	build := func(ctx context.Context) error {
 		_, err := schemachange.Execute(ctx, r.epoch, request)

@@ -48,6 +48,15 @@ func (s *Set) CheckDefiner(actor *Access, definer Name) error {
 	return actor.CheckGlobal(Super, "ALLOW_NONEXISTENT_DEFINER", "SET_USER_ID")
 }
 
+// CheckRoutineDefiner requires that the account may execute a routine that it defines. Releases up to 443ddc7 stored no grant for a
+// creator, so CREATE ROUTINE stands for it until EXECUTE is revoked from the account.
+func (a *Access) CheckRoutineDefiner(routine *catalog.Object) error {
+	if len(a.holders) > 0 && !a.holders[0].HasLostExecute && a.CheckDatabase(CreateRoutine, routine.Database) == nil {
+		return nil
+	}
+	return a.CheckRoutine(Execute, GetRoutineLevel(routine.Kind), routine.Database, routine.Name)
+}
+
 // checkOrphans restricts an operation that adds or removes the account name, which would adopt or orphan the objects that it defines.
 func (e *editor) checkOrphans(operation string, name Name) error {
 	if e.replicated || e.actor.HasGlobal(0, "ALLOW_NONEXISTENT_DEFINER", "SET_USER_ID") {
@@ -62,8 +71,8 @@ func (e *editor) checkOrphans(operation string, name Name) error {
 }
 
 // AddRoutineGrants extends a transaction that changes the catalog of state, as MySQL's automatic_sp_privileges does: a dropped
-// routine loses all its grants, and creator may execute and alter a new one.
-func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator Name) error {
+// routine loses all its grants, and creator may execute and alter a new one. activeRoles is as for GetAccessWithRoles.
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator Name, activeRoles *[]Name) error {
 	listRoutine := func(key catalog.ObjectKey) []Object {
 		if level := GetRoutineLevel(key.Kind); level != "" {
 			return []Object{{Level: level, Database: key.Database, Name: strings.ToLower(key.Name)}}
@@ -104,7 +113,7 @@ func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.Sta
 	}
 	for _, routine := range created {
 		const automatic = Execute | AlterRoutine
-		if account := changed[creator]; account != nil && automatic&^set.GetAccess(creator).getObjectPrivileges(routine) != 0 {
+		if account := changed[creator]; account != nil && automatic&^set.GetAccessWithRoles(creator, activeRoles).getObjectPrivileges(routine) != 0 {
 			setPrivileges(creator, routine, account.getPrivileges(routine)|automatic)
 		}
 	}

@@ -82,6 +82,7 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 			return a.newNoTableGrantError(clause.object.Name)
 		}
 	}
+	a.HasLostExecute = a.HasLostExecute || clause.static&Execute != 0
 	var held Privilege
 	for _, grant := range slices.Clone(a.Grants) {
 		var revoked Privilege

@@ -70,8 +70,9 @@ func (s *scope) expandView(node *ast.Table, reference *Reference) (expanded *tab
 }
 
 func (s *scope) newViewTable(query relation, name string, reference *Reference) *table {
-	query.node, query.columns = &plan.Derived{Input: query.node, Name: name, Shared: &plan.CommonTable{}}, nameViewColumns(reference.View, query.columns)
-	if temporaryAlgorithmPattern.MatchString(reference.View.SQL) {
+	isTemporary := temporaryAlgorithmPattern.MatchString(reference.View.SQL)
+	query.node, query.columns = &plan.Derived{Input: query.node, Name: name, Shared: &plan.CommonTable{IsTemporary: isTemporary}}, nameViewColumns(reference.View, query.columns)
+	if isTemporary {
 		markStored(query.columns)
 	}
 	return s.newTable(name, reference, query)

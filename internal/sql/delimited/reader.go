@@ -46,6 +46,10 @@ type Reader struct {
 
 // NewReader requires a valid format.
 func NewReader(input io.Reader, format Format) *Reader {
+	// A line then ends after its last field.
+	if format.LineTerminator == format.FieldTerminator {
+		format.LineTerminator = ""
+	}
 	reader := &Reader{format: format, input: bufio.NewReaderSize(input, 64<<10)}
 	for _, delimiter := range []string{format.FieldTerminator, format.LineTerminator, format.Enclosure, format.Escape} {
 		if delimiter != "" {
@@ -96,7 +100,7 @@ func (r *Reader) appendPlainText(field []byte) []byte {
 // SkipLine discards the rest of the line, and reports whether that was not empty. As in MySQL, it knows no enclosure or prefix.
 // It returns io.EOF if the file has ended.
 func (r *Reader) SkipLine() (hasContent bool, err error) {
-	for ; !r.accept(r.format.LineTerminator); hasContent = true {
+	for ; r.format.LineTerminator != "" && !r.accept(r.format.LineTerminator); hasContent = true {
 		if r.accept(r.format.Escape); r.isAtEnd() {
 			return hasContent, cmp.Or(r.err, io.EOF)
 		}

@@ -18,7 +18,7 @@ type feedback struct {
 	target *catalog.Table
 	// isBuffered is true if MySQL too reads all rows before it writes one.
 	isBuffered bool
-	// readsState is true if the query has a volatile call or a user variable.
+	// readsState is true if the query has a volatile call or a user variable that MySQL evaluates for each row.
 	readsState bool
 	// hasSideEffects is true if an expression outside the query may write.
 	hasSideEffects bool
@@ -32,7 +32,7 @@ func newFeedback(target *catalog.Table, query plan.Node, values []plan.Expressio
 		if scan, isScan := node.(*plan.Scan); isScan {
 			result.readTables = append(result.readTables, scan.Table)
 		}
-		for _, e := range plan.ListExpressions(node) {
+		for _, e := range plan.ListExpressions(cacheOwnConstants(node)) {
 			result.readsState = result.readsState || expression.IsVolatile(e) || expression.Contains(e, func(e plan.Expression) bool {
 				_, isVariable := e.(*expression.UserVariable)
 				return isVariable

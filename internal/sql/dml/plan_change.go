@@ -29,15 +29,34 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	}
 	change.feedback = newFeedback(bound.Targets[0].Scan.Table, input, expressions)
 	expressions = append(expressions, plan.ListTreeExpressions(input)...)
-	change.input = p.buildRows(input, change.saved)
+	change.input = p.buildRows(change.feedback.cacheConstants(input), change.saved)
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
 	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
-	change.feedback.isBuffered = change.mayRepeat || readsTargetTwice || isUpdate && (isSorted || change.assignsSearchedKey())
+	change.feedback.isBuffered = change.mayRepeat || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
+		isSorted && (isUpdate || !readsInIndexOrder(bound.Input, bound.Targets[0].Scan))
 	if !change.mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table
 	}
 	return change
+}
+
+// readsInIndexOrder reports whether MySQL may serve the ORDER BY of a DELETE from an index instead of sorting the matches first. That
+// takes a LIMIT or a condition on the first key, and no condition for another index.
+func readsInIndexOrder(input plan.Node, scan *plan.Scan) bool {
+	var tested, firstKey expression.ColumnSet
+	plan.VisitNodes(input, func(node plan.Node) {
+		switch node := node.(type) {
+		case *plan.Filter:
+			tested = tested.Union(expression.ListColumns(node.Conditions...))
+		case *plan.Sort:
+			firstKey = expression.ListColumns(node.Keys[0].Value)
+		}
+	})
+	_, hasLimit := input.(*plan.Limit)
+	return (hasLimit || tested.Intersects(firstKey)) && !slices.ContainsFunc(tested.Difference(firstKey), func(id expression.ColumnID) bool {
+		return scan.Table.FindIndexStartingWith([]int{scan.FindPosition(id)}) != nil
+	})
 }
 
 func (c *rowChange) assignsSearchedKey() bool {

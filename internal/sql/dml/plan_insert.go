@@ -19,8 +19,9 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	insert.feedback = newFeedback(bound.Table, cmp.Or[plan.Node](bound.Query, plan.NewSingleRow()), values)
 	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
+		insert.feedback.isBuffered = insert.feedback.isBuffered || usesTemporaryTable(bound.Query)
 		columns := bound.Query.Columns()
-		insert.Source = querySource{query: p.buildRows(bound.Query, expression.NewColumnSet(columns...)), columns: columns}
+		insert.Source = querySource{query: p.buildRows(insert.feedback.cacheConstants(bound.Query), expression.NewColumnSet(columns...)), columns: columns}
 	} else {
 		insert.Source = p.planValues(bound)
 	}
@@ -29,6 +30,23 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 		insert.upsert = &upsert{newRowBinding(bound.Table, clause.Existing, read), newRowBinding(bound.Table, clause.Rejected, read), assignments}
 	}
 	return insert
+}
+
+// usesTemporaryTable reports whether MySQL stores the select list of query for all rows before it returns the first.
+func usesTemporaryTable(query plan.Node) bool {
+	for isSorted := false; ; query = plan.ListInputs(query)[0] {
+		switch query.(type) {
+		case *plan.Group, *plan.Distinct, *plan.Window, *plan.SetOperation:
+			return true
+		case *plan.Join:
+			return isSorted
+		case *plan.Sort:
+			isSorted = true
+		case *plan.Project, *plan.Filter, *plan.Limit:
+		default:
+			return false
+		}
+	}
 }
 
 func (p *writePlanner) planValues(bound *plan.Insert) Source {

@@ -115,7 +115,7 @@ func (s *Session) checkProgramAccess(call *invocation) error {
 			call.rowAccess = access
 			return access.CheckTable(accounts.Trigger, object.Database, object.Table)
 		case catalog.ObjectProcedure, catalog.ObjectFunction:
-			return access.CheckRoutine(accounts.Execute, accounts.GetRoutineLevel(object.Kind), object.Database, object.Name)
+			return access.CheckRoutineDefiner(object)
 		}
 		return nil
 	})

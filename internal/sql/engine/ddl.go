@@ -113,7 +113,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
-			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), accounts.AddRoutineGrants(transaction, state, s.account))
+			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, s.roles))
 		},
 		Validate: func(result *ddl.Result) error {
 			if err := s.checkLoggedProgram(ctx, epoch.State(), classification, result); err != nil {

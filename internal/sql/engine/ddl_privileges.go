@@ -6,6 +6,8 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // checkDDLPrivileges requires the privileges that MySQL requires for a schema change.
@@ -103,4 +105,12 @@ func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
 
 func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
 	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(accounts.GetRoutineLevel(routine.Kind), routine.Database, routine.Name)
+}
+
+// AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, activeRoles *[]accounts.Name) error {
+	if string(state.Record(SettingRecordPrefix+"automatic_sp_privileges")) == "0" {
+		return nil
+	}
+	return accounts.AddRoutineGrants(transaction, state, creator, activeRoles)
 }

@@ -87,8 +87,8 @@ func (f *fileSource) VisitRows(ctx *expression.Context, visit func(row []dml.Inp
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if isTruncated {
-			expression.Warn(ctx, sqlerror.New(1262, "Row %d was truncated; it contained more data than there were input columns", lineNumber))
+		if isTruncated && err == nil {
+			err = warnUnlessStrict(ctx, sqlerror.New(1262, "Row %d was truncated; it contained more data than there were input columns", lineNumber))
 		}
 		if err == nil {
 			row, err = f.buildRow(ctx, row[:0], fields, lineNumber)
@@ -107,22 +107,21 @@ func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [
 	for i, field := range f.fields {
 		input, column, isMissing := dml.Input{Type: textType}, field.column, i >= len(fields)
 		if isMissing {
-			expression.Warn(ctx, sqlerror.New(1261, "Row %d doesn't contain data for all columns", lineNumber))
+			err = warnUnlessStrict(ctx, sqlerror.New(1261, "Row %d doesn't contain data for all columns", lineNumber))
 		} else if fields[i] != nil {
-			input.Value = string(fields[i])
+			input.Value, err = string(fields[i]), f.checkEncoding(column, fields[i], lineNumber)
 		}
 		switch {
+		case err != nil && (column != nil || !isMissing):
 		case field.variable != nil:
 			err = f.session.SetUserVariable(ctx, field.variable.Name, sqlvalue.Value{Datum: input.Value, Type: textType})
 		case column == nil:
 		case input.Value != nil:
-			row, err = append(row, input), f.checkEncoding(column, fields[i], lineNumber)
+			row = append(row, input)
 		case column.Type.Kind == catalog.KindTimestamp && !column.Nullable:
 			row = append(row, dml.Input{Value: ctx.Load(&column.Type, expression.GetCurrentTimestamp(ctx, &column.Type)), Type: sqlvalue.NewColumnType(&column.Type)})
 		case isMissing && (!column.Nullable || column.Default != nil && column.Default.Value != nil):
 			row = append(row, dml.NewImplicitDefault(ctx, column))
-		case isMissing:
-			row = append(row, dml.Input{})
 		default:
 			row = append(row, input)
 		}
@@ -140,14 +139,22 @@ func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [
 	return row, nil
 }
 
+func warnUnlessStrict(ctx *expression.Context, problem *sqlerror.Error) error {
+	if ctx.IsStrict {
+		return problem
+	}
+	expression.Warn(ctx, problem)
+	return nil
+}
+
 // checkEncoding rejects, as MySQL does, a byte that begins no character of UTF-8. A binary column may have any.
 func (f *fileSource) checkEncoding(column *catalog.Column, field []byte, lineNumber int) error {
-	if utf8.Valid(field) || f.collation.MaxBytesPerCharacter() == 1 || column.Type.Collation == catalog.CollationBinary ||
-		column.Type.Kind == catalog.KindBit || column.Type.Kind == catalog.KindGeometry {
+	if sqlvalue.IsASCII(sqlvalue.ViewString(field)) || f.collation.MaxBytesPerCharacter() == 1 ||
+		column != nil && (column.Type.Collation == catalog.CollationBinary || column.Type.Kind == catalog.KindBit || column.Type.Kind == catalog.KindGeometry) {
 		return nil
 	}
 	for index, character := range string(field) {
-		if first := field[index]; character == utf8.RuneError && (first < 0xc2 || first >= 0xf8) {
+		if first := field[index]; character == utf8.RuneError && (first < 0xc2 || first >= 0xf8) || first >= 0xf0 && f.collation.MaxBytesPerCharacter() == 3 {
 			return sqlerror.New(1300, "Invalid %s character string: byte 0x%X in row %d; convert the file, or name its encoding with CHARACTER SET",
 				f.collation.CharsetName(), first, lineNumber)
 		}

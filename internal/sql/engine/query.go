@@ -29,6 +29,9 @@ var errResultSetNotAllowed = sqlerror.New(1415, "Not allowed to return a result 
 
 // runPlan plans query and passes the plan to run, as one atomic statement.
 func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, run func(*queryPlan) error) error {
+	if query.Settings != nil {
+		defer s.applyVariableHints(ctx, query.Settings)()
+	}
 	// The statements of a trigger or stored function run in the middle of another one, whose state must survive them.
 	parameters, lock, writes, directRow := s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.scans.DirectRow
 	strict := s.strict
@@ -125,9 +128,6 @@ func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 }
 
 func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Query) (result Result, err error) {
-	if query.Settings != nil {
-		defer s.applyVariableHints(ctx, query.Settings)()
-	}
 	switch {
 	case query.Writes:
 		err = s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {

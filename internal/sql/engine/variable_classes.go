@@ -11,7 +11,7 @@ import (
 // those for which isServerSpecific is true.
 
 // migratedVariables take effect here. A migration copies them, and SET GLOBAL changes them.
-var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increment_increment auto_increment_offset autocommit
+var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increment_increment auto_increment_offset autocommit automatic_sp_privileges
 	block_encryption_mode collation_server cte_max_recursion_depth default_password_lifetime default_week_format disconnect_on_expired_password
 	div_precision_increment event_scheduler explicit_defaults_for_timestamp foreign_key_checks group_concat_max_len innodb_lock_wait_timeout
 	innodb_rollback_on_timeout interactive_timeout local_infile lock_wait_timeout long_query_time max_allowed_packet max_execution_time
@@ -70,7 +70,7 @@ var singleValuedVariables = map[string]struct {
 // serverSpecificVariables, with refusedVariables and the names that begin with one of serverSpecificPrefixes, describe one MySQL server:
 // its build, files, listeners, logs, replication, caches, resource caps and optimizer. They do not change the result of a statement that
 // succeeds on both sides. The preflight checks the few that the stream depends on.
-var serverSpecificVariables = strings.Fields(`auto_generate_certs automatic_sp_privileges avoid_temporal_upgrade back_log basedir big_tables
+var serverSpecificVariables = strings.Fields(`auto_generate_certs avoid_temporal_upgrade back_log basedir big_tables
 	bind_address binlog_checksum binlog_expire_logs_seconds binlog_format binlog_gtid_simple_recovery binlog_row_image binlog_row_metadata
 	binlog_row_value_options binlog_rows_query_log_events binlog_transaction_compression binlog_transaction_dependency_tracking
 	bulk_insert_buffer_size character_set_client character_set_connection character_set_database character_set_filesystem character_set_results

@@ -16,6 +16,8 @@ type FunctionDefinition struct {
 	// IsStable says that the function has no side effect, and one result for equal arguments during a statement. An index can then
 	// find the rows that equal it.
 	IsStable bool
+	// IsDeterministic is the declaration of a stored function, which may be false.
+	IsDeterministic bool
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.
 	Evaluate func(ctx *Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error)
 	// EvaluateLazily, unless nil, replaces Evaluate and evaluates the arguments itself.

@@ -9,14 +9,14 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 )
 
-var timeoutHintPattern = regexp.MustCompile(`(?is)^\s*/\*\+.*\bMAX_EXECUTION_TIME\s*\(\s*(\d{1,9})\s*\)`)
+var timeoutHintPattern = regexp.MustCompile(`(?is)^\s*/\*\+.*\bMAX_EXECUTION_TIME\s*[(=]\s*(\d{1,9})\s*\)`)
 
-var variableHintPattern = regexp.MustCompile(`(?i)\bSET_VAR\s*\(\s*(\w+)\s*=\s*('[^']*'|"[^"]*"|[\w.]+)\s*\)`)
+var variableHintPattern = regexp.MustCompile(`(?i)\bSET_VAR\s*\(\s*(\w+)\s*=\s*('[^']+'|"[^"]+"|[\w.]+)\s*\)`)
 
-// parseHints reads the comment after the first keyword of a statement.
+// parseHints reads the comment after the first keyword of a statement or query block.
 func (c *cursor) parseHints() {
 	comments := c.text[c.Previous.EndOffset():c.Token.Offset]
-	if c.subqueryDepth > 0 || !strings.Contains(comments, "/*+") {
+	if !strings.HasPrefix(strings.TrimSpace(comments), "/*+") {
 		return
 	}
 	_, hint, _ := strings.Cut(comments, "/*+")
@@ -24,7 +24,7 @@ func (c *cursor) parseHints() {
 	for _, match := range variableHintPattern.FindAllStringSubmatch(hint, -1) {
 		c.query.Settings = append(c.query.Settings, ast.Setting{Name: strings.ToLower(match[1]), Value: parseHintValue(match[2])})
 	}
-	if match := timeoutHintPattern.FindStringSubmatch(comments); match != nil {
+	if match := timeoutHintPattern.FindStringSubmatch(comments); match != nil && c.subqueryDepth == 0 {
 		milliseconds, _ := strconv.Atoi(match[1])
 		c.query.Timeout = time.Duration(milliseconds) * time.Millisecond
 	}

@@ -240,6 +240,8 @@ type CommonTable struct {
 	// Name and ReferenceCount are set only for a common table expression.
 	Name           string
 	ReferenceCount int
+	// IsTemporary is ALGORITHM = TEMPTABLE.
+	IsTemporary bool
 }
 
 // IsStoredOnce reports whether all readers must get one stored result, because another evaluation could select other rows.

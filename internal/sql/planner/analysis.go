@@ -41,6 +41,7 @@ func (b *Builder) analyzeNode(node plan.Node) {
 		}
 	case *plan.Derived:
 		if node.IsStoredOnce() {
+			b.recordSharedUse(node)
 			b.countReferences(expression.ToExpressions(node.Columns())...)
 		}
 	default:

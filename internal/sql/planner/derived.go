@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/transload/transload/internal/sql/executor"
@@ -49,6 +50,34 @@ func (b *Builder) addStore(input executor.Operator, columns []*plan.Column, requ
 type sharedRows struct {
 	operator executor.Operator
 	columns  []*plan.Column
+	// positions has the index of each of columns in the select list.
+	positions []int
+}
+
+func (b *Builder) recordSharedUse(derived *plan.Derived) {
+	if b.sharedUses[derived.Shared] == nil {
+		b.sharedUses[derived.Shared] = map[expression.ColumnID][]int{}
+	}
+	columns, positions := derived.Columns(), []int{0}
+	for position, column := range columns {
+		if b.referenceCounts[column.ID] > 0 {
+			positions = append(positions, position)
+		}
+	}
+	b.sharedUses[derived.Shared][columns[0].ID] = positions
+}
+
+// isSharedColumnRead is true for every position until all references have been analyzed.
+func (b *Builder) isSharedColumnRead(shared *plan.CommonTable, position int) bool {
+	uses := slices.Collect(maps.Values(b.sharedUses[shared]))
+	return len(uses) < max(shared.ReferenceCount, 2) || slices.Contains(slices.Concat(uses...), position)
+}
+
+func selectColumns(columns []*plan.Column, positions []int) (selected []*plan.Column) {
+	for _, position := range positions {
+		selected = append(selected, columns[position])
+	}
+	return selected
 }
 
 func (b *Builder) buildDerived(derived *plan.Derived, above request) (executor.Operator, bool) {
@@ -59,14 +88,17 @@ func (b *Builder) buildDerived(derived *plan.Derived, above request) (executor.O
 	}
 	shared, exists := b.commonTables[derived.Shared]
 	if !exists {
-		for _, column := range columns {
-			shared.columns = append(shared.columns, b.NewColumn(column.ValueType))
+		for position, column := range columns {
+			if b.isSharedColumnRead(derived.Shared, position) {
+				shared.columns, shared.positions = append(shared.columns, b.NewColumn(column.ValueType)), append(shared.positions, position)
+			}
 		}
-		rows := newCopy(b.buildAll(derived.Input, expression.NewColumnSet(columns...)), shared.columns, columns)
+		sources := selectColumns(columns, shared.positions)
+		rows := newCopy(b.buildAll(derived.Input, expression.NewColumnSet(sources...)), shared.columns, sources)
 		shared.operator = &executor.HashLookup{Input: rows, Saved: expression.NewColumnSet(shared.columns...)}
 		b.commonTables[derived.Shared] = shared
 	}
-	return b.addStore(newCopy(shared.operator, columns, shared.columns), columns, above.required), false
+	return b.addStore(newCopy(shared.operator, selectColumns(columns, shared.positions), shared.columns), columns, above.required), false
 }
 
 func newCopy(input executor.Operator, targets, sources []*plan.Column) executor.Operator {

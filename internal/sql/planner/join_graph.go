@@ -122,6 +122,11 @@ func (g *joinGraph) addConditions(conditions []plan.Expression) {
 	volatile, movable := partition(conditions, func(e plan.Expression) bool {
 		return expression.IsVolatile(e) || slices.ContainsFunc(g.inputs, func(input *joinInput) bool { return needsJoinedRow(e, input.node) })
 	})
+	for _, e := range volatile {
+		if expression.IsMovable(e) {
+			movable = append(movable, newPrefilter(e))
+		}
+	}
 	g.conditions, g.residual = append(g.conditions, newJoinConditions(movable...)...), append(g.residual, volatile...)
 }
 

@@ -13,6 +13,7 @@ func (b *Builder) rewrite(root plan.Node) plan.Node { return b.pushConditions(b.
 
 // normalize applies the rewrites that concern one node each.
 func (b *Builder) normalize(node plan.Node) plan.Node {
+	original := node
 	switch typed := node.(type) {
 	case *plan.Derived: // Only one that changes its rows remains.
 		if !typed.IsStoredOnce() && (b.listStoredColumns(typed.Columns()) == nil || !isMaterialized(typed.Input)) {
@@ -29,10 +30,14 @@ func (b *Builder) normalize(node plan.Node) plan.Node {
 		}
 		return b.unnestSubqueries(node.Input, conditions)
 	case *plan.Window:
-		if _, keys := extractViewOrder(node.Input); keys != nil {
+		if _, keys := extractViewOrder(node.Input); keys != nil && !readsUnmergedTable(original) {
 			return &plan.Sort{Input: node, Keys: keys}
 		}
 		return node
+	case *plan.Distinct:
+		return plan.MapInputs(node, func(input plan.Node) plan.Node {
+			return removeViewOrderOfWindow(input, original.(*plan.Distinct).Input)
+		})
 	case *plan.Join:
 		return plan.Modify(node, func(j *plan.Join) { j.Conditions = b.foldConditions(j.Conditions) })
 	case *plan.Sort:
@@ -99,4 +104,30 @@ func extractViewOrder(node plan.Node) (unsorted plan.Node, keys []expression.Sor
 		}
 	}
 	return node, nil
+}
+
+func readsUnmergedTable(root plan.Node) (isFound bool) {
+	plan.VisitNodes(root, func(node plan.Node) {
+		derived, isDerived := node.(*plan.Derived)
+		_, isSetOperation := node.(*plan.SetOperation)
+		isFound = isFound || isSetOperation || isDerived && derived.Shared != nil && derived.Shared.IsTemporary
+	})
+	return isFound
+}
+
+// removeViewOrderOfWindow returns normalized without the sort that was added above the window of original. MySQL does not pass the
+// order of a view to a query with DISTINCT.
+func removeViewOrderOfWindow(normalized, original plan.Node) plan.Node {
+	if project, isProject := original.(*plan.Project); isProject {
+		return removeViewOrderOfWindow(normalized, project.Input)
+	}
+	if _, isWindow := original.(*plan.Window); isWindow {
+		switch normalized := normalized.(type) {
+		case *plan.Project:
+			return &plan.Project{Input: removeViewOrderOfWindow(normalized.Input, original), Items: normalized.Items}
+		case *plan.Sort:
+			return normalized.Input
+		}
+	}
+	return normalized
 }

@@ -34,7 +34,12 @@ func (b *Builder) compile(root plan.Expression) plan.Expression {
 // compileConditions also moves the conditions with subqueries to the end, because they cost the most, and with them
 // those that can fail, which they may guard.
 func (b *Builder) compileConditions(conditions []plan.Expression) []plan.Expression {
-	costly, cheap := partition(conditions, func(e plan.Expression) bool { return expression.HasSubquery(e) || expression.Contains(e, isFallible) })
+	followsSubquery := false
+	costly, cheap := partition(conditions, func(e plan.Expression) bool {
+		hasSubquery := expression.HasSubquery(e)
+		followsSubquery = followsSubquery || hasSubquery
+		return hasSubquery || followsSubquery && expression.Contains(e, isFallible)
+	})
 	return mapExpressions(append(cheap, costly...), b.compile)
 }
 

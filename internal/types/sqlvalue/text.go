@@ -3,6 +3,7 @@ package sqlvalue
 import (
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/types/scalar"
@@ -131,7 +132,10 @@ func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 // ToUTF8 returns the text of v in UTF-8. A binary string keeps its bytes.
 func (c *Context) ToUTF8(v Value) string {
 	text, collation := c.GetText(v)
-	text, _ = Transcode(text, catalog.CollationDefault, collation)
+	// As in MySQL, the four-byte characters of a utf8mb3 client stay.
+	if collation != catalog.CollationDefault && (collation.CharsetName() != "utf8mb3" || !utf8.ValidString(text)) {
+		text, _ = Transcode(text, catalog.CollationDefault, collation)
+	}
 	return text
 }
 

@@ -1,0 +1,52 @@
+package dml
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for the statement.
+
+// cacheConstants returns query with such operands cached, if its rows may be interleaved with writes.
+func (f *feedback) cacheConstants(query plan.Node) plan.Node {
+	if f.isBuffered || !f.readsState && !slices.ContainsFunc(f.readTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.ForeignKeys, hasAction) }) {
+		return query
+	}
+	return cacheOwnConstants(plan.MapInputs(query, f.cacheConstants))
+}
+
+func cacheOwnConstants(node plan.Node) plan.Node {
+	replace := func(conditions []plan.Expression) (replaced []plan.Expression) {
+		for _, condition := range conditions {
+			replaced = append(replaced, expression.Replace(condition, newCachedConstant))
+		}
+		return replaced
+	}
+	switch node := node.(type) {
+	case *plan.Filter:
+		return &plan.Filter{Input: node.Input, Conditions: replace(node.Conditions)}
+	case *plan.Join:
+		return plan.Modify(node, func(join *plan.Join) { join.Conditions = replace(join.Conditions) })
+	}
+	return node
+}
+
+// newCachedConstant returns nil unless MySQL caches e.
+func newCachedConstant(e plan.Expression) plan.Expression {
+	variable, isVariable := e.(*expression.UserVariable)
+	function, isFunction := e.(*expression.Function)
+	isCached := isVariable && !variable.IsAssigned || isFunction && function.Definition.IsDeterministic && len(expression.ListColumns(e)) == 0 &&
+		!slices.ContainsFunc(e.Operands(), func(operand plan.Expression) bool { return !expression.IsMovable(operand) })
+	if !isCached {
+		return nil
+	}
+	cached, _ := expression.NewFunction(&expression.FunctionDefinition{Name: e.String(), Type: e.Type(), IsStable: true, // It has no arguments to count.
+		EvaluateLazily: func(ctx *expression.Context, _ []plan.Expression) (sqlvalue.Datum, error) {
+			return expression.GetCached(ctx, &e, func() (sqlvalue.Datum, error) { return e.Eval(ctx) })
+		}})
+	return cached
+}
