@@ -22,7 +22,7 @@ const (
 	shortPauseDivisor, maxShortPauseCount = 10, 4
 )
 
-// activity is the server's uptime at the start of a session's open transaction or statement, or zero.
+// activity is the server's uptime at the start of a session's open transaction, statement or locks, or zero.
 type activity struct{ startTime atomic.Int64 }
 
 func (a *activity) begin(s *Server) {
@@ -139,7 +139,7 @@ func (c *connection) serveUnlessDraining(payload []byte) bool {
 	if c.server.isDraining.Load() && wasIdle || !c.reply(c.runCommand(c.beginCommand(), payload)) {
 		return false
 	}
-	if !c.inTransaction() || c.isAtChainBoundary {
+	if !c.inTransaction() && c.session.getObstacle() == "" || c.isAtChainBoundary {
 		c.activity.end()
 	}
 	return true

@@ -179,7 +179,7 @@ func (s *session) runInternalStatement(text string, execute func(*statement) err
 
 func (s *session) endStatement(ctx context.Context) {
 	admission.EndStatement(ctx)
-	if !s.engine.InTransaction() {
+	if !s.engine.IsPinned() {
 		s.process.leaderActivity.end()
 	}
 }

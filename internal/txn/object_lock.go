@@ -40,14 +40,22 @@ func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) er
 	return t.handleError(cmp.Or[error](epoch.Barrier(ctx), ErrSchemaChanged))
 }
 
-// CheckSnapshotObject fails if the snapshot has another definition of a view or stored function than object.
+// CheckSnapshotObject fails if the transaction may have read its snapshot with another definition of a view or stored function.
 func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
-	if t.snapshot == nil || t.statement.hasFreshSnapshot {
+	if t.snapshot == nil || !t.hasSharedSnapshot && (t.options.Autocommit || t.options.Isolation == ReadCommitted) {
 		return nil
 	}
-	if stored := t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name); stored != nil && stored.SQL != object.SQL {
+	used := t.usedObjects[object.Key()]
+	if used == nil && t.hasSharedSnapshot {
+		used = t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name)
+	}
+	if used != nil && used.SQL != object.SQL && !t.statement.hasFreshSnapshot {
 		return ErrSnapshotTooOld
 	}
+	if t.usedObjects == nil {
+		t.usedObjects = map[catalog.ObjectKey]*catalog.Object{}
+	}
+	t.usedObjects[object.Key()] = object
 	return nil
 }
 

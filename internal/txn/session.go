@@ -29,9 +29,12 @@ type Session struct {
 	id      uint64
 	// named, tables and global are nil until they are first used in an epoch.
 	named, tables, global *lockScope
-	namedLocks            map[string]*namedLock
-	temporary             temporaryTables
-	hasLostLocks          bool
+	// lockedTables are the arguments of LockTables, which were granted in tablePeriod.
+	lockedTables []TableLock
+	tablePeriod  *commit.GatePeriod
+	namedLocks   map[string]*namedLock
+	temporary    temporaryTables
+	hasLostLocks bool
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
@@ -78,7 +81,8 @@ func (s *Session) HasLocks() bool {
 	return s.hasLostLocks || len(s.namedLocks) > 0 || s.tables != nil || s.global != nil || s.temporary.scope != nil
 }
 
-// Err returns ErrSessionLocksLost if the session held locks when the leader changed. The session is unusable from then on.
+// Err returns ErrSessionLocksLost if the session held locks when the leader changed, or table locks when the writes of
+// their database moved. The session is unusable from then on.
 func (s *Session) Err() error {
 	if s.hasLostLocks {
 		return ErrSessionLocksLost
@@ -87,13 +91,18 @@ func (s *Session) Err() error {
 		s.named = nil
 	}
 	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
-		if scope != nil && scope.table.epoch.Context().Err() != nil {
+		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable()) {
 			s.Close()
 			s.hasLostLocks = true
 			return ErrSessionLocksLost
 		}
 	}
 	return nil
+}
+
+func (s *Session) hasMovedTable() bool {
+	return s.tablePeriod != s.tables.table.epoch.GatePeriod() &&
+		slices.ContainsFunc(s.lockedTables, func(table TableLock) bool { return s.tablePeriod.CheckAuthority(table.Database) != nil })
 }
 
 func (s *Session) newScope() (*lockScope, error) {
@@ -245,7 +254,9 @@ func (s *Session) LockTables(ctx context.Context, tables []TableLock, timeout ti
 	if slices.ContainsFunc(tables, func(table TableLock) bool { return table.Exclusive }) {
 		globalMode = modeIntentExclusive
 	}
-	s.tables, err = s.acquireScope(ctx, globalMode, tables, timeout)
+	if s.tables, err = s.acquireScope(ctx, globalMode, tables, timeout); err == nil {
+		s.lockedTables, s.tablePeriod = slices.Clone(tables), s.tables.table.epoch.GatePeriod()
+	}
 	return err
 }
 

@@ -29,6 +29,7 @@ func (t *Transaction) ShareSnapshot() *SharedSnapshot {
 		// A read uses the newest catalog, which another node may lack.
 		return nil
 	}
+	t.hasSharedSnapshot = true
 	shared := &SharedSnapshot{Index: t.snapshot.AppliedIndex}
 	for _, state := range t.tables {
 		if state.hasChanges {

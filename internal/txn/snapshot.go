@@ -31,6 +31,7 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	}
 	t.holdsSnapshot.Store(true)
 	if t.snapshot = t.options.Session.cloneSharedView(); t.snapshot != nil {
+		t.hasSharedSnapshot = true
 		return t.snapshot, nil
 	}
 	if err := t.waitForPredecessor(ctx); err != nil {

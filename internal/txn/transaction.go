@@ -62,6 +62,9 @@ type Transaction struct {
 
 	// snapshot is nil until the first snapshot read of the transaction or statement.
 	snapshot *statemachine.View
+	// usedObjects are those of the plain reads on this node. hasSharedSnapshot is true if another node may have run some.
+	usedObjects       map[catalog.ObjectKey]*catalog.Object
+	hasSharedSnapshot bool
 	// streamedView is nil until openStreamedView.
 	streamedView *statemachine.View
 	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.

@@ -99,7 +99,7 @@ func (e *effects) analyzeKeywords(cursor lexer.Cursor, mode lexer.Mode) {
 		e.nextTransaction, e.savepoint = cleared, cleared
 	case cursor.IsAt("INSERT", "UPDATE", "DELETE", "REPLACE"):
 		e.nextTransaction = cleared
-	case cursor.IsAt("SELECT", "WITH", "("):
+	case cursor.IsAt("SELECT", "WITH", "(", "TABLE", "VALUES", "SHOW", "DESCRIBE", "DESC"):
 		e.hasSelect = true
 	case cursor.IsAt("SAVEPOINT"):
 		e.savepoint = set

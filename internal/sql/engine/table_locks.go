@@ -195,9 +195,10 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 // runUnderTableLocks calls change, which executes DDL, and keeps the locks of LOCK TABLES on the tables that it renames or drops.
 func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *ddl.Classification, change func() error) error {
 	var locks []txn.TableLock
+	changesTables := classification.NamesTables() && (classification.Action != ddl.ActionCreate || classification.Object != ddl.ObjectTable)
 	for _, target := range classification.Targets {
 		locks = append(locks, txn.NewObjectLock(classification.Object, target.Database, target.Name))
-		if isLocked, isExclusive := s.findTableLock(target.Database, target.Name); classification.NamesTables() && isLocked && !isExclusive {
+		if isLocked, isExclusive := s.findTableLock(target.Database, target.Name); changesTables && isLocked && !isExclusive {
 			return newReadLockError(target.Name)
 		}
 	}
