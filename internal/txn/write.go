@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -125,6 +126,9 @@ func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table,
 
 func (w *rowWrite) execute(ctx context.Context) error {
 	t, table := w.transaction, w.state.table
+	if t.createdTable != nil && table != t.createdTable {
+		return sqlerror.New(1746, "Can't update table '%s' while '%s' is being created.", table.Name, t.createdTable.Name)
+	}
 	var encodedAfter []byte
 	if w.after != nil {
 		encodedAfter = rowcodec.AppendRow(make([]byte, 0, estimateRowSize(w.after)), table, w.after)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -50,7 +51,7 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 		return ReplayResult{}, err
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
-	err = New(epoch, options).Run(ctx)
+	err = runWhileConnected(ctx, New(epoch, options))
 	if errors.Is(err, ErrPurged) {
 		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
@@ -59,6 +60,23 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	}
 	result := ReplayResult{epoch.State().UpstreamGTIDSet().Subtract(position), options.Progress.Measure().CommitTime}
 	return result, epoch.Commit(ctx, &logentry.Transaction{Gate: &backup.Gate})
+}
+
+// runWhileConnected is follower.Run, which retries without end, until the source has been unreachable for a minute.
+func runWhileConnected(ctx context.Context, follower *Follower) error {
+	const reconnectTimeout = time.Minute
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for connectedAt := time.Now(); poll.Sleep(ctx, time.Second) == nil; {
+			if follower.options.Progress.isConnected.Load() {
+				connectedAt = time.Now()
+			} else if time.Since(connectedAt) > reconnectTimeout {
+				cancel(fmt.Errorf("%s has been unreachable for %s", follower.options.Source.Address, reconnectTimeout))
+			}
+		}
+	}()
+	return follower.Run(ctx)
 }
 
 // planReplay returns the transactions that follow backup and precede target.StopGTID, if the server of config can send them all.

@@ -88,8 +88,9 @@ func (e *Encoder) SetRowSettings(timeZone string, sqlMode uint64) {
 		text, e.pending.buffer = "BEGIN", e.pending.buffer[:maxGTIDEventSize]
 	}
 	e.pending.table = nil
-	variables := appendStatusVariables(nil, &Statement{ForeignKeyChecks: true, SQLMode: sqlMode})
-	e.appendQuery(append(append(variables, statusTimeZone, byte(len(timeZone))), timeZone...), "", text, flagSuppressUse)
+	// The zone comes first, because MySQL 5.7 ignores whatever follows a variable that it does not know.
+	variables := append([]byte{statusTimeZone, byte(len(timeZone))}, timeZone...)
+	e.appendQuery(appendStatusVariables(variables, &Statement{ForeignKeyChecks: true, SQLMode: sqlMode}), "", text, flagSuppressUse)
 }
 
 // AddRow adds one change. before is nil for an insert, and after is nil for a delete.

@@ -232,6 +232,12 @@ func (s *stream) sendHeartbeat() error {
 
 // readEvent reads and verifies an event of at most maxSize bytes into s.event.
 func (s *stream) readEvent(maxSize int64) (header binlog.Header, body []byte, err error) {
+	// At a position inside an event, arbitrary bytes would give the size of the buffer.
+	if prefix, err := s.input.Peek(binlog.HeaderSize); err == nil {
+		if header = binlog.ParseHeader(prefix); header.NextPosition != uint32(s.position)+header.Size {
+			maxSize = min(maxSize, readBufferSize)
+		}
+	}
 	if header, body, err = s.readVerifiedEvent(maxSize); err != nil {
 		return header, nil, s.recordReadError(err)
 	}

@@ -30,5 +30,5 @@ func (r *Result) FormatBinlogSQL(counterValue uint64) string {
 	if r.counterOffset > 0 && counterValue > 0 {
 		text = fmt.Sprintf("%s AUTO_INCREMENT = %d,%s", text[:r.counterOffset], max(counterValue, counterValue+1), text[r.counterOffset:])
 	}
-	return formatIf(r.Work != nil && r.Work.PartitionIndexExpression != "", partitionOrderComment) + text
+	return r.binlogComment + text
 }

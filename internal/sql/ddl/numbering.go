@@ -92,7 +92,7 @@ func (b *tableBuilder) planNumberingByPartition() {
 			condition := formatPartitionCondition(b.old, func(other catalog.Partition) bool { return other.Name == partition.Name })
 			fmt.Fprintf(&branches, " when %s then %d", condition, index)
 		}
-		b.work.PartitionIndexExpression = "(case" + branches.String() + " else 0 end)"
+		b.work.PartitionIndexExpression, b.result.binlogComment = "(case"+branches.String()+" else 0 end)", partitionOrderComment
 	}
 }
 

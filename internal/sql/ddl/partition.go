@@ -269,7 +269,11 @@ func listPartitionTuples(partitions []catalog.Partition) (tuples []string) {
 
 func (b *tableBuilder) checkPartitions(partitioning *catalog.Partitioning) {
 	partitions := partitioning.Partitions
-	if max(partitioning.Count, len(partitions)) > maxPartitionCount {
+	subpartitionCount := 1
+	if partitioning.Subpartitioning != nil {
+		subpartitionCount = max(partitioning.Subpartitioning.Count, 1)
+	}
+	if max(partitioning.Count, len(partitions)) > maxPartitionCount/subpartitionCount {
 		b.fail(1499, "Too many partitions (including subpartitions) were defined")
 		return
 	}

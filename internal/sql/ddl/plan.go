@@ -41,6 +41,8 @@ type Result struct {
 	TargetDatabase string
 	// counterOffset, unless 0, is the position in BinlogSQL at which FormatBinlogSQL inserts the AUTO_INCREMENT option.
 	counterOffset int
+	// binlogComment precedes BinlogSQL, and tells a replay what the statement itself cannot.
+	binlogComment string
 	// IsReplayed is that of the Session.
 	IsReplayed bool
 	// UsesTime tells that existing rows may get Session.Time, which a replica must then use as well.

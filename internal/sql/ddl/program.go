@@ -70,6 +70,9 @@ func (p *planner) newObject(existing *catalog.Object) *catalog.Object {
 	}
 	if program.HasDefiner {
 		object.DefinerUser, object.DefinerHost = program.DefinerUser, program.DefinerHost
+		if p.session.IsFromCluster && strings.HasPrefix(p.result.BinlogSQL, clusterRootComment) {
+			object.DefinerHost = "%"
+		}
 		if utf8.RuneCountInString(object.DefinerUser) > maxUserLength || len(object.DefinerHost) > maxHostLength {
 			p.fail(1470, "String '%.70s' is too long for a user or host name", formatDefiner(object))
 		}
@@ -83,11 +86,14 @@ func (p *planner) newObject(existing *catalog.Object) *catalog.Object {
 	return object
 }
 
+// clusterRootComment starts a logged statement whose definer stands for the cluster's root account.
+const clusterRootComment = "/* defined by the cluster root */ "
+
 func (p *planner) formatLoggedDefiner(object *catalog.Object) string {
 	logged := *object
 	if p.session.IsReplayed && !p.statement.Program.HasDefiner && logged.DefinerUser == "root" && logged.DefinerHost == "%" {
 		// The cluster's root account is not replicated, and an object with a missing definer fails with error 1449.
-		logged.DefinerHost = "localhost"
+		logged.DefinerHost, p.result.binlogComment = "localhost", clusterRootComment
 	}
 	return formatDefiner(&logged)
 }
@@ -280,6 +286,9 @@ func (p *planner) alterRoutine() {
 		p.refuseIfReplayed("changing the data access of a function")
 	}
 	// A later characteristic overrides an earlier one.
+	if kind == catalog.ObjectFunction && (hasTokens(change.Characteristics, "contains") || hasTokens(change.Characteristics, "modifies")) {
+		p.result.BinlogSQL += "\nREADS SQL DATA"
+	}
 	program.Characteristics = strings.TrimSpace(program.Characteristics + " " + change.Characteristics)
 	p.putRoutine(&routine, program)
 }

@@ -17,6 +17,7 @@ type RowDependencies struct {
 	HasExpressions bool
 	// MayExceedPage is false if every row fits in InnoDB's smallest page.
 	MayExceedPage bool
+	IsInsertOnly  bool
 
 	table *catalog.Table
 	// timestampInputs has the positions of the TIMESTAMP columns that an expression reads.
@@ -31,7 +32,7 @@ type RowDependencies struct {
 func FindRowDependencies(table *catalog.Table) *RowDependencies {
 	d := &RowDependencies{table: table, MayExceedPage: table.HasTransactionalEngine() && measureRecord(table, nil) >= getRecordSizeLimit(minPageSize)}
 	expressions := listEnforcedExpressions(table)
-	d.HasExpressions = len(expressions) > 0
+	d.HasExpressions, d.IsInsertOnly = len(expressions) > 0, table.Engine == "ARCHIVE"
 	for position, column := range table.Columns {
 		d.HasExpressions = d.HasExpressions || column.Generated != nil
 		if column.Type.Kind != catalog.KindTimestamp {

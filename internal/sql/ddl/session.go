@@ -56,6 +56,8 @@ type Session struct {
 	AutoIncrementIncrement, AutoIncrementOffset uint64
 	// DivisionScaleIncrement is div_precision_increment, which a binlog omits. Nil means the cluster's global value.
 	DivisionScaleIncrement *int
+	// OverridesDivisionScale tells that the global value differs.
+	OverridesDivisionScale bool
 	// DefaultWeekFormat is default_week_format, which a binlog omits. OverridesWeekFormat tells that the global value differs.
 	DefaultWeekFormat   int
 	OverridesWeekFormat bool

@@ -75,7 +75,7 @@ func (b *tableBuilder) checkExpressionSettings() {
 			case b.session.HasLocalizedTimeNames && slices.ContainsFunc([]string{"monthname", "dayname", "date_format", "from_unixtime"}, c.Token.Is):
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with another lc_time_names than en_US", name)
 			case !b.session.isClient() || b.session.IsTemporary:
-			case b.session.DivisionScaleIncrement != nil && c.Token.Is("/"):
+			case b.session.OverridesDivisionScale && c.Token.Is("/"):
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's div_precision_increment, which a binlog cannot carry", name)
 			case b.session.OverridesWeekFormat && catalog.ExtractsWeek(source.Expression):
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's default_week_format, which a binlog cannot carry", name)

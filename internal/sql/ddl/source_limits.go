@@ -18,6 +18,7 @@ const minPageSize, defaultPageSize = 4 << 10, 16 << 10
 // SourceLimits are the properties of the old source, as of the cutover, that decide which rows and statements it can repeat.
 // A zero field is unknown.
 type SourceLimits struct {
+	ServerVersion          int    `json:"server_version,omitempty"`
 	PageSize               int    `json:"page_size,omitempty"`
 	MaxHeapTableSize       uint64 `json:"max_heap_table_size,omitempty"`
 	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
@@ -81,6 +82,32 @@ func keepsReferencedColumn(old, table *catalog.Table, name string) bool {
 		old.Engine == table.Engine && table.Partitioning == nil && !slices.ContainsFunc(old.ListStoredIndexes(), isIndexLost)
 }
 
+// CheckExpressions refuses a plan with a function that the source lacks, or whose values it would compute under other settings.
+func (l *SourceLimits) CheckExpressions(result *Result, session *Session) error {
+	usesClassicHash := func(expression string) bool {
+		return slices.ContainsFunc([]string{"md5", "sha", "sha1"}, func(name string) bool { return hasTokens(expression, name, "(") })
+	}
+	for _, table := range result.Change.PutTables {
+		if l.ServerVersion >= 90600 && slices.ContainsFunc(listExpressions(table), usesClassicHash) {
+			return NewReplayError("MD5 or SHA1 in the definition of %s", table.QualifiedName())
+		}
+	}
+	if result.Work == nil || len(result.Work.ListExpressions()) == 0 {
+		return nil
+	}
+	return l.checkSettings(FindRowDependencies(result.Work.New), *cmp.Or(session.DivisionScaleIncrement, new(0)), session.DefaultWeekFormat)
+}
+
+func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement, defaultWeekFormat int) error {
+	switch {
+	case d.divides && l.DivisionScaleIncrement != nil && *l.DivisionScaleIncrement != divisionScaleIncrement:
+		return NewReplayError("computing a quotient of %s with another div_precision_increment than %d", d.table.QualifiedName(), *l.DivisionScaleIncrement)
+	case d.extractsWeek && l.DefaultWeekFormat != nil && *l.DefaultWeekFormat != defaultWeekFormat:
+		return NewReplayError("computing a week of %s with another default_week_format than %d", d.table.QualifiedName(), *l.DefaultWeekFormat)
+	}
+	return nil
+}
+
 // CheckTimeZone refuses a logged time_zone that the source does not know.
 func (l *SourceLimits) CheckTimeZone(name string) error {
 	if l.LacksTimeZoneTables && name != "" && !strings.ContainsAny(name[:1], "+-") {
@@ -89,19 +116,18 @@ func (l *SourceLimits) CheckTimeZone(name string) error {
 	return nil
 }
 
-// CheckRow refuses a row change that the source would reject or store differently. after is nil for a delete.
-func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, loggedZone string, after rowcodec.Row) error {
+// CheckRow refuses a row change that the source would reject or store differently. An absent image is nil.
+func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, loggedZone string, before, after rowcodec.Row) error {
 	limit := getRecordSizeLimit(cmp.Or(l.PageSize, defaultPageSize))
 	switch {
+	case d.IsInsertOnly && before != nil:
+		return sqlerror.New(1031, "Table storage engine for '%s' doesn't have this option", d.table.Name)
 	case after == nil:
+		return l.CheckTimeZone(loggedZone)
 	case d.MayExceedPage && measureRecord(d.table, after) >= limit:
 		return newRowSizeError(limit)
-	case d.divides && *cmp.Or(l.DivisionScaleIncrement, &settings.DivisionScaleIncrement) != settings.DivisionScaleIncrement:
-		return NewReplayError("computing a quotient of %s with another div_precision_increment than %d", d.table.QualifiedName(), *l.DivisionScaleIncrement)
-	case d.extractsWeek && *cmp.Or(l.DefaultWeekFormat, &settings.DefaultWeekFormat) != settings.DefaultWeekFormat:
-		return NewReplayError("computing a week of %s with another default_week_format than %d", d.table.QualifiedName(), *l.DefaultWeekFormat)
 	}
-	return l.CheckTimeZone(loggedZone)
+	return cmp.Or(l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat), l.CheckTimeZone(loggedZone))
 }
 
 func newRowSizeError(limit int) error {

@@ -12,16 +12,11 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
 
-const (
-	// functionsVersion must change in each release in which a deterministic function gives another value.
-	functionsVersion = "1"
-	// functionsRecordName holds the functionsVersion against which all computed keys were last checked.
-	functionsRecordName       = "functions_version"
-	computedKeysCheckInterval = time.Second
-)
+const computedKeysCheckInterval = time.Second
 
 // UpdateComputedKeys rebuilds the indexes that hold values of an earlier release's functions. It waits until every member is upgraded
 // and the tables are writable, and returns once all are checked or epoch has ended.
@@ -30,10 +25,10 @@ func (e *Engine) UpdateComputedKeys(ctx context.Context, epoch *commit.Epoch) {
 	defer cancel()
 	defer context.AfterFunc(epoch.Context(), cancel)()
 	isChecked := map[uint32]bool{}
-	for string(epoch.State().Record(functionsRecordName)) != functionsVersion {
+	for !epoch.State().HasCurrentComputedKeys() {
 		if epoch.SupportsEntryFormat(logentry.NewestFormatVersion) && e.checkComputedKeys(ctx, epoch, isChecked) {
 			// After a failure, the next leader checks again.
-			_ = epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: functionsRecordName, Value: []byte(functionsVersion)}}})
+			_ = epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{statemachine.NewFunctionsRecord()}})
 		}
 		select {
 		case <-ctx.Done():

@@ -29,17 +29,15 @@ func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 		DisableForeignKeyChecks: !s.settings.writes.ForeignKeyChecks, LegacyTimestampDefaults: s.getNumber("explicit_defaults_for_timestamp") == 0,
 		TimeZone: s.values.TimeZone, TimeZoneName: s.getText("time_zone"), Time: ctx.Now, User: s.account.User, Host: s.account.Host,
 		AutoIncrementIncrement: s.settings.writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.writes.AutoIncrementOffset,
-		DivisionScaleIncrement: s.getSessionOverride(ctx, "div_precision_increment"),
-		DefaultWeekFormat:      s.values.DefaultWeekFormat, OverridesWeekFormat: s.getSessionOverride(ctx, "default_week_format") != nil,
+		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
+		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
 	}
 }
 
-// getSessionOverride returns the session's value of a numeric variable, or nil if that equals the global value.
-func (s *Session) getSessionOverride(ctx *expression.Context, name string) *int {
-	if global, err := s.ReadVariable(ctx, name, true); err == nil && fmt.Sprint(global) == fmt.Sprint(s.getNumber(name)) {
-		return nil
-	}
-	return new(int(s.getNumber(name)))
+// overridesGlobal reports whether the session's value of a numeric variable differs from the global one.
+func (s *Session) overridesGlobal(ctx *expression.Context, name string) bool {
+	global, err := s.ReadVariable(ctx, name, true)
+	return err != nil || fmt.Sprint(global) != fmt.Sprint(s.getNumber(name))
 }
 
 func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (Result, error) {
@@ -62,6 +60,9 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	}
 	if s.changesTemporaryTables(&classification) {
 		return s.executeTemporaryDDL(ctx, f, session, statement.Text, &classification)
+	}
+	if err := s.checkColumnDefinitions(session, statement.Text); err != nil {
+		return Result{}, err
 	}
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return Result{}, err
@@ -109,6 +110,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 	if err != nil {
 		return nil, err
 	}
+	checkSourceSyntax := s.newSourceSyntaxCheck(ctx, epoch, classification.Object)
 	request := schemachange.Request{
 		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
@@ -116,7 +118,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, s.roles))
 		},
 		Validate: func(result *ddl.Result) error {
-			if err := s.checkLoggedProgram(ctx, epoch.State(), classification, result); err != nil {
+			if err := checkSourceSyntax(result); err != nil {
 				return err
 			}
 			if classification.Object == catalog.ObjectView && classification.Select != "" {

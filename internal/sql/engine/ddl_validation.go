@@ -15,7 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/sysvar"
-	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -90,12 +90,33 @@ func (b definitionBinder) checkFunctionalPart(table *catalog.Table, text string)
 	return nil
 }
 
-func (s *Session) checkLoggedProgram(ctx context.Context, state *statemachine.State, classification *ddl.Classification, result *ddl.Result) error {
-	check, hasBody := s.engine.config.CheckLoggedProgram, classification.Object == catalog.ObjectView || classification.Object.IsStoredProgram()
-	if check == nil || !result.IsReplayed || !hasBody || classification.Action == ddl.ActionDrop {
+// columnDefinitionErrors are raised by MySQL's parser, and so before the implicit commit.
+var columnDefinitionErrors = []uint16{1063, 1101, 1294, 1425, 1426, 1427, 1439}
+
+// checkColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
+func (s *Session) checkColumnDefinitions(session ddl.Session, text string) error {
+	if !s.InTransaction() {
 		return nil
 	}
-	return check(ctx, state, s.settings.sqlMode, result.BinlogSQL)
+	session.Evaluate = nil
+	_, err := ddl.Plan(s.engine.config.Pipeline.Machine().State().Catalog, session, text)
+	if slices.ContainsFunc(columnDefinitionErrors, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {
+		return err
+	}
+	return nil
+}
+
+// newSourceSyntaxCheck returns a check that asks the old source only once, since later plans are made under locks.
+func (s *Session) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, kind catalog.ObjectKind) func(*ddl.Result) error {
+	check, isChecked := s.engine.config.CheckSourceSyntax, false
+	return func(result *ddl.Result) error {
+		if check == nil || !result.IsReplayed || isChecked {
+			return nil
+		}
+		isChecked = true
+		sqlMode := choose(result.IsBinlogSQLGenerated, "", s.settings.sqlMode)
+		return check(ctx, epoch.State(), kind, sqlMode, result.BinlogSQL)
+	}
 }
 
 // refuseRecursiveViews binds each view of change in the catalog that has it.

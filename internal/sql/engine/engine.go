@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/expression"
@@ -32,9 +33,9 @@ type Config struct {
 	PurgedGTIDSet func() gtid.Set
 	// CheckReadOnlyChange refuses a change of read_only in a state, or returns the conditions of its commit. It may be nil.
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
-	// CheckLoggedProgram refuses the statement of a view or stored program that the old source cannot parse. It may be nil.
-	CheckLoggedProgram func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
-	BinlogRetention    time.Duration
+	// CheckSourceSyntax refuses DDL that the old source cannot parse. It may be nil.
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, kind catalog.ObjectKind, sqlMode, text string) error
+	BinlogRetention   time.Duration
 	// Port and MaxConnections are the values of the variables of those names.
 	Port, MaxConnections int
 	// SlowQueryThreshold, unless zero, is the default of long_query_time.

@@ -43,7 +43,7 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 		compiled.rowDependencies = ddl.FindRowDependencies(table)
 	}
 	dependencies := compiled.rowDependencies
-	if !dependencies.HasExpressions && !dependencies.MayExceedPage {
+	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly {
 		return settings, nil
 	}
 	if dependencies.HasExpressions {
@@ -55,7 +55,7 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	}
 	limits, err := r.getSourceLimits()
 	if limits != nil {
-		err = limits.CheckRow(dependencies, &s.values.Settings, settings.TimeZone, after)
+		err = limits.CheckRow(dependencies, &s.values.Settings, settings.TimeZone, before, after)
 	}
 	return settings, err
 }

@@ -274,7 +274,7 @@ func (e *execution) publishThrough(ctx context.Context, first plan, listCounters
 		if current.IsReplayed != e.isReplayed(scope) {
 			return nil, errRestart
 		}
-		if err := e.checkScope(transaction, scope); err != nil {
+		if err := e.checkScope(transaction, current.Result, scope); err != nil {
 			return nil, err
 		}
 		if e.Extend != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
@@ -68,8 +69,10 @@ var unreplayableStatements = []string{
 }
 
 // startReverseStream makes the node treat its statements as replayed.
-func (h *harness) startReverseStream() {
-	scope, err := schemachange.Scope{}.Encode()
+func (h *harness) startReverseStream() { h.startReverseStreamTo(ddl.SourceLimits{}) }
+
+func (h *harness) startReverseStreamTo(limits ddl.SourceLimits) {
+	scope, err := schemachange.Scope{SourceLimits: limits}.Encode()
 	require.NoError(h.t, err)
 	require.NoError(h.t, h.epoch.Commit(h.t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{{Name: schemachange.ScopeRecordName, Value: scope}}}))
 }
@@ -87,6 +90,13 @@ func TestReverseStreamRefusesWhatTheSourceMayReject(t *testing.T) {
 	}
 }
 
+func TestReverseStreamRefusesFunctionsThatMySQL96Lacks(t *testing.T) {
+	h := newHarness(t, replaySetup...)
+	h.startReverseStreamTo(ddl.SourceLimits{ServerVersion: 90600})
+	requireErrorNumber(t, sqlerror.NotSupportedYet, h.execute("CREATE TABLE t (a int, digest char(64) AS (MD5(a)))"))
+	require.NoError(t, h.execute("CREATE TABLE t (a int, digest char(64) AS (SHA2(a, 256)))"))
+}
+
 func TestStatementsAreNotRefusedWithoutReverseStream(t *testing.T) {
 	h := newHarness(t, replaySetup...)
 	require.NoError(t, h.execute("CREATE TABLE t (a int) TABLESPACE missing"))
@@ -102,5 +112,5 @@ func TestRootDefinerIsLoggedAsTheSourcesRootAccount(t *testing.T) {
 	request := h.newRequest("CREATE VIEW v AS SELECT 1")
 	request.Session.User, request.Session.Host = "root", "%"
 	require.NoError(t, h.executeRequest(request))
-	require.Equal(t, "CREATE DEFINER=`root`@`localhost` VIEW v AS SELECT 1", recorder.last.Load().SQL)
+	require.Equal(t, "/* defined by the cluster root */ CREATE DEFINER=`root`@`localhost` VIEW v AS SELECT 1", recorder.last.Load().SQL)
 }

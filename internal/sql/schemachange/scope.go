@@ -58,7 +58,7 @@ func (e *execution) isReplayed(scope []byte) bool {
 }
 
 // checkScope refuses a client's statement that is out of scope, and makes transaction depend on the scope.
-func (e *execution) checkScope(transaction *logentry.Transaction, encoded []byte) error {
+func (e *execution) checkScope(transaction *logentry.Transaction, result *ddl.Result, encoded []byte) error {
 	if transaction.Origin != logentry.OriginClient {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (e *execution) checkScope(transaction *logentry.Transaction, encoded []byte
 				"table of that name; run `transload migrate finish` first", catalog.QuoteQualifiedName(excluded.Database, excluded.Name))
 		}
 	}
-	return scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action)
+	return cmp.Or(scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action), scope.CheckExpressions(result, &e.Session))
 }
 
 // checkEngines refuses a change that gives a table one of disabledEngines.

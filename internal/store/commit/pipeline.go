@@ -139,7 +139,11 @@ func (e *Epoch) ensureIdentity() error {
 	if e.State().ClusterID == clusterID {
 		return nil
 	}
-	return e.Commit(e.ctx, &logentry.Transaction{Identity: &logentry.Identity{ClusterID: clusterID, ServerUUID: uuid.New()}})
+	transaction := &logentry.Transaction{Identity: &logentry.Identity{ClusterID: clusterID, ServerUUID: uuid.New()}}
+	if e.State().Catalog.TableCount() == 0 {
+		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord()}
+	}
+	return e.Commit(e.ctx, transaction)
 }
 
 // Machine returns the state machine.

@@ -86,6 +86,12 @@ func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int6
 	}
 	c.context.RowNumber = int(rowNumber)
 	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
+	if c.from.Kind.IsBinary() && c.to.Type.Kind.IsText() && c.to.Type.Collation.CharsetName() == "ascii" && !sqlvalue.IsASCII(string(value)) {
+		if !c.context.IsStrict {
+			return nil, c.newRefusal(value)
+		}
+		return nil, sqlerror.New(sqlerror.IncorrectColumnValue, "Incorrect string value: %+.32q for column '%s' at row %d", value, c.to.Name, rowNumber)
+	}
 	if !c.isSupported || c.needsUnknownZone(source) || c.isLooselyDefined(source) {
 		return nil, c.newRefusal(value)
 	}

@@ -1,0 +1,20 @@
+package statemachine
+
+import "github.com/transload/transload/internal/store/logentry"
+
+const (
+	// functionsVersion must change in each release in which a deterministic SQL function gives another value.
+	functionsVersion = "1"
+	// functionsRecordName holds the functionsVersion against which all indexes on expressions were last checked.
+	functionsRecordName = "functions_version"
+)
+
+// NewFunctionsRecord returns the record that makes HasCurrentComputedKeys true.
+func NewFunctionsRecord() logentry.RecordWrite {
+	return logentry.RecordWrite{Name: functionsRecordName, Value: []byte(functionsVersion)}
+}
+
+// HasCurrentComputedKeys reports whether all indexes on expressions are known to hold the values of this release's functions.
+func (s *State) HasCurrentComputedKeys() bool {
+	return string(s.Record(functionsRecordName)) == functionsVersion
+}

@@ -1,0 +1,15 @@
+# A replica computed generated columns in its own time zone
+
+Found by an independent model's test (`rollback_changes_generated_column.py`).
+
+**Symptom.** A rollback changed DATE(timestamp_column), or a check stopped the source.
+
+**Cause.** BEGIN carried no session settings.
+
+**Fix.** Each row of a table with expressions records its writer's zone and sql_mode. BEGIN carries the first, and a SAVEPOINT each change. An offset replaces a named zone where it is equivalent for the row. Otherwise the write is refused while an old source without zone tables follows.
+
+**Siblings and limits.** MySQL's applier ignored a logged NO_ZERO_DATE when tried: a stored DATE() of a zero date is NULL here and zero there.
+
+**Test.** `TestReplicaAndReplayRepeatEveryKindOfChange` in test/binlog (script "session settings of rows"), and `mysql57_follows_row_settings.py`.
+
+**Cost.** [Entry version 8](entry-version-8.md).

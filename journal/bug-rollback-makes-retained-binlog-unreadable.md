@@ -1,0 +1,15 @@
+# A rollback made the binlog unreadable for a replay
+
+Found by an independent model's test (`rollback_makes_retained_binlog_unreadable.py`).
+
+**Symptom.** Retained transactions were reported as purged.
+
+**Cause.** A rollback adds the cluster's GTIDs to the upstream set, and any missing upstream GTID ended a dump.
+
+**Fix.** Each cutover records the upstream set. A reader that has it gets the whole binlog, and 1236 only at its end.
+
+**Siblings and limits.** After a cutover by an earlier release the record is missing, so the source's first write still ends a dump at once.
+
+**Test.** `test/repro/regression/rollback_makes_retained_binlog_unreadable.py`.
+
+**Cost.** None measured.
