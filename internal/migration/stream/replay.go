@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,10 @@ func runWhileConnected(ctx context.Context, follower *Follower) error {
 			}
 		}
 	}()
-	return follower.Run(ctx)
+	if err := follower.Run(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // planReplay returns the transactions that follow backup and precede target.StopGTID, if the server of config can send them all.
