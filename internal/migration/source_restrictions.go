@@ -43,7 +43,7 @@ func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection so
 }
 
 func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
-	limits := ddl.SourceLimits{ServerVersion: conn.VersionNumber(), DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
+	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
 	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
 		"@@global.default_week_format", 4)
 	if err != nil {
@@ -134,16 +134,13 @@ func addsEmptyPassword(encodedBefore, encodedAfter []byte) (bool, error) {
 	}), nil
 }
 
-// CheckSourceSyntax refuses a view or stored program that the old source cannot parse, and any such DDL if that is newer than MySQL 8.4.
+// CheckSourceSyntax refuses a view or stored program that the old source cannot parse.
 // A source that does not answer in time refuses nothing, so that the cluster does not depend on it.
-func CheckSourceSyntax(ctx context.Context, state *statemachine.State, kind catalog.ObjectKind, sqlMode, text string) error {
+func CheckSourceSyntax(ctx context.Context, state *statemachine.State, sqlMode, text string) error {
 	const timeout, errorParseInDigest = 3 * time.Second, 3676
 	current, err := readRecord(state)
 	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(state.ServerUUID) {
 		return err
-	}
-	if kind != catalog.ObjectView && !kind.IsStoredProgram() && current.Reverse.Restrictions.ServerVersion < 90000 {
-		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

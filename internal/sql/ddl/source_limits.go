@@ -18,7 +18,6 @@ const minPageSize, defaultPageSize = 4 << 10, 16 << 10
 // SourceLimits are the properties of the old source, as of the cutover, that decide which rows and statements it can repeat.
 // A zero field is unknown.
 type SourceLimits struct {
-	ServerVersion          int    `json:"server_version,omitempty"`
 	PageSize               int    `json:"page_size,omitempty"`
 	MaxHeapTableSize       uint64 `json:"max_heap_table_size,omitempty"`
 	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
@@ -82,16 +81,8 @@ func keepsReferencedColumn(old, table *catalog.Table, name string) bool {
 		old.Engine == table.Engine && table.Partitioning == nil && !slices.ContainsFunc(old.ListStoredIndexes(), isIndexLost)
 }
 
-// CheckExpressions refuses a plan with a function that the source lacks, or whose values it would compute under other settings.
+// CheckExpressions refuses a plan whose values the source would compute under other settings.
 func (l *SourceLimits) CheckExpressions(result *Result, session *Session) error {
-	usesClassicHash := func(expression string) bool {
-		return slices.ContainsFunc([]string{"md5", "sha", "sha1"}, func(name string) bool { return hasTokens(expression, name, "(") })
-	}
-	for _, table := range result.Change.PutTables {
-		if l.ServerVersion >= 90600 && slices.ContainsFunc(listExpressions(table), usesClassicHash) {
-			return NewReplayError("MD5 or SHA1 in the definition of %s", table.QualifiedName())
-		}
-	}
 	if result.Work == nil || len(result.Work.ListExpressions()) == 0 {
 		return nil
 	}

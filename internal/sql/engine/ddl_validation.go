@@ -110,12 +110,11 @@ func (s *Session) checkColumnDefinitions(session ddl.Session, text string) error
 func (s *Session) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, kind catalog.ObjectKind) func(*ddl.Result) error {
 	check, isChecked := s.engine.config.CheckSourceSyntax, false
 	return func(result *ddl.Result) error {
-		if check == nil || !result.IsReplayed || isChecked {
+		if check == nil || !result.IsReplayed || isChecked || kind != catalog.ObjectView && !kind.IsStoredProgram() {
 			return nil
 		}
 		isChecked = true
-		sqlMode := choose(result.IsBinlogSQLGenerated, "", s.settings.sqlMode)
-		return check(ctx, epoch.State(), kind, sqlMode, result.BinlogSQL)
+		return check(ctx, epoch.State(), s.settings.sqlMode, result.BinlogSQL)
 	}
 }
 

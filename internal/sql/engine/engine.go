@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/expression"
@@ -33,8 +32,8 @@ type Config struct {
 	PurgedGTIDSet func() gtid.Set
 	// CheckReadOnlyChange refuses a change of read_only in a state, or returns the conditions of its commit. It may be nil.
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
-	// CheckSourceSyntax refuses DDL that the old source cannot parse. It may be nil.
-	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, kind catalog.ObjectKind, sqlMode, text string) error
+	// CheckSourceSyntax refuses a view or stored program that the old source cannot parse. It may be nil.
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
 	BinlogRetention   time.Duration
 	// Port and MaxConnections are the values of the variables of those names.
 	Port, MaxConnections int

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
@@ -69,10 +68,8 @@ var unreplayableStatements = []string{
 }
 
 // startReverseStream makes the node treat its statements as replayed.
-func (h *harness) startReverseStream() { h.startReverseStreamTo(ddl.SourceLimits{}) }
-
-func (h *harness) startReverseStreamTo(limits ddl.SourceLimits) {
-	scope, err := schemachange.Scope{SourceLimits: limits}.Encode()
+func (h *harness) startReverseStream() {
+	scope, err := schemachange.Scope{}.Encode()
 	require.NoError(h.t, err)
 	require.NoError(h.t, h.epoch.Commit(h.t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{{Name: schemachange.ScopeRecordName, Value: scope}}}))
 }
@@ -88,13 +85,6 @@ func TestReverseStreamRefusesWhatTheSourceMayReject(t *testing.T) {
 	for _, sql := range replayableStatements {
 		require.NoError(t, h.execute(sql), sql)
 	}
-}
-
-func TestReverseStreamRefusesFunctionsThatMySQL96Lacks(t *testing.T) {
-	h := newHarness(t, replaySetup...)
-	h.startReverseStreamTo(ddl.SourceLimits{ServerVersion: 90600})
-	requireErrorNumber(t, sqlerror.NotSupportedYet, h.execute("CREATE TABLE t (a int, digest char(64) AS (MD5(a)))"))
-	require.NoError(t, h.execute("CREATE TABLE t (a int, digest char(64) AS (SHA2(a, 256)))"))
 }
 
 func TestStatementsAreNotRefusedWithoutReverseStream(t *testing.T) {
