@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 
@@ -71,8 +72,8 @@ func (e *editor) checkOrphans(operation string, name Name) error {
 }
 
 // AddRoutineGrants extends a transaction that changes the catalog of state, as MySQL's automatic_sp_privileges does: a dropped
-// routine loses all its grants, and creator may execute and alter a new one. activeRoles is as for GetAccessWithRoles.
-func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator Name, activeRoles *[]Name) error {
+// routine loses all its grants, and creator may execute and alter a new one. access has the privileges of its session, and is nil if unknown.
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator Name, access *Access) error {
 	listRoutine := func(key catalog.ObjectKey) []Object {
 		if level := GetRoutineLevel(key.Kind); level != "" {
 			return []Object{{Level: level, Database: key.Database, Name: strings.ToLower(key.Name)}}
@@ -113,7 +114,7 @@ func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.Sta
 	}
 	for _, routine := range created {
 		const automatic = Execute | AlterRoutine
-		if account := changed[creator]; account != nil && automatic&^set.GetAccessWithRoles(creator, activeRoles).getObjectPrivileges(routine) != 0 {
+		if account := changed[creator]; account != nil && automatic&^cmp.Or(access, set.GetClientAccess(creator, nil, creator.Host)).getObjectPrivileges(routine) != 0 {
 			setPrivileges(creator, routine, account.getPrivileges(routine)|automatic)
 		}
 	}

@@ -2,18 +2,26 @@ package accounts
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 func (p *parser) parseRevoke() {
+	clauseOffset := p.Token.Offset
 	ifExists := p.Accept("IF", "EXISTS")
 	var authorize func(*editor) error
 	var revoke func(*editor, *Account) error
 	switch {
 	case p.isPrivilegeClause("FROM"):
 		clause := p.parsePrivilegeClause()
-		authorize = func(e *editor) error { return e.checkGrantor(clause) }
+		authorize = func(e *editor) error {
+			// A replica gives the automatic grant on a routine to its definer instead of its creator, so it may lack this one.
+			if level := clause.object.Level; !ifExists && (level == ProcedureLevel || level == FunctionLevel) && !strings.Contains(e.loggedText, "/*") {
+				e.rewriteLoggedText(clauseOffset, clauseOffset, "/*!80030 IF EXISTS */ ")
+			}
+			return e.checkGrantor(clause)
+		}
 		revoke = func(e *editor, account *Account) error { return account.revoke(clause, ifExists || e.replicated) }
 		if clause.all && clause.object.Level == GlobalLevel && !p.session.IsMySQL57 {
 			revoke = revokeAllPrivileges

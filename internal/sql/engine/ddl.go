@@ -115,7 +115,8 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
-			return cmp.Or(s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, s.roles))
+			access, err := s.getAccess()
+			return cmp.Or(err, s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, access))
 		},
 		Validate: func(result *ddl.Result) error {
 			if err := checkSourceSyntax(result); err != nil {

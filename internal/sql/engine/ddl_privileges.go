@@ -108,9 +108,9 @@ func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
 }
 
 // AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
-func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, activeRoles *[]accounts.Name) error {
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) error {
 	if string(state.Record(SettingRecordPrefix+"automatic_sp_privileges")) == "0" {
 		return nil
 	}
-	return accounts.AddRoutineGrants(transaction, state, creator, activeRoles)
+	return accounts.AddRoutineGrants(transaction, state, creator, access)
 }
