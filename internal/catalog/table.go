@@ -79,6 +79,8 @@ type Column struct {
 	SRID                     *uint32    `json:",omitempty"`
 	// HasExplicitCollation makes SHOW CREATE TABLE print the character set and collation.
 	HasExplicitCollation bool `json:",omitempty"`
+	// HasHiddenWidth marks TINYINT(1) UNSIGNED, whose width MySQL shows only in result metadata.
+	HasHiddenWidth bool `json:",omitempty"`
 	// Backfill is the rowcodec.Value of the column in rows stored before it was added.
 	Backfill []byte
 }

@@ -66,8 +66,10 @@ func (s *Server) getLeaderConnection(leader consensus.Member, leadership context
 	return opened, nil
 }
 
-func (s *Server) serveFollower(socket net.Conn) {
+func (s *Server) serveFollower(socket net.Conn) { s.serveStreams(socket, s.serveForwardedSession) }
+
+func (s *Server) serveStreams(socket net.Conn, serve func(net.Conn)) {
 	multiplexer := transport.NewMultiplexer(socket, false)
 	defer multiplexer.Close()
-	_ = s.acceptConnections(listener{multiplexer, s.serveForwardedSession}) // The follower has disconnected.
+	_ = s.acceptConnections(listener{multiplexer, serve}) // The peer has disconnected.
 }

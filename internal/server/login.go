@@ -107,7 +107,7 @@ func (c *connection) logIn(login wire.Login) error {
 	if err != nil {
 		return err
 	}
-	account, err := c.authenticate(set, login)
+	account, err := c.authenticate(set, login, isCurrent)
 	if err != nil {
 		c.server.failedLoginCount.Add(1)
 		if !isCurrent && login.User != accounts.Root.User && sqlerror.HasNumber(err, sqlerror.AccessDenied) {
@@ -159,7 +159,7 @@ func (c *connection) selectLoginDatabase() (err error) {
 	return err
 }
 
-func (c *connection) authenticate(set *accounts.Set, login wire.Login) (*accounts.Account, error) {
+func (c *connection) authenticate(set *accounts.Set, login wire.Login, isCurrent bool) (*accounts.Account, error) {
 	account := set.Match(login.User, c.address)
 	if account == nil {
 		account = accounts.NewDecoyAccount()
@@ -194,7 +194,7 @@ func (c *connection) authenticate(set *accounts.Set, login wire.Login) (*account
 		isValid, err = c.verifyCachingSHA2(account, response)
 	}
 	if err == nil {
-		err = c.server.config.Accounts.RecordLogin(account, isValid, time.Now())
+		err = c.server.recordLogin(account, isValid, isCurrent)
 	}
 	switch {
 	case err != nil:

@@ -51,6 +51,9 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 		if fields, err = c.describeStatement(ctx, prepared.statement); err != nil {
 			return err
 		}
+		if err := server.config.Engine.RetainHandle(parsed); err != nil {
+			return err
+		}
 	}
 	id := c.prepared.add(prepared)
 	return wire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, fields, c.getStatusFlags())
@@ -167,7 +170,9 @@ func (p *preparedStatements) closeAll() {
 func (p *preparedStatements) remove(id uint32) {
 	if prepared := p.byID[id]; prepared != nil {
 		p.resetLongData(prepared)
-		delete(p.byID, id)
+		if delete(p.byID, id); prepared.statement.engine != nil {
+			p.server.config.Engine.ReleaseHandle(prepared.statement.engine)
+		}
 		p.server.preparedCount.Add(-1)
 		p.server.preparedSize.Add(-int64(len(prepared.statement.text)))
 	}

@@ -178,6 +178,12 @@ func (l *processList) remove(p *process) {
 	l.closedCounters.add(&p.counters)
 }
 
+func (l *processList) countConnections(account accounts.Name) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.accountCounts[account]
+}
+
 func (l *processList) findClient(connectionID uint32) *process {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -13,12 +13,26 @@ import (
 // updateKeywords begin the statements that count toward MAX_UPDATES_PER_HOUR.
 var updateKeywords = strings.Fields("INSERT UPDATE DELETE REPLACE LOAD CREATE ALTER DROP RENAME TRUNCATE GRANT REVOKE")
 
+// recordLogin returns an error while failed logins block account. A node with outdated accounts may have refused a valid password,
+// so it tells no other.
+func (s *Server) recordLogin(account *accounts.Account, isAuthenticated, isCurrent bool) error {
+	kind := usageFailedLogin
+	if isAuthenticated {
+		kind = usageLogin
+	}
+	return s.admitUsage(newUsageReport(kind, account), account.Lockout.IsEnabled() && (isCurrent || isAuthenticated))
+}
+
 // checkConnectionLimits takes the number of connections that the account has on this node, with the new one.
 func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCount int) error {
 	const tooManyUserConnections = 1203
-	switch limit := cmp.Or(account.MaxConnections, s.config.Engine.GetGlobalNumber("max_user_connections")); {
+	limit := cmp.Or(account.MaxConnections, s.config.Engine.GetGlobalNumber("max_user_connections"))
+	if connectionCount <= limit {
+		connectionCount += s.reportUsage(newUsageReport(usageConnectionCount, account)).ConnectionCount
+	}
+	switch {
 	case limit == 0 || connectionCount <= limit:
-		return s.config.Accounts.RecordConnection(account, time.Now())
+		return s.admitUsage(newUsageReport(usageConnection, account), account.HourlyLimits.Connections > 0)
 	case account.MaxConnections > 0:
 		return accounts.NewResourceError(account, "max_user_connections", limit)
 	}
@@ -35,5 +49,9 @@ func (c *connection) checkStatementLimits(parsed *statement) error {
 		return err
 	}
 	isUpdate := slices.ContainsFunc(updateKeywords, parsed.keyword.Is) || parsed.keyword.Is("WITH") && c.session.needsLeader(parsed)
-	return c.server.config.Accounts.RecordStatement(set.Lookup(c.process.Account), isUpdate, time.Now())
+	account := set.Lookup(c.process.Account)
+	if err = c.server.config.Accounts.RecordStatement(account, isUpdate, time.Now()); err == nil {
+		c.server.usage.queueStatement(account, isUpdate)
+	}
+	return err
 }

@@ -128,6 +128,7 @@ type Server struct {
 	slowLogQueue      chan []byte
 	digests           digestTable
 	leaderDialer      leaderDialer
+	usage             sharedUsage
 	packetMemory      *semaphore.Weighted
 	// hasCommandOverLimit is true while a command has frames that packetMemory does not count.
 	hasCommandOverLimit atomic.Bool
@@ -164,6 +165,7 @@ func New(config Config) (*Server, error) {
 		config:           config,
 		startTime:        time.Now(),
 		processes:        newProcessList(),
+		usage:            sharedUsage{pendingStatements: map[accounts.Name]usageReport{}},
 		getRSAKey:        sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, rsaKeyBits) }),
 		packetMemory:     semaphore.NewWeighted(packetMemoryLimit),
 		slowQueryLimiter: rate.NewLimiter(slowQueryLogRate, slowQueryLogRate),
@@ -189,6 +191,7 @@ func New(config Config) (*Server, error) {
 		{config.Cluster.Listen(forwardService), s.serveForwardedSession},
 		{config.Cluster.Listen(multiplexedForwardService), s.serveFollower},
 		{config.Cluster.Listen(killService), s.serveKill},
+		{config.Cluster.Listen(usageService), s.serveUsage},
 		{config.Cluster.Listen(pauseService), s.servePause},
 		{config.Cluster.Listen(lockReportService), s.serveLockReport},
 	}
@@ -205,6 +208,7 @@ func (s *Server) Serve() error {
 	s.tasks.Go(s.bootstrap)
 	s.tasks.Go(s.watchConnections)
 	s.tasks.Go(s.writeSlowLog)
+	s.tasks.Go(s.reportStatements)
 	s.tasks.Go(func() { _, _ = s.getRSAKey() }) // The first login would otherwise wait for the key.
 	for _, peers := range s.listeners[1:] {
 		s.tasks.Go(func() { _ = s.acceptConnections(peers) })

@@ -278,6 +278,19 @@ func TestLargeCommandsWaitForTheirShareOfMemory(t *testing.T) {
 	require.True(t, server.packetMemory.TryAcquire(packetMemoryLimit))
 }
 
+func TestCommandWithSeveralFramesDoesNotWaitForItsPeers(t *testing.T) {
+	const frameSize = 16 << 20
+	server := startServer(t, Config{})
+	root := connect(t, server.root)
+	require.True(t, server.packetMemory.TryAcquire(packetMemoryLimit-frameSize))
+	for range 2 {
+		_, err := root.ExecContext(t.Context(), "DO '"+strings.Repeat("x", frameSize+largePacketSize)+"'")
+		require.NoError(t, err)
+	}
+	requireOutcome(t, 0, root, "DO 1")
+	require.True(t, server.packetMemory.TryAcquire(frameSize))
+}
+
 // The result has 10 GB, so the first row arrives only if rows are sent as they are produced.
 func TestResultStreamsAndAClientThatStopsReadingIsClosed(t *testing.T) {
 	server := startServer(t, Config{})

@@ -24,7 +24,8 @@ type Lockout struct {
 	Generation int `json:"generation,omitempty"`
 }
 
-func (l Lockout) isEnabled() bool { return l.AttemptCount != 0 && l.Days != 0 }
+// IsEnabled reports whether failed logins are counted.
+func (l Lockout) IsEnabled() bool { return l.AttemptCount != 0 && l.Days != 0 }
 
 // HourlyLimits holds the MAX_..._PER_HOUR clauses. Zero is no limit.
 type HourlyLimits struct {
@@ -36,7 +37,7 @@ type HourlyLimits struct {
 }
 
 func (a *Account) resetFailedLogins() {
-	if a.Lockout.isEnabled() {
+	if a.Lockout.IsEnabled() {
 		a.Lockout.Generation++
 	}
 }
@@ -47,7 +48,7 @@ func (a *Account) resetHourlyCounts() {
 	}
 }
 
-// Usage counts the failed logins, connections and statements of accounts on one node. As in MySQL, a restart resets it.
+// Usage counts the failed logins, connections and statements of accounts that one node knows of. As in MySQL, a restart resets it.
 // The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
 	mutex        sync.Mutex
@@ -72,7 +73,7 @@ type hourlyCounts struct {
 // RecordLogin counts a login attempt. It returns an error while failed attempts block the account, even if isAuthenticated.
 func (u *Usage) RecordLogin(account *Account, isAuthenticated bool, now time.Time) error {
 	lockout := account.Lockout
-	if !lockout.isEnabled() {
+	if !lockout.IsEnabled() {
 		return nil
 	}
 	u.mutex.Lock()
@@ -123,6 +124,15 @@ func (u *Usage) RecordStatement(account *Account, isUpdate bool, now time.Time) 
 		return err
 	}
 	return consumeResource(account, "max_updates", &counts.updates, counts.limits.Updates)
+}
+
+// AddStatements counts statements that another node has admitted.
+func (u *Usage) AddStatements(account *Account, queryCount, updateCount int, now time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	counts := u.getHourlyCounts(account, now)
+	counts.queries += queryCount
+	counts.updates += updateCount
 }
 
 func (u *Usage) getHourlyCounts(account *Account, now time.Time) *hourlyCounts {

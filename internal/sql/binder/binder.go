@@ -94,6 +94,9 @@ type Column struct {
 
 	// TableLabel, unless empty, is Table before case folding.
 	TableLabel string
+	// SourceName is the name of the column in Table, and SourceView is Table if that is a view.
+	SourceName string
+	SourceView *catalog.Object
 
 	// hasOwnName is true if Name is an alias or the name of a column, and false if it is the text of an expression.
 	hasOwnName bool

@@ -54,6 +54,15 @@ func (b *binder) convertCopiedValue(value plan.Expression, target *catalog.Colum
 	return value
 }
 
+// convertStoredParameter returns what MySQL stores in target for value. A temporal placeholder loses its fraction in a string column.
+func (b *binder) convertStoredParameter(value plan.Expression, target *catalog.Column) plan.Expression {
+	if parameter, isParameter := value.(*expression.Parameter); isParameter && parameter.IsPlaceholder &&
+		value.Type().Kind.IsTemporal() && value.Type().Scale > 0 && target.Type.Kind.IsString() {
+		return b.newCall("left", value, b.newCall("-", b.newCall("char_length", value), newInteger(int64(len(".")+value.Type().Scale))))
+	}
+	return value
+}
+
 // convertCopiedColumns applies convertCopiedValue to the result of a query. It appends the original columns, for an upsert to read.
 func (b *binder) convertCopiedColumns(source relation, targets []*column) plan.Node {
 	originals := expression.ToExpressions(source.node.Columns())

@@ -70,6 +70,11 @@ func setColumns[E plan.Expression](t *table, descriptions []Column, values []E) 
 	t.columns = make([]*column, len(columns))
 	for i, description := range descriptions {
 		description.Table = cmp.Or(t.name, description.Table)
+		if t.name != "" {
+			if description.SourceName, description.SourceView = description.Name, nil; t.reference != nil {
+				description.SourceView = t.reference.View
+			}
+		}
 		columns[i] = column{Column: description, table: t, value: values[i]}
 		t.columns[i] = &columns[i]
 	}

@@ -184,7 +184,7 @@ func (s *scope) bindAssignedValue(stored *column, value ast.Expression) plan.Exp
 		return s.convertCopiedValue(bound, stored.definition)
 	}
 	refuseTextConversion(bound, stored.definition)
-	return bound
+	return s.convertStoredParameter(bound, stored.definition)
 }
 
 // rejectGeneratedColumn is called for a column that gets a value other than DEFAULT.

@@ -63,6 +63,8 @@ type Session struct {
 	OverridesWeekFormat bool
 	// HasLocalizedTimeNames is true if lc_time_names is not en_US.
 	HasLocalizedTimeNames bool
+	// OmitsHiddenWidths tells that a member's release lacks catalog.Column.HasHiddenWidth.
+	OmitsHiddenWidths bool
 	// User and Host are the account of CURRENT_USER.
 	User, Host string
 	// ServerVersion, such as 90600, is that of the server that executed the statement. Zero means 8.4.

@@ -73,6 +73,11 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	if err := s.checkAccess(func(access *accounts.Access) error { return s.checkDDLPrivileges(access, &classification) }); err != nil {
 		return Result{}, err
 	}
+	if classification.Object == ddl.ObjectDatabase && classification.Action == ddl.ActionCreate && classification.IsConditional &&
+		classification.Targets[0].Database == "mysql" { // A dump of all databases has this statement.
+		expression.Note(ctx, sqlerror.New(sqlerror.DatabaseExists, "Can't create database 'mysql'; database exists"))
+		return Result{AffectedRows: 1}, nil
+	}
 	if statement.Program != nil {
 		if err := parser.ValidateProgram(statement.Program, programEnvironment{s, ctx}); err != nil {
 			return Result{}, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plancache"
 	"github.com/transload/transload/internal/sql/planner"
@@ -58,6 +59,7 @@ type Engine struct {
 	statements     *plancache.Statements
 	plans          plancache.Plans[planKey, *queryPlan]
 	planBuildCount atomic.Int64
+	handles        handleMemory
 }
 
 // New returns the engine of a node.
@@ -67,5 +69,6 @@ func New(config Config) *Engine {
 	e.memory.Limit, e.memory.SpillDirectory = cmp.Or(config.MemoryLimit, defaultMemoryLimit), config.SpillDirectory
 	cacheSize := cmp.Or(config.PlanCacheSize, defaultPlanCacheSize)
 	e.statements, e.plans = plancache.NewStatements(cacheSize/4), plancache.NewPlans[planKey, *queryPlan](cacheSize-cacheSize/4)
+	e.handles.trees = map[ast.Command]retainedTree{}
 	return e
 }

@@ -32,7 +32,7 @@ var wireTypes = map[catalog.Kind][2]wire.Type{
 func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Field {
 	t := column.Type
 	field := &wire.Field{
-		Name: column.Name, Table: cmp.Or(column.TableLabel, column.Table), Type: wireTypes[t.Kind][choose(t.Unsigned && t.Kind.IsInteger(), 1, 0)],
+		Name: column.Name, OrgName: column.SourceName, Table: cmp.Or(column.TableLabel, column.Table), Type: wireTypes[t.Kind][choose(t.Unsigned && t.Kind.IsInteger(), 1, 0)],
 		Charset: uint32(catalog.CollationBinary), ColumnLength: uint32(t.Length), Decimals: uint32(t.Scale),
 	}
 	if t.Class() == sqlvalue.ClassString && !t.IsBinaryString() {
@@ -48,26 +48,39 @@ func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Fi
 	setFlag(mysql.ZEROFILL_FLAG, t.ZeroFill)
 	setFlag(mysql.BLOB_FLAG, t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || t.Kind == catalog.KindJSON)
 	if table, position := column.Origin.Table, column.Origin.Position; table != nil {
-		field.Database, field.OrgTable, field.OrgName = table.Database, table.Name, table.Columns[position].Name
+		field.Database, field.OrgTable = table.Database, table.Name
+		if table.Columns[position].HasHiddenWidth {
+			field.ColumnLength = 1
+		}
 		setFlag(mysql.AUTO_INCREMENT_FLAG, table.Columns[position].AutoIncrement)
 		setFlag(mysql.PRI_KEY_FLAG, slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == position }))
+	} else if t.Kind == catalog.KindTinyInt && column.Table == "" && !t.ZeroFill { // Drivers take a width of 1 for a Boolean.
+		field.ColumnLength = choose[uint32](t.Unsigned, 3, 4)
+	}
+	if view := column.SourceView; view != nil {
+		field.Database, field.OrgTable = view.Database, view.Name
 	}
 	return field
 }
 
-// encodeFields returns fields, or copies whose names are converted from UTF-8 to character_set_results.
+// encodeFields returns fields, or copies whose names are converted from UTF-8 to character_set_results. If that is binary, and not NULL,
+// they describe all text as binary.
 func (s *Session) encodeFields(fields []*wire.Field) []*wire.Field {
 	collation := s.values.ResultCollation
-	if collation == catalog.CollationDefault || collation == catalog.CollationBinary || strings.HasPrefix(collation.CharsetName(), "utf8") {
+	isBinary := collation == catalog.CollationBinary
+	if collation == catalog.CollationDefault || isBinary && s.getText("character_set_results") == "" || strings.HasPrefix(collation.CharsetName(), "utf8") {
 		return fields
 	}
 	encoded := make([]*wire.Field, len(fields))
 	for i := range fields {
 		field := new(*fields[i])
+		if encoded[i] = field; isBinary {
+			field.Charset, field.ColumnLength = uint32(collation), field.ColumnLength/uint32(catalog.Collation(field.Charset).MaxBytesPerCharacter())
+			continue
+		}
 		for _, name := range [...]*string{&field.Name, &field.OrgName, &field.Table, &field.OrgTable, &field.Database} {
 			*name, _ = sqlvalue.Transcode(*name, collation, catalog.CollationDefault)
 		}
-		encoded[i] = field
 	}
 	return encoded
 }

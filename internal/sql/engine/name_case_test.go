@@ -18,7 +18,7 @@ func TestResultMetadataKeepsTheCaseOfAliases(t *testing.T) {
 	for _, field := range client.MustExecute("WITH q AS (SELECT 1) SELECT * FROM ORDERS, orders Other, (SELECT 1) Derived, RECENT, Q").Fields {
 		actual = append(actual, field.Table+"/"+field.OrgTable)
 	}
-	require.Equal(t, []string{"ORDERS/orders", "Other/orders", "Derived/", "RECENT/", "Q/"}, actual)
+	require.Equal(t, []string{"ORDERS/orders", "Other/orders", "Derived/", "RECENT/recent", "Q/"}, actual)
 }
 
 func TestNameCaseChangeNeedsUpgradedMembersAndAppliesToCachedStatements(t *testing.T) {

@@ -64,7 +64,7 @@ func (s *Session) reportParseError(err error) error {
 }
 
 func newStatement(parsed *parser.Statement, sqlMode string) *Statement {
-	return &Statement{text: parsed.Text, ParameterCount: parsed.ParameterCount, command: parsed.Command, sqlMode: sqlMode}
+	return &Statement{text: parsed.Text, tokenCount: parsed.TokenCount, ParameterCount: parsed.ParameterCount, command: parsed.Command, sqlMode: sqlMode}
 }
 
 // parse does not use the cache.

@@ -269,7 +269,7 @@ func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast
 	if err != nil {
 		return err
 	}
-	delete(s.prepared, command.Name)
+	s.removePrepared(command.Name)
 	s.stateVersion++
 	statement, remainder, err := s.parse(text)
 	if err != nil {
@@ -294,6 +294,9 @@ func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast
 		err = s.prepareSet(ctx, statement, prepared)
 	case *ast.DDL:
 		err = s.prepareDDL(ctx, prepared)
+	}
+	if err == nil {
+		err = s.engine.RetainHandle(statement)
 	}
 	if err == nil {
 		s.prepared[command.Name] = statement
@@ -341,7 +344,7 @@ func (s *Session) executeDeallocate(command *ast.Deallocate) error {
 	} else if s.prepared[command.Name].isExecuting {
 		return errPreparedRecursion
 	}
-	delete(s.prepared, command.Name)
+	s.removePrepared(command.Name)
 	s.stateVersion++
 	return nil
 }

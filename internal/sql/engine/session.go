@@ -100,6 +100,9 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 func (s *Session) Close() {
 	s.rollback()
 	s.locks.Close()
+	for name := range s.prepared {
+		s.removePrepared(name)
+	}
 }
 
 // NewContext returns the context of one statement, and sets its time.

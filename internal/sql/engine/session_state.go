@@ -130,18 +130,24 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 			return err
 		}
 	}
-	previous := s.prepared
-	s.prepared = make(map[string]*Statement, len(state.Prepared))
+	for name := range s.prepared {
+		if _, exists := state.Prepared[name]; !exists {
+			s.removePrepared(name)
+		}
+	}
 	for name, text := range state.Prepared {
 		sqlMode, hasMode := state.PreparedModes[name]
 		if !hasMode { // The sender runs a release without PreparedModes.
 			sqlMode = s.settings.sqlMode
 		}
-		if s.prepared[name] = previous[name]; previous[name] == nil || previous[name].text != string(text) || previous[name].sqlMode != sqlMode {
-			if s.prepared[name], _, err = s.parseInMode(string(text), sqlMode, parser.ParseMode(sqlMode, s.GetNameCase())); err != nil {
+		if previous := s.prepared[name]; previous == nil || previous.text != string(text) || previous.sqlMode != sqlMode {
+			parsed, _, err := s.parseInMode(string(text), sqlMode, parser.ParseMode(sqlMode, s.GetNameCase()))
+			if err != nil {
 				return err
 			}
-			s.prepared[name] = s.newHandle(s.prepared[name])
+			s.removePrepared(name)
+			s.prepared[name] = s.newHandle(parsed)
+			s.engine.handles.changeCount(s.prepared[name], 1) // The other node has admitted it.
 		}
 		database, isExported := state.PreparedDatabases[name]
 		s.prepared[name].database = choose(isExported, database, state.Database)

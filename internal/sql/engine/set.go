@@ -188,6 +188,9 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 	if name == "event_scheduler" && value == "DISABLED" { // Only a source that was started so has that value.
 		return sysvar.NewWrongValueError(name, "DISABLED")
 	}
+	if name == "innodb_stats_auto_recalc" {
+		return nil // A dump of all databases sets it. The cluster keeps no statistics.
+	}
 	if !hasGlobalEffect(name) {
 		return sqlerror.NewUnsupported("SET GLOBAL %s", name)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
@@ -33,7 +34,8 @@ type Statement struct {
 	columnNames map[int]string
 	digestText  string
 
-	text string
+	text       string
+	tokenCount int
 	// sqlMode is the sql_mode under which text was parsed.
 	sqlMode string
 	// history is nil unless the statement comes from newHandle.
@@ -237,10 +239,15 @@ func readsDiagnostics(command ast.Command) bool {
 // Describe returns the result columns of a statement for COM_STMT_PREPARE, or nil if they are known only at execution.
 func (s *Session) Describe(ctx context.Context, statement *Statement) (fields []*wire.Field, err error) {
 	query, ok := statement.command.(*ast.Query)
-	if !ok {
+	if show, isShow := statement.command.(*ast.Show); isShow && showQueries[show.Kind].source != "" {
+		query, err = showQueries[show.Kind].build(show, cmp.Or(show.Object.Database, s.database))
+	} else if !ok {
 		return nil, nil
 	}
-	columns, err := s.prepareQuery(s.NewContext(ctx), statement, query)
+	var columns []binder.Column
+	if err == nil {
+		columns, err = s.prepareQuery(s.NewContext(ctx), statement, query)
+	}
 	if err != nil {
 		return nil, s.reportError(ctx, err)
 	}

@@ -54,6 +54,9 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 		}
 	}
 	converted := state.Coerce(v, target)
+	if number, isDouble := converted.(float64); isDouble && v.Type.Kind == catalog.KindFloat && target.Kind == catalog.KindDouble && target.Scale != sqlvalue.VariableScale {
+		return sqlvalue.RoundToColumnScale(number, target.Scale)
+	}
 	if number, isDecimal := converted.(sqlvalue.Decimal); isDecimal {
 		if target.LacksOneDigit && !number.FitsDigits(target.GetIntegerDigits()-1) { // MySQL clamps the number.
 			state.Refuse("a set operation on a DECIMAL and %s, which is computed from signed and unsigned integers, without CAST", number)

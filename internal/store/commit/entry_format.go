@@ -34,6 +34,10 @@ func needsExtendedCatalog(change *catalog.Change) bool {
 	return change != nil && (slices.ContainsFunc(change.PutObjects, isEvent) || slices.ContainsFunc(change.PutTables, hasExtendedIndex))
 }
 
+func hasHiddenWidth(table *catalog.Table) bool {
+	return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.HasHiddenWidth })
+}
+
 func (e *Epoch) requireEntryFormat(version byte) (byte, error) {
 	if !e.SupportsEntryFormat(version) {
 		return 0, ErrOldMember
@@ -52,6 +56,8 @@ func (e *Epoch) selectEntryFormat(t *logentry.Transaction, schema *catalog.Catal
 	})
 	switch {
 	case t.Binlog != nil, t.Catalog != nil && slices.ContainsFunc(t.Catalog.PutObjects, func(object *catalog.Object) bool { return object.DatabaseCollation != 0 }):
+		return e.requireEntryFormat(logentry.BinlogFormatVersion)
+	case t.Catalog != nil && slices.ContainsFunc(t.Catalog.PutTables, hasHiddenWidth):
 		return e.requireEntryFormat(logentry.BinlogFormatVersion)
 	case t.Catalog != nil && t.Catalog.NameCase != nil:
 		return e.requireEntryFormat(logentry.NameCaseFormatVersion)

@@ -235,9 +235,8 @@ func (s storer) convertFloat(v Value) (number float64) {
 		return 0
 	}
 	if t.Precision > 0 {
-		unit := math.Pow10(t.Scale)
-		limit = min(limit, math.Pow10(t.Precision-t.Scale)-1/unit)
-		number = math.Floor(number) + math.RoundToEven((number-math.Floor(number))*unit)/unit
+		limit = min(limit, math.Pow10(t.Precision-t.Scale)-1/math.Pow10(t.Scale))
+		number = RoundToColumnScale(number, t.Scale)
 	}
 	if math.Abs(number) > limit {
 		if v.Type.IsColumn && v.Type.Kind == t.Kind && t.Precision > 0 { // MySQL may copy the bytes unchecked.
@@ -247,6 +246,12 @@ func (s storer) convertFloat(v Value) (number float64) {
 		return math.Copysign(limit, number)
 	}
 	return number
+}
+
+// RoundToColumnScale returns what a DOUBLE column with scale fractional digits holds for number.
+func RoundToColumnScale(number float64, scale int) float64 {
+	unit := math.Pow10(scale)
+	return math.Floor(number) + math.RoundToEven((number-math.Floor(number))*unit)/unit
 }
 
 func (s storer) convertBit(v Value) uint64 {

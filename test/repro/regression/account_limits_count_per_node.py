@@ -1,15 +1,7 @@
-"""SEC-3, SEC-1: account locks and resource limits hold. docs/compatibility.md says that they count per node.
-
-Trigger: logins go to different nodes. Control: all go to one node.
-Expected, as on the MySQL server that the cluster replaces: an account that FAILED_LOGIN_ATTEMPTS has
-locked without a time limit stays locked, and MAX_USER_CONNECTIONS 1 allows one connection.
-Actual: the locked account logs in on the next node, and each node allows its own connection.
-Cause (documented): the counts are in each node's memory (internal/server/login.go,
-internal/server/resource_limits.go), and a lock is never committed.
-"""
+"""Locks after failed logins, connection limits and hourly limits count over all nodes."""
 import pymysql
 
-from harness import IS_CONTROL, PASSWORD, Cluster, Server, expect, run_scenario
+from harness import IS_CONTROL, PASSWORD, Cluster, Server, expect, query, run_scenario, wait_until
 
 
 def try_connect(node: Server, **options: str) -> pymysql.Connection | None:
@@ -18,6 +10,15 @@ def try_connect(node: Server, **options: str) -> pymysql.Connection | None:
     except pymysql.MySQLError as error:
         assert error.args[0] in (1045, 1226, 3955), error
         return None
+
+
+def is_refused(connection: pymysql.Connection) -> bool:
+    try:
+        query(connection, "DO 0")
+        return False
+    except pymysql.MySQLError as error:
+        assert error.args[0] == 1226, error
+        return True
 
 
 def scenario() -> None:
@@ -32,7 +33,16 @@ def scenario() -> None:
         violations.append("a locked account logged in on another node")
     if all([try_connect(first, user="limited"), try_connect(second, user="limited")]):
         violations.append("MAX_USER_CONNECTIONS 1 allowed two connections")
+    first.query(f"CREATE USER hourly IDENTIFIED BY '{PASSWORD}' WITH MAX_CONNECTIONS_PER_HOUR 2 MAX_QUERIES_PER_HOUR 1000")
+    busy, other = first.connect(user="hourly"), second.connect(user="hourly")
+    if try_connect(second, user="hourly"):
+        violations.append("MAX_CONNECTIONS_PER_HOUR 2 allowed three connections")
     expect(not violations, "; ".join(violations))
+    while not is_refused(busy):
+        pass
+    wait_until(lambda: is_refused(other), "MAX_QUERIES_PER_HOUR on the other node", timeout=30)
+    first.query("ALTER USER guarded ACCOUNT UNLOCK")
+    expect(try_connect(second, user="guarded"), "an unlocked account was refused")
 
 
 run_scenario(scenario)

@@ -1,9 +1,4 @@
-"""SQL-1, CLIENT-5: COM_STMT_PREPARE reports the result columns that MySQL reports.
-
-Trigger: the statement is a SHOW. Control: a SELECT.
-Expected: MySQL's column count. Actual: 0, so PHP's mysqli fails in bind_result() before execute(), and JDBC's getMetaData() has no column.
-Cause (proven by reading): internal/sql/engine/statement.go:211 describes only queries.
-"""
+"""COM_STMT_PREPARE of SHOW reports the columns that MySQL reports."""
 import struct
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario

@@ -1,11 +1,4 @@
-"""CLIENT-5: mysqldump and a restore of its output work, with --set-gtid-purged=OFF.
-
-Trigger: `mysqldump --all-databases` of MySQL 8.4. Control: `--databases d`.
-Expected: an empty cluster gets the rows.
-Actual: the dump exits with 0, but the restore stops in its header with error 1235 and restores nothing. The dump also has no accounts.
-Cause (proven): the `mysql` database is listed, so the header has SET GLOBAL INNODB_STATS_AUTO_RECALC, which is refused as a
-variable without effect (internal/sql/engine/set.go:187). CREATE DATABASE IF NOT EXISTS mysql follows later.
-"""
+"""An empty cluster restores the output of `mysqldump --all-databases`."""
 import os
 import subprocess
 

@@ -1,0 +1,188 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/transport"
+)
+
+// Each node reports the use of an account with limits to all others, and a login needs the consent of each that answers.
+// The counts therefore survive a leader change, and need neither a log entry nor a quorum.
+
+const (
+	usageService = "sql-usage-1"
+	usageTimeout = time.Second
+	// usageRetryDelay keeps a node that does not answer from delaying every login.
+	usageRetryDelay = 5 * time.Second
+	// statementReportInterval is the delay after which other nodes count a statement.
+	statementReportInterval = 100 * time.Millisecond
+)
+
+type usageKind string
+
+const (
+	usageFailedLogin usageKind = "failed_login"
+	usageLogin       usageKind = "login"
+	usageConnection  usageKind = "connection"
+	usageStatements  usageKind = "statements"
+	// usageConnectionCount records nothing.
+	usageConnectionCount usageKind = "connection_count"
+)
+
+// usageReport includes the limits, since the receiver may not have applied their last change.
+type usageReport struct {
+	Kind         usageKind             `json:"kind"`
+	Account      accounts.Name         `json:"account"`
+	Lockout      accounts.Lockout      `json:"lockout"`
+	HourlyLimits accounts.HourlyLimits `json:"hourly_limits"`
+	QueryCount   int                   `json:"query_count"`
+	UpdateCount  int                   `json:"update_count"`
+}
+
+type usageOutcome struct {
+	Refusal *sqlerror.Error `json:"refusal"`
+	// ConnectionCount is that of the account of a usageConnectionCount report.
+	ConnectionCount int `json:"connection_count"`
+}
+
+// sharedUsage is the sending side of usageService.
+type sharedUsage struct {
+	// peers maps a member's ID to its *usagePeer.
+	peers sync.Map
+
+	mutex             sync.Mutex
+	pendingStatements map[accounts.Name]usageReport
+}
+
+// usagePeer keeps one connection, because one for each login could exhaust the ports that reach the member.
+type usagePeer struct {
+	mutex      sync.Mutex
+	connection transport.Multiplexer
+	retryTime  atomic.Pointer[time.Time]
+}
+
+func newUsageReport(kind usageKind, account *accounts.Account) usageReport {
+	return usageReport{Kind: kind, Account: account.Name, Lockout: account.Lockout, HourlyLimits: account.HourlyLimits}
+}
+
+func (s *Server) recordUsage(reports ...usageReport) (outcome usageOutcome) {
+	for _, report := range reports {
+		account := &accounts.Account{Name: report.Account, Lockout: report.Lockout, HourlyLimits: report.HourlyLimits}
+		switch usage, now := &s.config.Accounts.Usage, time.Now(); report.Kind {
+		case usageLogin, usageFailedLogin:
+			outcome.Refusal, _ = sqlerror.As(usage.RecordLogin(account, report.Kind == usageLogin, now))
+		case usageConnection:
+			outcome.Refusal, _ = sqlerror.As(usage.RecordConnection(account, now))
+		case usageConnectionCount:
+			outcome.ConnectionCount = s.processes.countConnections(report.Account)
+		case usageStatements:
+			usage.AddStatements(account, report.QueryCount, report.UpdateCount, now)
+		}
+	}
+	return outcome
+}
+
+func (s *Server) serveUsage(socket net.Conn) {
+	respond := transport.NewCallHandler(func(_ context.Context, reports []usageReport) (usageOutcome, error) {
+		return s.recordUsage(reports...), nil
+	})
+	s.serveStreams(socket, func(stream net.Conn) { respond(s.ctx, transport.Hello{}, stream) })
+}
+
+// admitUsage records report here and, if isShared, on the other nodes. It returns the refusal of any.
+func (s *Server) admitUsage(report usageReport, isShared bool) error {
+	refusal := s.recordUsage(report).Refusal
+	if isShared && (refusal == nil || report.Kind == usageFailedLogin) {
+		refusal = cmp.Or(s.reportUsage(report).Refusal, refusal)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// reportUsage combines the outcomes of the other nodes.
+func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
+	ctx, cancel := context.WithTimeout(s.ctx, usageTimeout)
+	defer cancel()
+	members := s.config.Cluster.Members()
+	outcomes := make(chan usageOutcome, len(members))
+	for _, member := range members {
+		go func() { outcomes <- s.reportUsageToPeer(ctx, member, reports) }()
+	}
+	for range members {
+		outcome := <-outcomes
+		total.Refusal, total.ConnectionCount = cmp.Or(total.Refusal, outcome.Refusal), total.ConnectionCount+outcome.ConnectionCount
+	}
+	return total
+}
+
+func (s *Server) reportUsageToPeer(ctx context.Context, member consensus.Member, reports []usageReport) usageOutcome {
+	stored, _ := s.usage.peers.LoadOrStore(member.ID, &usagePeer{})
+	peer := stored.(*usagePeer)
+	if retryTime := peer.retryTime.Load(); member.ID == s.config.Cluster.Self().ID || retryTime != nil && time.Now().Before(*retryTime) {
+		return usageOutcome{}
+	}
+	openStream := func(ctx context.Context, _, service string) (net.Conn, error) {
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		if peer.connection.Session == nil || peer.connection.IsClosed() {
+			socket, err := s.config.Cluster.Dial(ctx, member, service)
+			if err != nil {
+				return nil, err
+			}
+			peer.connection = transport.NewMultiplexer(socket, true)
+			go s.closeAtShutdown(peer.connection)
+		}
+		return peer.connection.Open()
+	}
+	outcome, err := transport.Call[usageOutcome](ctx, openStream, member.PeerAddress, usageService, reports)
+	if err != nil {
+		peer.retryTime.Store(new(time.Now().Add(usageRetryDelay)))
+	}
+	return outcome
+}
+
+func (s *Server) closeAtShutdown(connection transport.Multiplexer) {
+	select {
+	case <-s.ctx.Done():
+		connection.Close()
+	case <-connection.CloseChan():
+	}
+}
+
+func (u *sharedUsage) queueStatement(account *accounts.Account, isUpdate bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	report := u.pendingStatements[account.Name]
+	if report.HourlyLimits != account.HourlyLimits {
+		report = newUsageReport(usageStatements, account)
+	}
+	if report.QueryCount++; isUpdate {
+		report.UpdateCount++
+	}
+	u.pendingStatements[account.Name] = report
+}
+
+func (s *Server) reportStatements() {
+	for poll.Sleep(s.ctx, statementReportInterval) == nil {
+		s.usage.mutex.Lock()
+		reports := slices.Collect(maps.Values(s.usage.pendingStatements))
+		clear(s.usage.pendingStatements)
+		s.usage.mutex.Unlock()
+		if len(reports) > 0 {
+			s.reportUsage(reports...)
+		}
+	}
+}
