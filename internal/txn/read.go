@@ -98,6 +98,10 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 // openForRead returns either the table whose rows a read locks, or else the state that it reads. It sets options.Lock to the mode in use.
 func (t *Transaction) openForRead(ctx context.Context, table *catalog.Table, index *catalog.Index, options *ReadOptions) (*tableState, storage.Reader, error) {
 	if options.Lock = t.getLockMode(*options); options.Lock == LockNone {
+		if t.readsStreamedView(table) {
+			view, err := t.openStreamedView(ctx, table, index)
+			return nil, view, ConvertError(err)
+		}
 		snapshot, err := t.openSnapshot(ctx, table, index)
 		return nil, snapshot, ConvertError(err)
 	}

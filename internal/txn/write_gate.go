@@ -76,6 +76,20 @@ func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table
 	return t.streamedView.Reader, checkView(t.streamedView, isFresh, table, index)
 }
 
+// readsStreamedView reports whether a plain read of table uses the view of the shared locks, so that none of those later goes back in time.
+func (t *Transaction) readsStreamedView(table *catalog.Table) bool {
+	view := t.GetStreamedView()
+	return view != nil && !t.options.RefusesSnapshotReads && view.Gate.GetMode(table.Database).AcceptsUpstream()
+}
+
+// GetStreamedView returns the view of openStreamedView if no snapshot precedes it and its locks are still valid, or else nil.
+func (t *Transaction) GetStreamedView() *statemachine.View {
+	if t.streamedView == nil || t.err != nil || t.snapshot != nil && t.snapshot.AppliedIndex <= t.streamedView.AppliedIndex || t.checkAuthority() != nil {
+		return nil
+	}
+	return t.streamedView
+}
+
 // WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.
 func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (logentry.GateMode, error) {
 	errTimeout := errors.New("the freeze did not end")
