@@ -8,7 +8,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -52,10 +51,10 @@ func getChangedKey(row, other rowcodec.Row, columns []int) []rowcodec.Value {
 	return values
 }
 
-// findRows locks and returns the rows whose columns match originColumns of row, which belongs to origin: all of them for LockExclusive, else the first.
+// findRows locks, and returns the primary keys of, the rows whose columns match originColumns of row, which belongs to origin: all of them for LockExclusive, else the first.
 func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns []int, origin *catalog.Table, originColumns []int, row rowcodec.Row,
 	lock txn.LockMode,
-) (rows []executor.StoredRow, err error) {
+) (keys [][]byte, err error) {
 	index := table.FindIndexStartingWith(columns)
 	if index == nil {
 		return nil, nil
@@ -66,18 +65,18 @@ func (w *Writer) findRows(ctx *expression.Context, table *catalog.Table, columns
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, found...)
+		keys = append(keys, found...)
 	}
-	return rows, nil
+	return keys, nil
 }
 
 func (w *Writer) findRowsWithPrefix(ctx *expression.Context, table *catalog.Table, index *catalog.Index, partCount int, prefix []byte,
 	search rowcodec.KeySearch, lock txn.LockMode,
-) (rows []executor.StoredRow, err error) {
+) (keys [][]byte, err error) {
 	addRow := func(primaryKey, encoded []byte) error {
 		cells, err := rowcodec.DecodeRow(nil, table, encoded)
 		if err == nil && search.Matches(cells) {
-			rows = append(rows, executor.StoredRow{Table: table, PrimaryKey: primaryKey, Cells: cells})
+			keys = append(keys, primaryKey)
 		}
 		return err
 	}
@@ -87,7 +86,7 @@ func (w *Writer) findRowsWithPrefix(ctx *expression.Context, table *catalog.Tabl
 		if encoded != nil {
 			err = addRow(prefix, encoded)
 		}
-		return rows, err
+		return keys, err
 	}
 	cursor, err := w.Transaction.Scan(ctx, table, index, txn.ScanOptions{
 		ReadOptions: options, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix), ChecksExistence: lock == txn.LockShared,
@@ -95,13 +94,13 @@ func (w *Writer) findRowsWithPrefix(ctx *expression.Context, table *catalog.Tabl
 	if err != nil {
 		return nil, err
 	}
-	for err == nil && (lock == txn.LockExclusive || len(rows) == 0) && cursor.Next(ctx) {
+	for err == nil && (lock == txn.LockExclusive || len(keys) == 0) && cursor.Next(ctx) {
 		var encoded []byte
 		if encoded, err = cursor.Row(); err == nil {
 			err = addRow(cursor.PrimaryKey(), encoded)
 		}
 	}
-	return rows, errors.Join(err, cursor.Close())
+	return keys, errors.Join(err, cursor.Close())
 }
 
 // checkParents requires a parent for each foreign key of after that differs from before, which may be nil.
@@ -110,7 +109,7 @@ func (w *Writer) checkParents(ctx *expression.Context, table *catalog.Table, bef
 		if getChangedKey(after, before, foreignKey.Columns) == nil {
 			continue
 		}
-		var parents []executor.StoredRow
+		var parents [][]byte
 		if parent := w.Catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil {
 			if columns, ok := parent.FindColumns(foreignKey.ReferencedColumns); ok {
 				var err error
@@ -162,11 +161,11 @@ func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, 
 				}
 			}
 		}
-		for _, child := range children {
+		for _, childKey := range children {
 			if lock == txn.LockShared {
 				return newReferencedError(reference)
 			}
-			if err := w.cascade(ctx, reference, child.PrimaryKey, replacement, append(chain, cascadeStep{table, after != nil, before})); err != nil {
+			if err := w.cascade(ctx, reference, childKey, replacement, append(chain, cascadeStep{table, after != nil, before})); err != nil {
 				return err
 			}
 		}

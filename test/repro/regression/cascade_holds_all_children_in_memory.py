@@ -1,12 +1,4 @@
-"""LIMIT-1, LIMIT-2: resident memory stays within --memory; a large statement spills or gets 3170.
-
-Trigger: DELETE of one parent row whose ON DELETE CASCADE reaches 600 MB of child rows, on a node with --memory=256MiB.
-Control: the child rows are deleted directly.
-Expected: the statement stays within the budget, as the control does, or fails with an error.
-Actual: the leader's anonymous memory grows with the size of the children (966 MiB for 800 MB); this script stops it at twice the budget.
-Cause (proven): findRows (internal/sql/dml/foreign_key.go:56) keeps every decoded child row, without a memory reservation,
-before the first cascade. Only the primary keys are used.
-"""
+"""A cascade into 600 MB of child rows stays within twice a memory budget of 256 MiB."""
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
