@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // startGrownCluster returns a cluster of three that its first node founded alone, and a copy of that node's disk from then.
@@ -170,4 +171,16 @@ func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
 			cluster.requireConverged(voters...)
 		})
 	}
+}
+
+func TestOnlyVoterFollowsNoOtherLeader(t *testing.T) {
+	cluster := startTestCluster(t, 1)
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	running := leader.node().replica.Load()
+	var resultingTerm uint64
+	require.NoError(t, running.runInLoop(cluster.ctx, func() {
+		running.stepMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(running.id + 1), To: &running.id, Term: new(term + 1)})
+		resultingTerm = running.rawNode.BasicStatus().GetTerm()
+	}))
+	require.Equal(t, term, resultingTerm)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -60,4 +61,11 @@ func TestProposalCountsTheCopiesOfItsFilesAmongTheCurrentVoters(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, lagging.listFileIDs(), file.ID)
 	require.NoError(t, proposal.Wait(cluster.ctx))
+}
+
+func TestLongApplyOfFilesKeepsTheLeadership(t *testing.T) {
+	cluster := startTestCluster(t, 1)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	time.AfterFunc(40*testElectionTimeout, leader.blockApply())
+	require.NoError(t, cluster.tryWrite(cluster.ctx, cluster.nodes, 100, true))
 }

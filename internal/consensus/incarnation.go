@@ -7,9 +7,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/transport"
@@ -26,7 +27,7 @@ const (
 
 // incarnationTable has the highest incarnation of each peer, by member id.
 type incarnationTable struct {
-	writeMutex sync.Mutex
+	writeLock *semaphore.Weighted
 	// stored is replaced, never modified.
 	stored atomic.Pointer[map[uint64]uint64]
 }
@@ -39,6 +40,7 @@ func (n *Node) loadPeerIncarnations() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, diskfile.ErrCorrupt) {
 		return err
 	}
+	n.peerIncarnations.writeLock = semaphore.NewWeighted(1)
 	n.peerIncarnations.stored.Store(&stored)
 	return nil
 }
@@ -46,8 +48,7 @@ func (n *Node) loadPeerIncarnations() error {
 // storeIncarnationBefore returns a handler that calls serve once the incarnation of the stream's sender is durable.
 func (n *Node) storeIncarnationBefore(serve transport.Handler) transport.Handler {
 	return func(ctx context.Context, hello transport.Hello, stream net.Conn) {
-		if err := n.storePeerIncarnation(hello); err != nil {
-			n.cancel(err)
+		if n.storePeerIncarnation(ctx, hello) != nil {
 			_ = stream.Close()
 			return
 		}
@@ -55,19 +56,25 @@ func (n *Node) storeIncarnationBefore(serve transport.Handler) transport.Handler
 	}
 }
 
-func (n *Node) storePeerIncarnation(hello transport.Hello) error {
+func (n *Node) storePeerIncarnation(ctx context.Context, hello transport.Hello) error {
 	table := &n.peerIncarnations
 	if hello.Incarnation <= table.getIncarnation(hello.From) || hello.ClusterID != n.ClusterID() {
 		return nil
 	}
-	table.writeMutex.Lock()
-	defer table.writeMutex.Unlock()
+	// A write waits for as long as the disk is full, and the peer's retries must not accumulate behind it.
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
+	defer cancel()
+	if err := table.writeLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer table.writeLock.Release(1)
 	if hello.Incarnation <= table.getIncarnation(hello.From) {
 		return nil
 	}
 	next := maps.Collect(maps.All(*table.stored.Load()))
 	next[hello.From] = hello.Incarnation
 	if err := diskfile.WriteJSON(n.config.FS, n.formatPath(incarnationsName), incarnationsFormatVersion, next); err != nil {
+		n.cancel(err)
 		return err
 	}
 	table.stored.Store(&next)

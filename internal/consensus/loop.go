@@ -78,6 +78,13 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 	if r.ctx.Err() != nil {
 		return
 	}
+	if (message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp) && r.configuration.IsOnlyVoter(r.id) {
+		// The only voter has no other leader, unless its disk is old. Then its entries may differ from those of equal term and index.
+		if sender, isMember := r.configuration.FindByID(message.GetFrom()); isMember {
+			r.node.unexpectedPeers.recordAddress(sender.PeerAddress)
+		}
+		return
+	}
 	isFromLeader := false
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:

@@ -43,11 +43,13 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	answerCount, requiredCount, silentCount := 0, 0, 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
+	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
 	silentMembers := slices.DeleteFunc(configuration.ListPeers(id), func(member Member) bool {
 		_, hasAnswered := result.descriptions[member.PeerAddress]
 		return hasAnswered
 	})
-	includesLearners := result.hasPendingChange(configuration.ClusterID) || 2*len(silentMembers) > len(configuration.Members)
+	includesLearners := result.hasPendingChange(configuration.ClusterID) || 2*len(silentMembers) > len(configuration.Members) ||
+		configuration.IsOnlyVoter(id) && slices.ContainsFunc(silentMembers, Member.HasJoined)
 	for _, member := range configuration.ListPeers(id) {
 		if member.Learner && !includesLearners {
 			continue

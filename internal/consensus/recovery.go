@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/transload/transload/internal/base/diskfile"
@@ -101,6 +102,21 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	// The witness distinguishes the first start, which needs no learner, from that of a copy of this directory after their promotion.
 	opened.witness = witness.New(config.WitnessDirectory, configuration.ClusterID, self.ID)
 	return recovery, opened.activateWitness()
+}
+
+// FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.
+func (n *Node) FindLastRecoverableEntry() (index, term uint64) {
+	for _, annotation := range n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64) {
+		files := listReferencedFiles(n.log, annotation.Index, annotation.Index+1)
+		if len(slices.DeleteFunc(files, n.containsFile)) == 0 {
+			continue
+		}
+		// An error means that the entry was applied and compacted meanwhile.
+		if term, err := n.log.Term(annotation.Index - 1); err == nil {
+			return annotation.Index - 1, term
+		}
+	}
+	return n.log.LastEntry()
 }
 
 // applyRemainingLog applies the log up to the first entry that lacks a file.

@@ -92,7 +92,7 @@ func (n *Node) SupportsEntryFormat(version byte) bool {
 		if known := n.getEntryFormatVersion(member); known != 0 {
 			return known < uint64(version)
 		}
-		return member.SQLAddress != "" && n.config.GetMinimumEntryFormat() < version
+		return member.HasJoined() && n.config.GetMinimumEntryFormat() < version
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/base/diskspace"
 )
 
 const slowSnapshotFileCount = 32
@@ -191,4 +193,16 @@ func TestNodeWhoseTablesWereDeletedInstallsASnapshot(t *testing.T) {
 	cluster.startNodes(node)
 	cluster.requireConverged(cluster.nodes...)
 	require.Equal(t, 1, node.node().list.loadInstallCount())
+}
+
+func TestMemberWithAFullDiskPinsNoLog(t *testing.T) {
+	var level atomic.Uint32
+	cluster := startTestCluster(t, 1, func(node *testNode) {
+		node.config.GetDiskStatus = func() diskspace.Status { return diskspace.Status{Level: diskspace.Level(level.Load())} }
+	})
+	node := cluster.nodes[0].node()
+	node.replica.Load().requireSnapshot(1000)
+	require.True(t, node.buildReport().isPinning)
+	level.Store(uint32(diskspace.LevelExhausted))
+	require.False(t, node.buildReport().isPinning)
 }

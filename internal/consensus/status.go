@@ -33,10 +33,8 @@ type Status struct {
 	// WaitingFor says why the node does not vote or answer, and the remedy.
 	WaitingFor string `json:"waiting_for,omitempty"`
 
-	FirstIndex uint64 `json:"first_index"`
-	LastIndex  uint64 `json:"last_index"`
-	// LastTerm is the term of the entry at LastIndex.
-	LastTerm     uint64 `json:"last_term"`
+	FirstIndex   uint64 `json:"first_index"`
+	LastIndex    uint64 `json:"last_index"`
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// LogBytes counts the retained log and bulk files.
@@ -75,10 +73,10 @@ type SnapshotStatus struct {
 // Status returns this node's view of the cluster. It does not use the network.
 func (n *Node) Status() Status {
 	current, state := n.views.load(), n.log.State()
-	own, lastEntry := n.buildReport(), n.loadLastEntry()
+	own := n.buildReport()
 	status := Status{
 		ClusterID: current.clusterID(), ID: current.id, Role: current.role, Term: current.term, LeaderID: current.leaderID,
-		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: lastEntry.Index, LastTerm: lastEntry.Term,
+		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: own.lastIndex,
 		CommitIndex: max(n.reads.loadCommitIndex(), own.appliedIndex), AppliedIndex: own.appliedIndex,
 		LogBytes: n.log.MeasureBytesAfter(0),
 	}

@@ -23,3 +23,14 @@ func TestLowFollowerStopsGrowthUnlessAQuorumHasAmpleSpace(t *testing.T) {
 		require.Equal(t, expected, found, levels)
 	}
 }
+
+func TestRowsMustFitOnEveryVoterUnlessAQuorumHasAmpleSpace(t *testing.T) {
+	members := []consensus.MemberStatus{
+		{Reachable: true, SpareDiskBytes: 90}, {Reachable: true, SpareDiskBytes: 50}, {Reachable: true, SpareDiskBytes: 10, DiskLevel: diskspace.LevelSufficient},
+	}
+	require.EqualValues(t, 50, computeSpareBytes(members, 90))
+	members[1].DiskLevel = diskspace.LevelSufficient
+	require.EqualValues(t, 10, computeSpareBytes(members, 90))
+	members[2].SpareDiskBytes = 0
+	require.EqualValues(t, 50, computeSpareBytes(members, 90), "an earlier release reports no size")
+}

@@ -33,10 +33,15 @@ func (n *node) GetStatus() admin.Status {
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
-			LastLogTerm: status.LastTerm, LastLogIndex: status.LastIndex,
 			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
 			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0,
 		},
+	}
+	result.Reporter.LastLogIndex, result.Reporter.LastLogTerm = n.consensus.FindLastRecoverableEntry()
+	for index, member := range result.Nodes {
+		if member.ID == status.ID {
+			result.Nodes[index].LastIndex = result.Reporter.LastLogIndex
+		}
 	}
 	disk := n.disk.GetStatus()
 	result.Reporter.DiskFreeBytes, result.Reporter.DiskRequiredBytes = disk.FreeBytes, disk.RequiredBytes

@@ -47,6 +47,8 @@ type connection struct {
 	unconfirmedAccount *accounts.Account
 	passwordExpired    bool
 	process            *process
+	// sharedSnapshotTime is when remote.snapshot was taken, or nil if there is none.
+	sharedSnapshotTime atomic.Pointer[time.Time]
 	session            *session
 	// hasStatementLimits says that the account had hourly limits at login.
 	hasStatementLimits bool

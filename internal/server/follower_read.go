@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/consensus"
@@ -32,7 +33,8 @@ func (c *connection) setSharedSnapshot(next *txn.SharedSnapshot) {
 	if previous != nil && previous.View != nil {
 		previous.View.Close()
 	}
-	if next != nil && next.Index != 0 {
+	if c.sharedSnapshotTime.Store(nil); next != nil && next.Index != 0 {
+		c.sharedSnapshotTime.Store(new(time.Now()))
 		next.View = c.server.config.History.FindViewAt(next.Index)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -166,14 +167,15 @@ func (c *Cluster) Up(ctx context.Context) error {
 			return nil
 		}
 		var probeErrors []error
-		for _, node := range c.Nodes {
+		members := slices.DeleteFunc(slices.Clone(c.Nodes), (*Process).wasRemoved)
+		for _, node := range members {
 			if err := node.checkServing(ctx); err != nil {
 				probeErrors = append(probeErrors, err)
 			} else if firstServingTime.IsZero() {
 				firstServingTime = time.Now()
 			}
 		}
-		if len(probeErrors) < len(c.Nodes) && time.Since(firstServingTime) > followerGracePeriod {
+		if len(probeErrors) < len(members) && time.Since(firstServingTime) > followerGracePeriod {
 			return nil
 		}
 		return errors.Join(probeErrors...)
@@ -185,7 +187,9 @@ func (c *Cluster) startMissingNodes(ctx context.Context, started map[*Process]bo
 	for _, node := range c.Nodes {
 		pid, err := node.FindPID()
 		if started[node] {
-			err = node.checkNotExited()
+			if err = node.checkNotExited(); node.wasRemoved() {
+				continue
+			}
 		} else if err == nil && pid == 0 {
 			started[node] = true
 			err = node.Start(ctx)

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 
 	"github.com/transload/transload/internal/base/pidfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/base/secret"
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 )
 
@@ -160,6 +162,15 @@ func (p *Process) waitUntil(ctx context.Context, check func() error) error {
 		return check()
 	})
 	return errors.Join(err, exitError)
+}
+
+// wasRemoved reports whether the started process has exited because it is no longer a member.
+func (p *Process) wasRemoved() bool {
+	if p.checkNotExited() == nil {
+		return false
+	}
+	log := strings.TrimSpace(p.ReadLogTail())
+	return strings.Contains(log[strings.LastIndexByte(log, '\n')+1:], consensus.ErrRemoved.Error())
 }
 
 func (p *Process) checkNotExited() error {

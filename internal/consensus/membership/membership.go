@@ -30,6 +30,9 @@ type Member struct {
 	EntryFormatVersion uint64 `json:"entry_format_version,omitempty"`
 }
 
+// HasJoined is false for an address that was added and whose node has not asked for admission yet.
+func (m Member) HasJoined() bool { return m.SQLAddress != "" }
+
 // Configuration is an immutable, committed member set. A log entry that changes
 // the membership carries the whole resulting Configuration, so a node can adopt
 // a newer one from any source and ignore the entries that it supersedes.

@@ -277,3 +277,17 @@ func BenchmarkTransfer(b *testing.B) {
 		}
 	}
 }
+
+func TestInterruptedInstallKeepsTheStagedFiles(t *testing.T) {
+	source := startSource(t, createDatabase(t, vfs.NewMem(), "/", dataset{1200, 1000, 200, keepAll}))
+	options := source.buildOptions(openDatabase(t, vfs.NewMem(), "/"))
+	receiver, err := OpenReceiver(options)
+	require.NoError(t, err)
+	_, err = receiver.Download(t.Context(), source.address, 10)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, receiver.Install(ctx, func(string) error { return ctx.Err() }))
+	progress, _ := source.requireTransfer(t, options)
+	require.Zero(t, progress.NetworkBytes)
+}

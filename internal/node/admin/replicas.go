@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -27,15 +28,23 @@ func (c *Client) CheckReplicas(ctx context.Context) ([]ReplicaHash, error) {
 	if err != nil {
 		return nil, err
 	}
-	hashes := make([]ReplicaHash, len(status.Nodes))
+	hashes := collectHashes(status.Nodes, func(address string) (statemachine.Hash, error) {
+		return WaitForHash.CallLiveNode(ctx, c.getEndpoint(address), requestNumber)
+	})
+	return hashes, compareHashes(hashes)
+}
+
+// collectHashes calls fetchHash concurrently for the SQL address of each member that has one.
+func collectHashes(members []consensus.MemberStatus, fetchHash func(address string) (statemachine.Hash, error)) []ReplicaHash {
+	hashes := make([]ReplicaHash, len(members))
 	var calls sync.WaitGroup
-	for index, member := range status.Nodes {
-		if member.SQLAddress == "" {
+	for index, member := range members {
+		if !member.HasJoined() {
 			hashes[index] = ReplicaHash{Address: member.PeerAddress, Error: "it was added and has not joined yet"}
 			continue
 		}
 		calls.Go(func() {
-			hash, err := WaitForHash.CallLiveNode(ctx, c.getEndpoint(member.SQLAddress), requestNumber)
+			hash, err := fetchHash(member.SQLAddress)
 			hashes[index] = ReplicaHash{Address: member.SQLAddress, Hash: hash}
 			if err != nil {
 				hashes[index].Error = err.Error()
@@ -43,7 +52,7 @@ func (c *Client) CheckReplicas(ctx context.Context) ([]ReplicaHash, error) {
 		})
 	}
 	calls.Wait()
-	return hashes, compareHashes(hashes)
+	return hashes
 }
 
 func compareHashes(hashes []ReplicaHash) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -15,4 +16,12 @@ func TestCompareHashesReportsMismatchesAndUncheckedMembers(t *testing.T) {
 	require.ErrorContains(t, err, "the replicas differ")
 	require.ErrorContains(t, err, "[c]")
 	require.ErrorContains(t, compareHashes([]ReplicaHash{first, {Address: "c", Error: "unreachable"}}), "member c was not checked")
+}
+
+func TestMemberWithoutAnSQLAddressIsNotDialed(t *testing.T) {
+	hashes := collectHashes([]consensus.MemberStatus{{Member: consensus.Member{PeerAddress: "peer"}}}, func(address string) (statemachine.Hash, error) {
+		t.Errorf("fetchHash was called with address %q", address)
+		return statemachine.Hash{}, nil
+	})
+	require.ErrorContains(t, compareHashes(hashes), "member peer was not checked")
 }

@@ -32,7 +32,8 @@ type Reporter struct {
 	LogBytes         int64                     `json:"log_bytes"`
 	BinlogBytes      int64                     `json:"binlog_bytes"`
 	BinlogLimitBytes int64                     `json:"binlog_limit_bytes"`
-	// LastLogTerm and LastLogIndex identify the last entry of the log. The newer of two logs has the higher term, or else index.
+	// LastLogTerm and LastLogIndex identify the last entry up to which the node has the log and its bulk files.
+	// The newer of two logs has the higher term, or else index.
 	LastLogTerm  uint64 `json:"last_log_term"`
 	LastLogIndex uint64 `json:"last_log_index"`
 	// DiskRequiredBytes is the value of DiskFreeBytes below which this node's disk counts as nearly full.
