@@ -3,8 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -44,14 +42,19 @@ func (t *unexpectedPeerTable) recordAddress(address string) {
 	t.recordTimes[address] = time.Now()
 }
 
-func (n *Node) listUnexpectedPeers() []string {
+// listUnexpectedPeers returns the unexpired addresses that were last recorded after startTime.
+func (n *Node) listUnexpectedPeers(startTime time.Time) (addresses []string) {
 	table := &n.unexpectedPeers
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	maps.DeleteFunc(table.recordTimes, func(_ string, recordTime time.Time) bool {
-		return time.Since(recordTime) > unexpectedPeerExpiry.scale(n.config.ElectionTimeout)
-	})
-	return slices.Collect(maps.Keys(table.recordTimes))
+	for address, recordTime := range table.recordTimes {
+		if time.Since(recordTime) > unexpectedPeerExpiry.scale(n.config.ElectionTimeout) {
+			delete(table.recordTimes, address)
+		} else if recordTime.After(startTime) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // recordIfUnknown has the sender of a Raft link queried unless it is a member of this node's configuration.
@@ -67,9 +70,10 @@ func (n *Node) isDiscoveryComplete() bool {
 
 // monitorUnexpectedPeers also runs while there is a leader, which may be one of an outdated configuration.
 func (r *replica) monitorUnexpectedPeers() error {
-	for poll.Sleep(r.ctx, r.node.config.ElectionTimeout/2) == nil {
-		if len(r.node.listUnexpectedPeers()) > 0 {
-			if _, _, err := r.refreshConfiguration(); err != nil {
+	for lastQueryTime := (time.Time{}); poll.Sleep(r.ctx, r.node.config.ElectionTimeout/2) == nil; {
+		addresses := r.node.listUnexpectedPeers(lastQueryTime)
+		if lastQueryTime = time.Now(); len(addresses) > 0 {
+			if _, err := r.adoptPeerStatus(r.node.queryAddresses(r.ctx, r.id, addresses)); err != nil {
 				return err
 			}
 		}
@@ -77,9 +81,8 @@ func (r *replica) monitorUnexpectedPeers() error {
 	return nil
 }
 
-// refreshConfiguration queries the peers and adopts the newest configuration. It ends the replica if the answers forbid it to continue.
-func (r *replica) refreshConfiguration() (newest *membership.Configuration, result peerStatusSet, err error) {
-	result = r.node.queryPeers(r.ctx, r.id, r.node.views.load().configuration)
+// adoptPeerStatus adopts the newest configuration of result, and returns it. It ends the replica if the answers forbid it to continue.
+func (r *replica) adoptPeerStatus(result peerStatusSet) (newest *membership.Configuration, err error) {
 	err = r.runInLoop(r.ctx, func() {
 		if err := r.node.checkDirectory(r.configuration, result, true); err != nil {
 			r.stop(err)
@@ -91,7 +94,7 @@ func (r *replica) refreshConfiguration() (newest *membership.Configuration, resu
 			r.adoptConfiguration(newest)
 		}
 	})
-	return newest, result, errors.Join(err, r.ctx.Err())
+	return newest, errors.Join(err, r.ctx.Err())
 }
 
 // checkDirectory returns an error if result shows that a directory with the configuration own is no prefix of the cluster's history.

@@ -65,7 +65,8 @@ func (r *replica) describeBacklog() string {
 // renews the vote floor, which may name a log whose holder is gone.
 func (r *replica) diagnoseMissingLeader() error {
 	node := r.node
-	newest, result, err := r.refreshConfiguration()
+	result := node.queryPeers(r.ctx, r.id, node.views.load().configuration)
+	newest, err := r.adoptPeerStatus(result)
 	if err != nil {
 		return err
 	}

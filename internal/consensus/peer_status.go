@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/transport"
@@ -82,15 +83,21 @@ type peerStatusSet struct {
 
 // queryPeers asks the initial peers, the unexpected ones and the members of configuration, which may be nil.
 func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *membership.Configuration) peerStatusSet {
-	result := peerStatusSet{descriptions: map[string]description{}, isDiscoveryComplete: n.isDiscoveryComplete()}
-	addresses := slices.Concat(n.config.InitialPeers, n.listUnexpectedPeers())
+	isDiscoveryComplete := n.isDiscoveryComplete()
+	addresses := slices.Concat(n.config.InitialPeers, n.listUnexpectedPeers(time.Time{}))
 	if configuration != nil {
 		for _, member := range configuration.Members {
 			addresses = append(addresses, member.PeerAddress)
 		}
 	}
-	slices.Sort(addresses)
+	result := n.queryAddresses(ctx, id, addresses)
+	result.isDiscoveryComplete = isDiscoveryComplete
+	return result
+}
 
+func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string) peerStatusSet {
+	slices.Sort(addresses)
+	result := peerStatusSet{descriptions: map[string]description{}}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
 	var mutex sync.Mutex
