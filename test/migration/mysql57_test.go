@@ -121,7 +121,7 @@ func TestMySQL57RenameWithCopyCausesNoExtraCascade(t *testing.T) {
 func TestMySQL57RefusesUnsupportedSources(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MySQL57, "--master-info-repository=FILE", "--sync-binlog=0")
 	k.requireRefusal("SET GLOBAL sync_binlog = 1", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
-	k.execute("SET GLOBAL sync_binlog = 1", "CREATE TABLE documents (id INT PRIMARY KEY, body JSON)",
+	k.execute("SET GLOBAL sync_binlog = 1", "CREATE TABLE documents (id INT, body JSON)",
 		"INSERT INTO documents VALUES (1, CONCAT('[', REPEAT('1, ', 4096), '1]'))")
 	k.createLedger()
 	k.startMigration()
