@@ -2,7 +2,7 @@
 
 Found by an independent model's test.
 
-[The view of shared locks](bug-shared-lock-ignored-by-stream.md) could be older than a snapshot that the transaction took later. Plain reads of following databases, and
-`gtid_executed`, now use that view too unless a snapshot precedes it. The transaction thus sees a stream that its first lock has stopped.
+The first fix of [shared locks under the stream](bug-shared-lock-ignored-by-stream.md) kept the view of the first locking read, so a later one could be older than a plain read before it.
+Giving plain reads that view too hid this only within the transaction. Each statement now reads a current view.
 
 **Test.** `test/repro/regression/shared_read_goes_back_while_following.py`, which failed before this fix.

@@ -35,6 +35,8 @@ type Cursor struct {
 	index       *catalog.Index
 	options     ScanOptions
 	isPrimary   bool
+	// isStreamed is true for an optimistic locking read; see streamedReads.
+	isStreamed bool
 	// changes holds the transaction's changes at Scan. It is nil if there are none in the table.
 	changes  frozenChanges
 	reader   storage.Reader
@@ -67,6 +69,7 @@ func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *cat
 		return t.newLockingCursor(state, index, options, t.options.Isolation != ReadCommitted), nil
 	}
 	c := t.newCursor(table, index, options)
+	c.isStreamed = options.Lock != LockNone
 	if err := c.openIterator(snapshot); err != nil {
 		return nil, cmp.Or(err, c.Close())
 	}
@@ -206,7 +209,7 @@ func (c *Cursor) readRow() (row []byte, err error) {
 // Share lets other goroutines read the remaining entries of a snapshot read. It returns nil if the cursor locks rows, or merges
 // changes of the transaction. The caller closes view, and stops using iterator before it closes the cursor.
 func (c *Cursor) Share() (iterator storage.Iterator, view *statemachine.View) {
-	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil || c.transaction.streamedView != nil {
+	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil || c.isStreamed {
 		return nil, nil
 	}
 	return c.iterator, c.transaction.snapshot.Clone()
@@ -226,6 +229,9 @@ func (c *Cursor) Err() error { return c.err }
 
 // Close releases the cursor, but not its locks, and returns Err. Further calls do nothing more.
 func (c *Cursor) Close() error {
+	if c.isStreamed && c.iterator != nil && c.transaction.err == nil {
+		c.recordStreamedSpan()
+	}
 	c.isDone = true
 	c.err = cmp.Or(c.err, c.closeIterator())
 	if c.changes != nil {

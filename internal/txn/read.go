@@ -91,6 +91,9 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	if row, isChanged := findChange(t.changes.store, primaryKey); isChanged || t.changes.getError() != nil {
 		return row, t.handleError(t.changes.getError())
 	}
+	if options.Lock != LockNone {
+		t.streamed.addSpan(table, table.Primary, primaryKey, getSuccessorKey(primaryKey))
+	}
 	row, _, err := snapshot.Get(nil, primaryKey)
 	return row, err
 }
@@ -98,18 +101,17 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 // openForRead returns either the table whose rows a read locks, or else the state that it reads. It sets options.Lock to the mode in use.
 func (t *Transaction) openForRead(ctx context.Context, table *catalog.Table, index *catalog.Index, options *ReadOptions) (*tableState, storage.Reader, error) {
 	if options.Lock = t.getLockMode(*options); options.Lock == LockNone {
-		if t.readsStreamedView(table) {
-			view, err := t.openStreamedView(ctx, table, index)
-			return nil, view, ConvertError(err)
-		}
 		snapshot, err := t.openSnapshot(ctx, table, index)
+		if err == nil && t.streamed.view != nil && t.streamed.checkedSnapshot != t.snapshot {
+			t.streamed.checkedSnapshot = t.snapshot
+			return nil, snapshot, t.handleError(t.checkStreamedReads(ctx, t.snapshot))
+		}
 		return nil, snapshot, ConvertError(err)
 	}
 	state, err := t.openTable(ctx, table, options.Lock)
 	if err != nil || options.Lock == LockExclusive || !state.period.AcceptsUpstream(table.Database) {
 		return state, nil, t.handleError(err)
 	}
-	options.Lock = LockNone
 	view, err := t.openStreamedView(ctx, table, index)
 	return nil, view, t.handleError(err)
 }

@@ -65,8 +65,7 @@ type Transaction struct {
 	// usedObjects are those of the plain reads on this node. hasSharedSnapshot is true if another node may have run some.
 	usedObjects       map[catalog.ObjectKey]*catalog.Object
 	hasSharedSnapshot bool
-	// streamedView is nil until openStreamedView.
-	streamedView *statemachine.View
+	streamed          streamedReads
 	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.
 	hasUnconfirmedAnswer bool
 	// iterators reads snapshot for the current statement. It is nil until the first read.
@@ -109,6 +108,8 @@ type statementState struct {
 	hasFreshSnapshot bool
 	// hasUnreadSnapshot is true while the snapshot has served only to look up names.
 	hasUnreadSnapshot bool
+	// hasStreamedView is true once openStreamedView has run.
+	hasStreamedView bool
 	// requiresConfirmation is set by RequireConfirmation.
 	requiresConfirmation bool
 	// hasCurrentRead is true if the answer depends on the leader's state, and isConfirmed if
@@ -244,7 +245,7 @@ func (t *Transaction) handleError(err error) error {
 		err = ErrLeaderChanged
 	}
 	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) || errors.Is(err, commit.ErrAuthorityChanged) ||
-		errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || storage.IsCorruption(err) {
+		errors.Is(err, errLockedRowChanged) || errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || storage.IsCorruption(err) {
 		t.finish(err)
 	}
 	return ConvertError(err)
@@ -273,6 +274,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return nil
 	}
 	if err := t.lockGlobally(ctx, true); err != nil {
+		return t.handleError(err)
+	}
+	if err := t.checkStreamedReadsAtCommit(ctx); err != nil {
 		return t.handleError(err)
 	}
 	future, err := t.submitChanges(commit.WithPrecondition(ctx, t.checkAuthority))
@@ -304,9 +308,7 @@ func (t *Transaction) finish(reason error) {
 	t.err = reason
 	t.undoTemporaryChanges(0)
 	t.closeSnapshot()
-	if t.streamedView != nil {
-		t.streamedView.Close()
-	}
+	t.streamed.closeView()
 	if t.scope != nil {
 		t.scope.release()
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/store/storage"
 )
 
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
@@ -62,32 +61,6 @@ func (t *Transaction) checkAuthority() (err error) {
 		err = t.tables[i].period.CheckAuthority(t.tables[i].table.Database)
 	}
 	return err
-}
-
-// openStreamedView returns the state that shared locks read in a database that follows its source. The stream does not wait for
-// locks, so the transaction keeps the state of its first such read, as if that had stopped the stream.
-func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table, index *catalog.Index) (_ storage.Reader, err error) {
-	isFresh := t.streamedView == nil
-	if isFresh {
-		if t.streamedView, err = t.manager.pipeline.ReadView(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return t.streamedView.Reader, checkView(t.streamedView, isFresh, table, index)
-}
-
-// readsStreamedView reports whether a plain read of table uses the view of the shared locks, so that none of those later goes back in time.
-func (t *Transaction) readsStreamedView(table *catalog.Table) bool {
-	view := t.GetStreamedView()
-	return view != nil && !t.options.RefusesSnapshotReads && view.Gate.GetMode(table.Database).AcceptsUpstream()
-}
-
-// GetStreamedView returns the view of openStreamedView if no snapshot precedes it and its locks are still valid, or else nil.
-func (t *Transaction) GetStreamedView() *statemachine.View {
-	if t.streamedView == nil || t.err != nil || t.snapshot != nil && t.snapshot.AppliedIndex <= t.streamedView.AppliedIndex || t.checkAuthority() != nil {
-		return nil
-	}
-	return t.streamedView
 }
 
 // WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.

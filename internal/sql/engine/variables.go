@@ -145,11 +145,7 @@ func parseVariable(name, text string) (value sqlvalue.Datum, err error) {
 // getState returns the open transaction's snapshot, or else a state as recent as a read would see.
 func (s *Session) getState(ctx *expression.Context) (*statemachine.State, error) {
 	for _, transaction := range [...]*txn.Transaction{s.suspended, s.transaction} {
-		if transaction == nil {
-			continue
-		} else if view := transaction.GetStreamedView(); view != nil {
-			return view.State, nil
-		} else if !transaction.HasSnapshot() {
+		if transaction == nil || !transaction.HasSnapshot() {
 			continue
 		}
 		view, err := transaction.Snapshot(ctx)

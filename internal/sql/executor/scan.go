@@ -162,7 +162,7 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 			var encoded []byte
 			if encoded, err = s.state.Transaction.Get(ctx, table, spans[0].Lower, s.options); encoded != nil && err == nil {
 				var isMatch bool
-				if isMatch, err = s.visitRow(ctx, spans[0].Lower, encoded); !isMatch && err == nil {
+				if isMatch, err = s.visitRow(ctx, spans[0].Lower, encoded); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
 					s.state.Transaction.UnlockRow(spans[0].Lower)
 				}
 			}

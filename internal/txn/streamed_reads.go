@@ -1,0 +1,135 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/store/storage"
+)
+
+// The stream of a migration does not wait for locks. In a database that follows its source, shared locks are therefore optimistic: each
+// statement reads a current view, after it has checked that the transaction's earlier locking reads would return the same rows there.
+
+var errLockedRowChanged = sqlerror.New(sqlerror.Deadlock, "The source of the migration changed a row that the transaction had locked, and the transaction was rolled back; try restarting transaction")
+
+// maxStreamedSpanCount bounds streamedReads.spans. Beyond it, any transaction of the source is a conflict.
+const maxStreamedSpanCount = 10_000
+
+// streamedReads are the locking reads of a transaction in databases that follow their source.
+type streamedReads struct {
+	// view is nil before the first. Every span has in it the rows that were read.
+	view  *statemachine.View
+	spans []streamedSpan
+	// checkedSnapshot is the last snapshot of plain reads that was compared with view.
+	checkedSnapshot *statemachine.View
+}
+
+// streamedSpan is the key range [lower, upper) of index.
+type streamedSpan struct {
+	tableIndex
+	lower, upper []byte
+}
+
+func getSuccessorKey(key []byte) []byte { return append(bytes.Clone(key), 0) }
+
+func (r *streamedReads) addSpan(table *catalog.Table, index *catalog.Index, lower, upper []byte) {
+	if len(r.spans) < maxStreamedSpanCount {
+		r.spans = append(r.spans, streamedSpan{tableIndex{table, index}, bytes.Clone(lower), bytes.Clone(upper)})
+	}
+}
+
+// recordStreamedSpan adds the keys that the cursor has passed. Its iterator is still open.
+func (c *Cursor) recordStreamedSpan() {
+	lower, upper := c.options.Lower, c.options.Upper
+	switch {
+	case c.isDone:
+	case c.primaryKey == nil:
+		return
+	case c.options.Reverse:
+		lower = c.iterator.Key()
+	default:
+		upper = getSuccessorKey(c.iterator.Key())
+	}
+	c.transaction.streamed.addSpan(c.table, c.index, lower, upper)
+}
+
+// openStreamedView returns the state that the statement's shared locks read.
+func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table, index *catalog.Index) (storage.Reader, error) {
+	if !t.statement.hasStreamedView {
+		view, err := t.manager.pipeline.ReadView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.checkStreamedReads(ctx, view); err != nil {
+			view.Close()
+			return nil, err
+		}
+		t.streamed.closeView()
+		t.streamed.view, t.statement.hasStreamedView = view, true
+	}
+	return t.streamed.view.Reader, checkView(t.streamed.view, true, table, index)
+}
+
+func (r *streamedReads) closeView() {
+	if r.view != nil {
+		r.view.Close()
+		r.view = nil
+	}
+}
+
+// checkStreamedReads returns errLockedRowChanged if a locking read would return other rows in view, unless that is an earlier state.
+func (t *Transaction) checkStreamedReads(ctx context.Context, view *statemachine.View) (err error) {
+	earlier := t.streamed.view
+	if earlier == nil || view.AppliedIndex <= earlier.AppliedIndex || view.Catalog == earlier.Catalog && view.UpstreamGTIDSet().Equal(earlier.UpstreamGTIDSet()) {
+		return nil
+	}
+	if len(t.streamed.spans) == maxStreamedSpanCount {
+		return errLockedRowChanged
+	}
+	for i := 0; i < len(t.streamed.spans) && err == nil; i++ {
+		err = t.compareSpan(ctx, t.streamed.spans[i], earlier, view)
+	}
+	return err
+}
+
+// checkStreamedReadsAtCommit keeps a transaction from storing, in another database, what it has derived from rows that have changed.
+func (t *Transaction) checkStreamedReadsAtCommit(ctx context.Context) error {
+	if t.streamed.view == nil || t.options.Autocommit {
+		return nil
+	}
+	view := t.manager.pipeline.Machine().View()
+	defer view.Close()
+	return t.checkStreamedReads(ctx, view)
+}
+
+func (t *Transaction) compareSpan(ctx context.Context, span streamedSpan, earlier, later *statemachine.View) error {
+	if current := later.Catalog.TableByID(span.table.ID); current == nil || current.Version != span.table.Version || current.Primary.ID != span.table.Primary.ID {
+		return errLockedRowChanged
+	}
+	options := ScanOptions{Lower: span.lower, Upper: span.upper}
+	before, after := t.newCursor(span.table, span.index, options), t.newCursor(span.table, span.index, options)
+	defer before.Close()
+	defer after.Close()
+	if err := cmp.Or(before.openIterator(earlier.Reader), after.openIterator(later.Reader)); err != nil {
+		return err
+	}
+	for {
+		if hasBefore, hasAfter := before.Next(ctx), after.Next(ctx); hasBefore != hasAfter {
+			return cmp.Or[error](before.Err(), after.Err(), errLockedRowChanged)
+		} else if !hasBefore {
+			return cmp.Or(before.Err(), after.Err())
+		}
+		beforeRow, beforeErr := before.Row()
+		afterRow, afterErr := after.Row()
+		if err := cmp.Or(beforeErr, afterErr); err != nil {
+			return err
+		}
+		if !bytes.Equal(before.primaryKey, after.primaryKey) || !bytes.Equal(beforeRow, afterRow) {
+			return errLockedRowChanged
+		}
+	}
+}
