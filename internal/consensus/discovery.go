@@ -3,11 +3,13 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/witness"
 )
 
 // An empty or old directory does not name the members that were added later. Those keep dialing this node, so it
@@ -66,6 +68,24 @@ func (n *Node) recordIfUnknown(id uint64, address string) {
 
 func (n *Node) isDiscoveryComplete() bool {
 	return n.config.PeerAddress == "" || time.Since(n.listenTime) >= discoveryPeriod.scale(n.config.ElectionTimeout)
+}
+
+func (n *Node) getVoterList() witness.VoterList {
+	return witness.NewVoterList(n.config.WitnessDirectory, append([]string{n.config.Directory, n.config.PeerAddress}, n.config.InitialPeers...)...)
+}
+
+// recordAddedVoters lists the voters that are no initial peers outside the data directory. Should that be lost, the node
+// forms no cluster until they have answered.
+func (n *Node) recordAddedVoters(configuration *membership.Configuration) {
+	var addresses []string
+	for _, member := range configuration.ListPeers(n.identity.ID) {
+		if !member.Learner && !slices.Contains(n.config.InitialPeers, member.PeerAddress) {
+			addresses = append(addresses, member.PeerAddress)
+		}
+	}
+	if err := n.getVoterList().WriteAddresses(addresses); err != nil {
+		n.logger.Warn("cannot list the voters in the witness directory", "error", err)
+	}
 }
 
 // monitorUnexpectedPeers also runs while there is a leader, which may be one of an outdated configuration.

@@ -184,3 +184,13 @@ func TestOnlyVoterFollowsNoOtherLeader(t *testing.T) {
 	}))
 	require.Equal(t, term, resultingTerm)
 }
+
+func TestWipedFounderWaitsInAPartitionUnlessItHasRebooted(t *testing.T) {
+	cluster, founder, _ := startGrownCluster(t)
+	founder.wipe()
+	cluster.setPartition(founder)
+	cluster.startNodes(founder)
+	founder.waitForReason("before its data directory was emptied")
+	cluster.setPartition()
+	cluster.requireConverged(cluster.nodes...)
+}

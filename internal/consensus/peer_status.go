@@ -81,7 +81,7 @@ type peerStatusSet struct {
 	isDiscoveryComplete bool
 }
 
-// queryPeers asks the initial peers, the unexpected ones and the members of configuration, which may be nil.
+// queryPeers asks the initial peers, the unexpected ones and the members of configuration, or if that is nil the last known voters.
 func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *membership.Configuration) peerStatusSet {
 	isDiscoveryComplete := n.isDiscoveryComplete()
 	addresses := slices.Concat(n.config.InitialPeers, n.listUnexpectedPeers(time.Time{}))
@@ -89,6 +89,8 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 		for _, member := range configuration.Members {
 			addresses = append(addresses, member.PeerAddress)
 		}
+	} else {
+		addresses = append(addresses, n.getVoterList().ReadAddresses()...)
 	}
 	result := n.queryAddresses(ctx, id, addresses)
 	result.isDiscoveryComplete = isDiscoveryComplete

@@ -44,8 +44,12 @@ func hasOtherInitialPeer(config Config) bool {
 
 // maintainIdentity stores each configuration that the replica adopts.
 func (r *replica) maintainIdentity() error {
-	for {
+	for recordedVersion := uint64(0); ; {
 		current := r.node.views.load()
+		if current.configuration.Version != recordedVersion {
+			recordedVersion = current.configuration.Version
+			r.node.recordAddedVoters(current.configuration)
+		}
 		if err := r.node.refreshIdentity(current.configuration); err != nil {
 			return err
 		}

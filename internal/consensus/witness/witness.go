@@ -77,10 +77,7 @@ func (w *Witness) Check(token, sequence uint64) Verdict {
 // Record does nothing, and the caller must Remove the file.
 func (w *Witness) Activate(token, sequence uint64) error {
 	directory := filepath.Dir(w.path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	if err := checkPrivateDirectory(directory); err != nil {
+	if err := createPrivateDirectory(directory); err != nil {
 		return err
 	}
 	removeExpiredFiles(directory)
@@ -132,6 +129,13 @@ func encodeRecord(token, sequence uint64) (record [recordSize]byte) {
 	binary.LittleEndian.PutUint64(record[16:], sequence)
 	binary.LittleEndian.PutUint32(record[:], diskfile.UpdateChecksum(0, record[4:]))
 	return record
+}
+
+func createPrivateDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return checkPrivateDirectory(directory)
 }
 
 // checkPrivateDirectory refuses a directory that another user could write to.
