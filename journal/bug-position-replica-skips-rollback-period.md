@@ -8,7 +8,7 @@ Found by an independent model's test (`position_replica_skips_rollback_period.py
 
 **Fix.** The second cutover logs an empty, flagged transaction, at which a dump by position gets 1236.
 
-**Siblings and limits.** A rotation cannot mark the gap, because files are named by their first GTID and the last may be empty. A replica that was attached by position before the first cutover is not detected.
+**Siblings and limits.** A rotation cannot mark the gap, because files are named by their first GTID and the last may be empty. Before the first cutover there is no marker: a connected replica gets 1236 at the source's next write, but one that reconnects later is not detected.
 
 **Test.** `test/repro/regression/position_replica_skips_rollback_period.py`.
 

@@ -111,9 +111,10 @@ func (s *stream) openFirstFile(state *statemachine.State) error {
 	var err error
 	if s.isAutoPositioned() {
 		index, err = s.findFileByGTIDSet(state)
+		s.knownSet = *s.request.GTIDSet
 	} else {
 		index, err = s.findFileByName()
-		position = int64(s.request.Position)
+		position, s.knownSet = int64(s.request.Position), state.AppliedGTIDSet()
 	}
 	if err != nil {
 		return err

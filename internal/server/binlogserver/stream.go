@@ -27,6 +27,8 @@ type stream struct {
 	request         binlog.DumpRequest
 	heartbeatPeriod time.Duration
 	source          gtid.Source
+	// knownSet has the upstream transactions that the replica has, or that precede its request by position.
+	knownSet gtid.Set
 	// hasChecksum says whether the replica expects a checksum on the next artificial event.
 	hasChecksum bool
 
@@ -113,11 +115,11 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 
 // checkUpstreamSet ends a stream that would silently lack transactions applied from upstream since it began.
 func (s *stream) checkUpstreamSet(isAtEnd bool) error {
-	if !s.isAutoPositioned() {
+	if !s.isAutoPositioned() && s.request.IsNonBlocking {
 		return nil
 	}
 	state := s.server.getState()
-	missing := state.AppliedGTIDSet().Subtract(*s.request.GTIDSet)
+	missing := state.AppliedGTIDSet().Subtract(s.knownSet)
 	if missing.IsEmpty() {
 		return nil
 	}

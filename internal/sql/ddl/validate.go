@@ -80,7 +80,7 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	for _, name := range e.Columns {
 		position := b.table.FindColumn(name)
 		isReplaced := isOld && position >= 0 && b.sources[position] != b.old.FindColumn(name) &&
-			(b.sources[position] != NewColumn || context == checkContext && b.session.isClient())
+			(b.sources[position] != NewColumn || context != partitionContext && b.session.isClient())
 		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
 		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
 			return edit.NewName != "" && strings.EqualFold(edit.Name, name)
