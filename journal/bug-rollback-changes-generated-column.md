@@ -6,9 +6,9 @@ Found by an independent model's test (`rollback_changes_generated_column.py`).
 
 **Cause.** BEGIN carried no session settings.
 
-**Fix.** Each row of a table with expressions records its writer's zone and sql_mode. BEGIN carries the first, and a SAVEPOINT each change. An offset replaces a named zone where it is equivalent for the row. Otherwise the write is refused while an old source without zone tables follows.
+**Fix.** Each row of a table with expressions records its writer's zone and sql_mode. BEGIN carries the first, and a SAVEPOINT each change. [The zone is one that reproduces the row](bug-delete-in-other-zone-stops-reverse-stream.md).
 
-**Siblings and limits.** MySQL's applier ignored a logged NO_ZERO_DATE when tried: a stored DATE() of a zero date is NULL here and zero there. A replica also recomputes a stored column at a cascade, and at ALTER TABLE ... FORCE outside InnoDB, which differs if another zone wrote the row.
+**Siblings and limits.** MySQL's applier ignored a logged NO_ZERO_DATE when tried: a stored DATE() of a zero date is NULL here and zero there. A replica also recomputes a stored column at ALTER TABLE ... FORCE outside InnoDB, which differs if another zone wrote the row.
 
 **Test.** `TestReplicaAndReplayRepeatEveryKindOfChange` in test/binlog (script "session settings of rows"), and `mysql57_follows_row_settings.py`.
 

@@ -6,7 +6,7 @@ Found by an independent model's test (`rollback_makes_retained_binlog_unreadable
 
 **Cause.** A rollback adds the cluster's GTIDs to the upstream set, and any missing upstream GTID ended a dump.
 
-**Fix.** Each cutover records the upstream set. A reader that has it gets the whole binlog, and 1236 only at its end.
+**Fix.** Each cutover records the upstream set. A reader that has it gets the binlog up to the rollback, and then 1236.
 
 **Siblings and limits.** After a cutover by an earlier release the record is missing, so the source's first write still ends a dump at once.
 

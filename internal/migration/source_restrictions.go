@@ -49,9 +49,11 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	if err != nil {
 		return limits, err
 	}
-	// An account without access to this table leaves the property unknown.
-	zoneRows, err := conn.Query(ctx, "SELECT 1 FROM mysql.time_zone_name LIMIT 1")
-	limits.LacksTimeZoneTables = err == nil && len(zoneRows) == 0
+	// The whole time zone database has more names. An account without access to this table leaves them unknown.
+	const maxListedZoneCount = 400
+	if rows, err := conn.Query(ctx, "SELECT Name FROM mysql.time_zone_name"); err == nil && len(rows) <= maxListedZoneCount {
+		limits.TimeZones = new(append([]string{}, slices.Concat(rows...)...))
+	}
 	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat)
 	if err == nil {
 		err = readUnavailableWords(ctx, conn, &limits)
@@ -147,12 +149,15 @@ func CheckSourceSyntax(ctx context.Context, state *statemachine.State, sqlMode, 
 	conn, err := source.Connect(ctx, current.Source)
 	if err == nil {
 		defer conn.Close()
-		// The parser needs some default database, and resolves no name in it.
+		// The parser needs some default database, and the source may not have created the statement's yet.
 		err = conn.Execute(ctx, "USE mysql", "SET sql_mode = "+catalog.QuoteString(sqlMode), fmt.Sprintf("SET @digest = STATEMENT_DIGEST(_utf8mb4 x'%x')", text))
 	}
 	if source.GetErrorNumber(err) == errorParseInDigest {
 		_, cause, _ := strings.Cut(err.Error(), "digest function: ")
-		return ddl.NewReplayError("a statement that MySQL cannot parse (%s)", cause)
+		// The parser's other errors may depend on the default database.
+		if strings.Contains(cause, "error in your SQL syntax") || strings.Contains(cause, "Unknown system variable") {
+			return ddl.NewReplayError("a statement that MySQL cannot parse (%s)", cause)
+		}
 	}
 	return nil
 }

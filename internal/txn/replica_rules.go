@@ -7,36 +7,44 @@ import (
 	"sync"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
+// RowLogging tells how a change is logged. The settings of an image are zero if it depends on none.
+type RowLogging struct {
+	Before, After logentry.RowSettings
+	// SplitsUpdate requests a delete and an insert in place of an update. It is set if the settings differ.
+	SplitsUpdate bool
+}
+
 // ReplicaRules tells what a MySQL replica needs in order to apply the rows of a session.
 type ReplicaRules interface {
-	// CheckRow returns the settings that a change depends on, or zero settings, or refuses it. An absent image is nil.
-	CheckRow(table *catalog.Table, before, after rowcodec.Row) (logentry.RowSettings, error)
+	// CheckRow may refuse the change. An absent image is nil.
+	CheckRow(table *catalog.Table, before, after rowcodec.Row) (RowLogging, error)
 	// GetMaxRowCount returns 0 if the number of rows is unlimited.
 	GetMaxRowCount(table *catalog.Table) (int64, error)
 }
 
-// applyReplicaRules returns the logentry.RowChange.SettingsNumber of the write.
-func (w *rowWrite) applyReplicaRules() (uint32, error) {
-	t := w.transaction
-	rules := t.options.Session.ReplicaRules
+func (w *rowWrite) applyReplicaRules() (RowLogging, error) {
+	rules := w.transaction.options.Session.ReplicaRules
 	if rules == nil {
-		return 0, nil
+		return RowLogging{}, nil
 	}
-	settings, err := rules.CheckRow(w.state.table, w.before, w.after)
-	if err != nil || settings == (logentry.RowSettings{}) {
-		return 0, err
+	return rules.CheckRow(w.state.table, w.before, w.after)
+}
+
+// addRowSettings returns the logentry.RowChange.SettingsNumber of settings.
+func (t *Transaction) addRowSettings(settings logentry.RowSettings) (number uint32) {
+	if settings == (logentry.RowSettings{}) {
+		return 0
 	}
 	index := slices.Index(t.rowSettings, settings)
 	if index < 0 {
 		index, t.rowSettings = len(t.rowSettings), append(t.rowSettings, settings)
 	}
-	return uint32(index + 1), nil
+	return uint32(index + 1)
 }
 
 // rowCountBound spares most commits a scan of a table whose row count is limited.
@@ -76,13 +84,15 @@ func (t *Transaction) checkRowCount(ctx context.Context, state *tableState, tran
 		bound.upperBound = 0
 		return err
 	}
-	var growth int64
+	// A replica applies the changes in order, so the largest intermediate growth counts.
+	var growth, netGrowth int64
 	err = transaction.VisitRows(func(rows []logentry.RowChange) error {
 		for _, row := range rows {
 			if row.TableID == table.ID && row.Before == nil {
-				growth++
+				netGrowth++
+				growth = max(growth, netGrowth)
 			} else if row.TableID == table.ID && row.After == nil {
-				growth--
+				netGrowth--
 			}
 		}
 		return nil
@@ -92,32 +102,15 @@ func (t *Transaction) checkRowCount(ctx context.Context, state *tableState, tran
 	}
 	rowCount := bound.upperBound
 	if rowCount == 0 || rowCount+growth > limit {
-		if rowCount, err = countRows(ctx, t.scope.table.epoch, table); err != nil {
+		if rowCount, err = t.scope.table.epoch.CountRows(ctx, table); err != nil {
 			return err
 		}
 	}
 	if rowCount+growth > limit {
-		return sqlerror.New(1114, "The table '%s' is full: the old source, which follows the cluster, can hold %d rows in it", table.Name, limit)
+		return commit.NewRowLimitError(table, limit)
 	}
 	bound.upperBound = rowCount + growth
 	return nil
-}
-
-// countRows includes every transaction that was submitted before the call.
-func countRows(ctx context.Context, epoch *commit.Epoch, table *catalog.Table) (count int64, err error) {
-	if err := epoch.Barrier(ctx); err != nil {
-		return 0, err
-	}
-	view := epoch.Machine().View()
-	defer view.Close()
-	iterator, err := view.NewIterator(rowcodec.IndexBounds(table.Primary.ID))
-	if err != nil {
-		return 0, err
-	}
-	for iterator.Next() {
-		count++
-	}
-	return count, iterator.Close()
 }
 
 // RequiresVirtualCells reports whether a member runs a release that reads the cell of a virtual column instead of computing it.

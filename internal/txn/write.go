@@ -163,7 +163,7 @@ func (w *rowWrite) execute(ctx context.Context) error {
 			return err
 		}
 	}
-	settingsNumber, err := w.applyReplicaRules()
+	logging, err := w.applyReplicaRules()
 	if err != nil {
 		return err
 	}
@@ -172,10 +172,10 @@ func (w *rowWrite) execute(ctx context.Context) error {
 		return err
 	}
 
-	change := logentry.RowChange{TableID: table.ID, SettingsNumber: settingsNumber, Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
-	if w.after != nil && !bytes.Equal(w.oldKey, w.newKey) {
+	change := logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
+	if w.after != nil && (!bytes.Equal(w.oldKey, w.newKey) || logging.SplitsUpdate) {
 		if w.before != nil {
-			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: settingsNumber, Key: w.oldKey, Before: w.encodedBefore, KeyChanged: true}, 0)
+			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.Before), Key: w.oldKey, Before: w.encodedBefore, KeyChanged: !logging.SplitsUpdate}, 0)
 		}
 		change.Key, change.Before = w.newKey, nil
 	}

@@ -230,8 +230,12 @@ func (r *rowResolver) allocateRowID(table *catalog.Table, logged *decodedRow) (r
 	if last == 0 {
 		last, err = r.view.Counter(table.Primary.ID)
 	}
-	if rowID = last + 1; r.tracksAutoIncrement && logged != nil && logged.rowID != 0 {
-		rowID = logged.rowID
+	if rowID = last + 1; r.tracksAutoIncrement && logged != nil && logged.rowID != 0 && err == nil {
+		// The preceding delete may have removed an identical row instead of the one with this ID.
+		var existing []byte
+		if existing, err = r.readRow(rowcodec.AppendRowIDKey(nil, table, logged.rowID), nil); existing == nil {
+			rowID = logged.rowID
+		}
 	}
 	r.lastRowIDs[table.Primary.ID] = max(last, rowID)
 	return rowID, err

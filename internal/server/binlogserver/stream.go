@@ -29,6 +29,8 @@ type stream struct {
 	source          gtid.Source
 	// knownSet has the upstream transactions that the replica has, or that precede its request by position.
 	knownSet gtid.Set
+	// trailingSet is the part of getTrailingUpstreamSet that the replica lacks.
+	trailingSet gtid.Set
 	// hasChecksum says whether the replica expects a checksum on the next artificial event.
 	hasChecksum bool
 
@@ -125,7 +127,8 @@ func (s *stream) checkUpstreamSet(isAtEnd bool) error {
 	}
 	// After a rollback, the upstream set also has the transactions of this binlog.
 	if missing = missing.Subtract(missing.FilterByUUID(s.source.UUID)); !isAtEnd {
-		missing = missing.Subtract(getTrailingUpstreamSet(state))
+		s.trailingSet = missing.Intersect(getTrailingUpstreamSet(state))
+		missing = missing.Subtract(s.trailingSet)
 	}
 	if !missing.IsEmpty() {
 		return newPurgedError(missing)
@@ -133,7 +136,8 @@ func (s *stream) checkUpstreamSet(isAtEnd bool) error {
 	return nil
 }
 
-// getTrailingUpstreamSet returns the upstream transactions since a rollback. They follow every logged write to the migrated databases.
+// getTrailingUpstreamSet returns the upstream transactions since a rollback. They follow the logged transactions that are in the upstream set,
+// and have no known order with the later ones.
 func getTrailingUpstreamSet(state *statemachine.State) gtid.Set {
 	previous, isRecorded := state.GetLastUpstreamEnd()
 	if !isRecorded || !state.Gate.Mode.AcceptsUpstream() {
@@ -203,6 +207,9 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 	event, err := binlog.ParseGTIDEvent(header, body)
 	if err != nil {
 		return false, s.recordReadError(err)
+	}
+	if !s.trailingSet.IsEmpty() && !s.server.getState().UpstreamGTIDSet().Contains(event.GTID) {
+		return false, newPurgedError(s.trailingSet)
 	}
 	if event.FollowsUpstream && !s.isAutoPositioned() {
 		return false, newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+

@@ -1,6 +1,7 @@
 package binlogserver
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -101,7 +102,28 @@ func (w *transactionWriter) encodeRun(rows []logentry.RowChange, startsGroup boo
 		w.encoder.SetRowSettings(all[number-1].TimeZone, binlog.ParseSQLMode(all[number-1].SQLMode))
 		w.settingsNumber = number
 	}
+	if table := w.schema.TableByID(rows[0].TableID); table != nil && table.HasRowID() {
+		rows = groupReplacements(rows)
+	}
 	return w.encodeRows(rows)
+}
+
+// groupReplacements returns rows with the deletes first in each series that replaces distinct rows. They then share events, for each of
+// which a replica scans the table once.
+func groupReplacements(rows []logentry.RowChange) []logentry.RowChange {
+	grouped, isReplaced := make([]logentry.RowChange, 0, len(rows)), map[string]bool{}
+	var inserts []logentry.RowChange
+	for i := 0; i < len(rows); i++ {
+		startsReplacement := rows[i].After == nil && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key)
+		if len(inserts) > 0 && (!startsReplacement || isReplaced[string(rows[i].Key)]) {
+			grouped, inserts, isReplaced = append(grouped, inserts...), inserts[:0], map[string]bool{}
+		}
+		if grouped = append(grouped, rows[i]); startsReplacement {
+			i++
+			inserts, isReplaced[string(rows[i].Key)] = append(inserts, rows[i]), true
+		}
+	}
+	return append(grouped, inserts...)
 }
 
 func (w *transactionWriter) encodeRows(rows []logentry.RowChange) error {

@@ -1,29 +1,28 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/lexer"
-	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // RowDependencies tells what, besides its images, decides how a MySQL replica applies a row of one table. A replica evaluates
 // the generated columns, checks and functional indexes again.
 type RowDependencies struct {
 	HasExpressions bool
+	// EvaluatesBeforeImage is true if a replica finds a row, or its index entry, by generated values that it computes again.
+	EvaluatesBeforeImage bool
 	// MayExceedPage is false if every row fits in InnoDB's smallest page.
 	MayExceedPage bool
 	IsInsertOnly  bool
 
 	table *catalog.Table
-	// timestampInputs has the positions of the TIMESTAMP columns that an expression reads.
-	timestampInputs []int
-	// convertsOtherTimes is true if an expression needs the zone's offset at other instants than those of timestampInputs.
-	convertsOtherTimes bool
+	// namedZones are the arguments of CONVERT_TZ that need time zone tables.
+	namedZones []string
 	// divides and extractsWeek ignore the virtual columns that nothing stored is derived from.
 	divides, extractsWeek bool
 }
@@ -35,24 +34,26 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 	d.HasExpressions, d.IsInsertOnly = len(expressions) > 0, table.Engine == "ARCHIVE"
 	for position, column := range table.Columns {
 		d.HasExpressions = d.HasExpressions || column.Generated != nil
-		if column.Type.Kind != catalog.KindTimestamp {
-			continue
-		}
-		d.convertsOtherTimes = d.convertsOtherTimes || column.Generated != nil && slices.Contains(expressions, column.Generated.Expression)
-		if slices.ContainsFunc(expressions, column.MayBeReadBy) {
-			d.timestampInputs = append(d.timestampInputs, position)
-		}
+		isInKey := table.HasRowID() || column.IsVirtual() || table.Primary.HasColumn(position)
+		d.EvaluatesBeforeImage = d.EvaluatesBeforeImage || column.Generated != nil && table.HasStoredValue(position) && isInKey
 	}
 	for _, expression := range expressions {
-		for _, position := range d.timestampInputs {
-			// This form reads the instant itself.
-			expression = strings.ReplaceAll(expression, "unix_timestamp("+catalog.QuoteIdentifier(table.Columns[position].Name)+")", "0")
+		for c, convertsZone := lexer.NewCursor(expression, lexer.Mode{}), false; c.Token.Kind != lexer.End; convertsZone = c.Advance().Is("convert_tz") || convertsZone {
+			name := c.Token.Unquote(lexer.Mode{})
+			if !convertsZone || c.Token.Kind != lexer.String || strings.EqualFold(name, "SYSTEM") {
+				continue
+			}
+			if _, isZone := sqlvalue.ParseTimeZone(name); isZone {
+				d.namedZones = append(d.namedZones, name)
+			}
 		}
-		d.convertsOtherTimes = d.convertsOtherTimes || hasTokens(expression, "from_unixtime") || hasTokens(expression, "unix_timestamp")
 		d.divides, d.extractsWeek = d.divides || hasTokens(expression, "/"), d.extractsWeek || catalog.ExtractsWeek(expression)
 	}
 	return d
 }
+
+// UsesUnloggedSettings reports whether a stored value may depend on div_precision_increment or default_week_format.
+func (d *RowDependencies) UsesUnloggedSettings() bool { return d.divides || d.extractsWeek }
 
 // listEnforcedExpressions returns the expressions of table that decide a stored value, a key or a check.
 func listEnforcedExpressions(table *catalog.Table) (expressions []string) {
@@ -83,35 +84,6 @@ func hasTokens(expression string, words ...string) bool {
 		}
 	}
 	return false
-}
-
-// FormatTimeZone returns the time_zone under which a replica computes the same values as a session in zone. It names the zone only if no offset
-// is equivalent, because a replica without time zone tables stops at a name. An absent image is nil.
-func (d *RowDependencies) FormatTimeZone(zone *time.Location, images ...rowcodec.Row) string {
-	if !hasOffsetTransitions(zone) {
-		return FormatZoneOffset(time.Unix(0, 0).In(zone))
-	}
-	if d.convertsOtherTimes {
-		return zone.String()
-	}
-	var commonOffset string
-	for _, row := range images {
-		for _, position := range d.timestampInputs {
-			if row == nil || row[position] == nil {
-				continue
-			}
-			value := rowcodec.DecodeDateTime(&d.table.Columns[position].Type, row[position])
-			if value.IsZero() {
-				continue
-			}
-			offset := FormatZoneOffset(value.ToTime(time.UTC).In(zone))
-			if commonOffset != "" && offset != commonOffset {
-				return zone.String()
-			}
-			commonOffset = offset
-		}
-	}
-	return cmp.Or(commonOffset, "+00:00")
 }
 
 // FormatZoneOffset returns the offset of instant as a value of time_zone.

@@ -119,7 +119,7 @@ func (s *Session) includes(name Name) bool {
 
 // HasOffsetTransitions reports whether TimeZone has more than one offset.
 func (s *Session) HasOffsetTransitions() bool {
-	return hasOffsetTransitions(cmp.Or(s.TimeZone, time.UTC))
+	return HasOffsetTransitions(cmp.Or(s.TimeZone, time.UTC))
 }
 
 // RemoveModes returns a value of sql_mode without names.
@@ -127,7 +127,8 @@ func RemoveModes(sqlMode string, names ...string) string {
 	return strings.Join(slices.DeleteFunc(strings.Split(sqlMode, ","), func(name string) bool { return slices.Contains(names, name) }), ",")
 }
 
-func hasOffsetTransitions(zone *time.Location) bool {
+// HasOffsetTransitions reports whether zone has more than one offset.
+func HasOffsetTransitions(zone *time.Location) bool {
 	_, end := time.Unix(0, 0).In(zone).ZoneBounds()
 	return !end.IsZero()
 }

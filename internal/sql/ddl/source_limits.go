@@ -22,7 +22,8 @@ type SourceLimits struct {
 	MaxHeapTableSize       uint64 `json:"max_heap_table_size,omitempty"`
 	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
 	DefaultWeekFormat      *int   `json:"default_week_format,omitempty"`
-	LacksTimeZoneTables    bool   `json:"lacks_time_zone_tables,omitempty"`
+	// TimeZones is nil unless the source has loaded only these named zones.
+	TimeZones *[]string `json:"time_zones,omitempty"`
 	// ReservedWords are those that only the source reserves, and MissingFunctions those that it lacks.
 	ReservedWords    []string `json:"reserved_words,omitempty"`
 	MissingFunctions []string `json:"missing_functions,omitempty"`
@@ -90,6 +91,11 @@ func (l *SourceLimits) CheckExpressions(result *Result, session *Session) error 
 }
 
 func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement, defaultWeekFormat int) error {
+	for _, name := range d.namedZones {
+		if err := l.CheckTimeZone(name); err != nil {
+			return err
+		}
+	}
 	switch {
 	case d.divides && l.DivisionScaleIncrement != nil && *l.DivisionScaleIncrement != divisionScaleIncrement:
 		return NewReplayError("computing a quotient of %s with another div_precision_increment than %d", d.table.QualifiedName(), *l.DivisionScaleIncrement)
@@ -101,24 +107,24 @@ func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement,
 
 // CheckTimeZone refuses a logged time_zone that the source does not know.
 func (l *SourceLimits) CheckTimeZone(name string) error {
-	if l.LacksTimeZoneTables && name != "" && !strings.ContainsAny(name[:1], "+-") {
+	if l.TimeZones != nil && !containsName(*l.TimeZones, name) && name != "" && !strings.ContainsAny(name[:1], "+-") {
 		return NewReplayError("a change that needs the time zone %s, whose tables that server lacks,", name)
 	}
 	return nil
 }
 
 // CheckRow refuses a row change that the source would reject or store differently. An absent image is nil.
-func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, loggedZone string, before, after rowcodec.Row) error {
+func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, before, after rowcodec.Row) error {
 	limit := getRecordSizeLimit(cmp.Or(l.PageSize, defaultPageSize))
 	switch {
 	case d.IsInsertOnly && before != nil:
 		return sqlerror.New(1031, "Table storage engine for '%s' doesn't have this option", d.table.Name)
 	case after == nil:
-		return l.CheckTimeZone(loggedZone)
+		return nil
 	case d.MayExceedPage && measureRecord(d.table, after) >= limit:
 		return newRowSizeError(limit)
 	}
-	return cmp.Or(l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat), l.CheckTimeZone(loggedZone))
+	return l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat)
 }
 
 func newRowSizeError(limit int) error {

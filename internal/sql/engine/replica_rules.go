@@ -2,17 +2,20 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
-	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // replicaRules implements txn.ReplicaRules.
 type replicaRules struct {
 	session *Session
+	// trial evaluates expressions in other zones than that of session. It is nil until then.
+	trial *Session
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte
@@ -36,28 +39,31 @@ func (r *replicaRules) getSourceLimits() (*ddl.SourceLimits, error) {
 	return &r.scope.SourceLimits, nil
 }
 
-func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (settings logentry.RowSettings, err error) {
+func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logging txn.RowLogging, err error) {
 	s := r.session
 	compiled := s.getCompiledTable(table)
 	if compiled.rowDependencies == nil {
 		compiled.rowDependencies = ddl.FindRowDependencies(table)
 	}
-	dependencies := compiled.rowDependencies
-	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly {
-		return settings, nil
+	dependencies, isKeylessUpdate := compiled.rowDependencies, table.HasRowID() && before != nil && after != nil
+	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly && !isKeylessUpdate {
+		return logging, nil
 	}
 	if dependencies.HasExpressions {
 		if r.sessionMode != s.settings.sqlMode {
-			// The row may have been written with IGNORE, which a binlog does not carry.
-			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveStrictModes(s.settings.sqlMode)
+			// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
+			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(s.settings.sqlMode), "NO_BACKSLASH_ESCAPES")
 		}
-		settings = logentry.RowSettings{TimeZone: dependencies.FormatTimeZone(s.values.TimeZone, before, after), SQLMode: r.loggedMode}
+		logging.Before.SQLMode, logging.After.SQLMode = r.loggedMode, r.loggedMode
+		logging.Before.TimeZone, logging.After.TimeZone = r.selectTimeZones(table, dependencies, before, after)
 	}
 	limits, err := r.getSourceLimits()
+	// Without a key, MySQL updates the first row whose 32-bit hash equals that of the before image. For a delete it compares the rows.
+	logging.SplitsUpdate = logging.Before != logging.After || isKeylessUpdate && limits != nil
 	if limits != nil {
-		err = limits.CheckRow(dependencies, &s.values.Settings, settings.TimeZone, before, after)
+		err = cmp.Or(limits.CheckRow(dependencies, &s.values.Settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
 	}
-	return settings, err
+	return logging, err
 }
 
 func (r *replicaRules) GetMaxRowCount(table *catalog.Table) (int64, error) {

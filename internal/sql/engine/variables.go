@@ -95,10 +95,7 @@ func (s *Session) refreshSettings() {
 	s.values.BlockEncryptionMode = s.getText("block_encryption_mode")
 	s.values.Mode = sqlvalue.ParseMode(sqlMode)
 	s.values.TimeZone, _ = sqlvalue.ParseTimeZone(s.getText("time_zone"))
-	if name := s.engine.config.Pipeline.Machine().State().Record(SettingRecordPrefix + "time_zone"); name != nil {
-		globalZone, _ := sqlvalue.ParseTimeZone(string(name))
-		s.values.HasLocalGlobalTimeZone = !sqlvalue.IsUTC(globalZone)
-	}
+	s.values.HasLocalGlobalTimeZone = !sqlvalue.IsUTC(s.engine.getGlobalTimeZone())
 	s.values.LegacyTimestampDefaults = s.getNumber("explicit_defaults_for_timestamp") == 0
 	s.values.DivisionScaleIncrement, s.values.DefaultWeekFormat = int(s.getNumber("div_precision_increment")), int(s.getNumber("default_week_format"))
 	s.values.GroupConcatMaxLength, s.values.MaxPacketSize = int(min(s.getNumber("group_concat_max_len"), math.MaxInt32)), int(s.getNumber("max_allowed_packet"))

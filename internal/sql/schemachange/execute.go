@@ -275,7 +275,7 @@ func (e *execution) publishThrough(ctx context.Context, first plan, listCounters
 		if current.IsReplayed != e.isReplayed(scope) {
 			return nil, errRestart
 		}
-		if err := e.checkScope(transaction, current.Result, scope); err != nil {
+		if err := e.checkScope(ctx, transaction, current.Result, scope); err != nil {
 			return nil, err
 		}
 		if e.Extend != nil {

@@ -1,10 +1,12 @@
 package schemachange
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -14,7 +16,10 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-var errStaleKey = errors.New("a stored key differs from the value of its expression")
+var (
+	errStaleKey         = errors.New("a stored key differs from the value of its expression")
+	errSessionDependent = errors.New("a stored value may depend on the settings of its writer")
+)
 
 // HasComputedKeys reports whether an index of table holds values of the SQL engine's functions.
 func HasComputedKeys(table *catalog.Table) bool {
@@ -27,14 +32,18 @@ func HasComputedKeys(table *catalog.Table) bool {
 }
 
 // RecomputeKeys rebuilds the indexed virtual columns and functional indexes of table if the functions of this release give a row other
-// values. It sets the statement of request, and nothing reaches the binlog.
+// values, and that overwrites no value of another session's settings. It sets the statement of request, and nothing reaches the binlog.
 func RecomputeKeys(ctx context.Context, epoch *commit.Epoch, request Request, table *catalog.Table) (isRebuilt bool, err error) {
 	request.SQL, request.Session.Origin, request.Session.RecomputesKeys = "ALTER TABLE "+table.QualifiedName(), ddl.OriginStream, true
 	e := &execution{Request: request, epoch: epoch}
-	// A row has the value of its writer's sql_mode.
+	// A row has the value of its writer's settings. The last two sessions show whether it depends on the time zone.
+	sessions := slices.Repeat([]ddl.Session{request.Session}, 5)
+	sessions[1].SQLMode, sessions[2].SQLMode = sqlvalue.DefaultSQLMode, ""
+	sessions[3].TimeZone = time.FixedZone("+14:00", 14*3600)
+	sessions[4].TimeZone = time.FixedZone("-12:00", -12*3600)
 	var transformers []*transformer
 	var p plan
-	for _, e.Session.SQLMode = range []string{request.Session.SQLMode, sqlvalue.DefaultSQLMode, ""} {
+	for _, e.Session = range sessions {
 		if p, err = e.makePlan(ctx); err != nil || p.Work == nil {
 			return false, err
 		}
@@ -48,13 +57,23 @@ func RecomputeKeys(ctx context.Context, epoch *commit.Epoch, request Request, ta
 	if err != nil {
 		return false, err
 	}
+	isStale, usesUnloggedSettings := false, ddl.FindRowDependencies(p.Work.Old).UsesUnloggedSettings()
 	err = visitSpan(ctx, view, getIndexSpan(p.Work.Old.Primary), func(key, encoded []byte) error {
-		if !slices.ContainsFunc(transformers, func(t *transformer) bool { return t.keepsStoredValues(encoded) }) {
-			return errStaleKey
+		if slices.ContainsFunc(transformers[:3], func(t *transformer) bool { return t.keepsStoredValues(encoded) }) {
+			err := checkComputedEntries(view, p.Work.Old, key, transformers[0].oldRow)
+			if !errors.Is(err, errStaleKey) {
+				return err
+			}
+		} else if east, west := transformers[3], transformers[4]; usesUnloggedSettings || east.keepsStoredValues(encoded) || west.keepsStoredValues(encoded) ||
+			!slices.EqualFunc(east.row, west.row, func(a, b rowcodec.Value) bool { return bytes.Equal(a, b) }) {
+			return errSessionDependent
 		}
-		return checkComputedEntries(view, p.Work.Old, key, transformers[0].oldRow)
+		isStale = true
+		return nil
 	})
-	if view.Close(); !errors.Is(err, errStaleKey) {
+	if view.Close(); errors.Is(err, errSessionDependent) {
+		return false, nil
+	} else if err != nil || !isStale {
 		return false, err
 	}
 	_, err = Execute(ctx, epoch, request)

@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -58,7 +60,7 @@ func (e *execution) isReplayed(scope []byte) bool {
 }
 
 // checkScope refuses a client's statement that is out of scope, and makes transaction depend on the scope.
-func (e *execution) checkScope(transaction *logentry.Transaction, result *ddl.Result, encoded []byte) error {
+func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transaction, result *ddl.Result, encoded []byte) error {
 	if transaction.Origin != logentry.OriginClient {
 		return nil
 	}
@@ -96,7 +98,22 @@ func (e *execution) checkScope(transaction *logentry.Transaction, result *ddl.Re
 				"table of that name; run `transload migrate finish` first", catalog.QuoteQualifiedName(excluded.Database, excluded.Name))
 		}
 	}
-	return cmp.Or(scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action), scope.CheckExpressions(result, &e.Session))
+	return cmp.Or(scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action), scope.CheckExpressions(result, &e.Session),
+		e.checkRowCounts(ctx, transaction.Catalog, &scope.SourceLimits))
+}
+
+// checkRowCounts refuses a change after which a table has more rows than the old source can hold.
+func (e *execution) checkRowCounts(ctx context.Context, change *catalog.Change, limits *ddl.SourceLimits) error {
+	for _, table := range change.PutTables {
+		limit := limits.GetMaxRowCount(table)
+		if limit == 0 {
+			continue
+		}
+		if count, err := e.epoch.CountRows(ctx, table); err != nil || count > limit {
+			return cmp.Or(err, commit.NewRowLimitError(table, limit))
+		}
+	}
+	return nil
 }
 
 // checkEngines refuses a change that gives a table one of disabledEngines.

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// A replica evaluates the expressions of a row in the logged zone. The session's zone need not give the stored values: another session
+// may have written the before image, and a cascade evaluates nothing. A replica without time zone tables also stops at a name.
+
+// The offsets of the zones in use are multiples of zoneOffsetStep in this range, in seconds.
+const minZoneOffset, maxZoneOffset, zoneOffsetStep = -12 * 3600, 14 * 3600, 15 * 60
+
+// selectTimeZones returns the logged time_zone of each image. They differ only if no zone serves both. An absent image is nil.
+func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeName, afterName string) {
+	afterZone := r.session.values.TimeZone
+	mayBeCascade := before != nil && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
+	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
+		afterZone = r.findTimeZone(table, after)
+	} else if isNamed {
+		afterZone = getZoneOfRow(table, before, afterZone)
+	}
+	beforeZone := afterZone
+	if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, afterZone) {
+		if beforeZone = r.findTimeZone(table, before); after == nil || r.reproducesRow(table, after, beforeZone) {
+			afterZone = beforeZone
+		}
+	}
+	return formatLoggedZone(beforeZone), formatLoggedZone(afterZone)
+}
+
+func formatLoggedZone(zone *time.Location) string {
+	if ddl.HasOffsetTransitions(zone) {
+		return zone.String()
+	}
+	return ddl.FormatZoneOffset(time.Unix(0, 0).In(zone))
+}
+
+// findTimeZone returns a zone that reproduces row, if possible a fixed one, and else the offset of the session's zone.
+func (r *replicaRules) findTimeZone(table *catalog.Table, row rowcodec.Row) *time.Location {
+	sessionZone := r.session.values.TimeZone
+	sessionOffset := getZoneOfRow(table, row, sessionZone)
+	if r.reproducesRow(table, row, sessionOffset) {
+		return sessionOffset
+	}
+	globalZone := r.session.engine.getGlobalTimeZone()
+	candidates := []*time.Location{getZoneOfRow(table, row, globalZone)}
+	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
+		candidates = append(candidates, time.FixedZone("", offset))
+	}
+	for _, zone := range append(candidates, sessionZone, globalZone) {
+		if r.reproducesRow(table, row, zone) {
+			return zone
+		}
+	}
+	return sessionOffset
+}
+
+func (e *Engine) getGlobalTimeZone() *time.Location {
+	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(SettingRecordPrefix+"time_zone")), "UTC"))
+	return zone
+}
+
+// getZoneOfRow returns the offset that zone has at the first TIMESTAMP of row, or else now.
+func getZoneOfRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) *time.Location {
+	instant := time.Now()
+	for position := len(row) - 1; position >= 0; position-- {
+		if t := &table.Columns[position].Type; t.Kind == catalog.KindTimestamp && row[position] != nil {
+			if value := rowcodec.DecodeDateTime(t, row[position]); !value.IsZero() {
+				instant = value.ToTime(time.UTC)
+			}
+		}
+	}
+	_, offset := instant.In(zone).Zone()
+	return time.FixedZone("", offset)
+}
+
+// reproducesRow reports whether row has its stored generated values, and passes its checks, in zone.
+func (r *replicaRules) reproducesRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) bool {
+	if r.trial == nil {
+		r.trial = r.session.engine.NewSession(SessionOptions{})
+	}
+	s := r.trial
+	s.statement.catalog, s.values.Settings, s.diagnostics = r.session.statement.catalog, r.session.values.Settings, diagnostics{}
+	s.values.TimeZone, s.values.Mode.Strict = zone, false
+	s.values.ClearCache()
+	defer s.values.Memory.Reset()
+	ctx, computed := s.NewContext(context.Background()), slices.Clone(row)
+	for position := range table.Columns {
+		if table.Columns[position].Generated == nil {
+			continue
+		}
+		value, err := s.ComputeVirtualColumn(ctx, table, position, computed)
+		if computed[position] = value; table.HasStoredValue(position) && (err != nil || !rowcodec.Equal(&table.Columns[position].Type, value, row[position])) {
+			return false
+		}
+	}
+	violations := s.getCompiledTable(table).violations
+	for i, check := range table.Checks {
+		if !check.Enforced {
+			continue
+		}
+		if violations[i] == nil {
+			var err error
+			if violations[i], err = s.compileRowExpression(ctx, table, "if(not("+check.Expression+"), 1, null)"); err != nil {
+				return false
+			}
+		}
+		if violation, _, err := violations[i].Evaluate(ctx, computed); violation != nil || err != nil {
+			return false
+		}
+	}
+	return true
+}

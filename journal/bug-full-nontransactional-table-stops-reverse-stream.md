@@ -1,0 +1,9 @@
+# A full MEMORY table stopped the old source
+
+Found by an independent model's test of an earlier fix (`full_nontransactional_table_stops_reverse_stream.py`).
+
+The limit ignored ALTER TABLE, and the intermediate size of a transaction. Both now count, at the cost of one scan for such DDL.
+
+**Still open.** A MyISAM table with a small MAX_ROWS: `test/repro/open/progress/full_myisam_table_stops_reverse_stream.py`.
+
+**Test.** `test/repro/regression/full_nontransactional_table_stops_reverse_stream.py`.
