@@ -53,7 +53,7 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
 	err = runWhileConnected(ctx, New(epoch, options))
-	if errors.Is(err, ErrPurged) {
+	if errors.Is(err, ErrPurged) || isRefusal(err) {
 		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
 	if err != nil && !errors.Is(err, errStopTimeReached) {
