@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,13 +74,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 			return blockTable(current, ddl.GetTableName(table), errors.New(problem)), nil
 		}
 	}
-	// The new columns could change the meaning of a view's text, unless the source has resolved that.
-	dropped := current.PlanDropTables(pending)
-	views := slices.DeleteFunc(stream.ListDependentViews(current, pending), func(name ddl.Name) bool { return !l.options.IncludesTable(name) })
-	for _, name := range views {
-		dropped.DropObjects = append(dropped.DropObjects, catalog.NewObjectKey(catalog.ObjectView, name.Database, name.Name))
-	}
-	base, err := current.Apply(dropped)
+	base, err := current.Apply(current.PlanDropTables(pending))
 	if err != nil {
 		return nil, err
 	}
@@ -87,13 +82,25 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	if err != nil {
 		return nil, err
 	}
+	dependentViews := stream.ListDependentViews(current, pending)
+	var views []source.Definition
+	for _, definition := range schema.Definitions {
+		if isView(definition) && (isRedefined(definition, current) || slices.Contains(dependentViews, definition.GetTableName())) {
+			views = append(views, definition)
+		}
+	}
 	schema.Restrict(func(definition source.Definition) bool {
-		return isRedefined(definition, current) || slices.Contains(views, definition.GetTableName())
+		return isRedefined(definition, current) && !isView(definition)
 	})
 	if err := snapshot.ReadDefinitions(ctx, schema, l.redefinedObjects); err != nil {
 		return nil, err
 	}
 	plan := PlanSchema(base, schema)
+	for _, view := range views {
+		if err := plan.replaceView(ctx, snapshot, view); err != nil {
+			return nil, err
+		}
+	}
 	if len(plan.Failures) > 0 {
 		failure := plan.Failures[0]
 		cause := fmt.Errorf("%s cannot be created: %w; change or drop it on the source", failure.Definition.Describe(), failure.Err)
@@ -110,9 +117,6 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	}
 	for _, summary := range schema.Tables {
 		previous, table := current.Table(summary.Database, summary.Name), plan.Catalog.Table(summary.Database, summary.Name)
-		if summary.IsView {
-			continue
-		}
 		// No other goroutine has the new definition yet.
 		table.Recopy = &catalog.Recopy{State: catalog.RecopyRunning, Cause: previous.Recopy.Cause, RestartCount: previous.Recopy.RestartCount}
 		if table.IsCopiedWithoutSnapshot() {
@@ -132,6 +136,31 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 		}.encode(table))
 	}
 	return transaction, conn.MarkImplicitIndexes(ctx, transaction.Catalog.PutTables)
+}
+
+func isView(definition source.Definition) bool { return definition.Kind == string(catalog.ObjectView) }
+
+// replaceView gives a view the source's resolved text, whose meaning the new columns of its tables cannot change.
+// If the source cannot print that text, as for a view that later DDL has broken, an existing view stays.
+func (p *SchemaPlan) replaceView(ctx context.Context, snapshot *source.Snapshot, view source.Definition) error {
+	schema := &source.Schema{Databases: []string{view.Database}, Definitions: []source.Definition{view}}
+	base, err := dropReplacedObjects(p.Catalog, schema)
+	if err != nil {
+		return err
+	}
+	if err = snapshot.ReadDefinitions(ctx, schema, nil); source.IsTransient(err) || ctx.Err() != nil {
+		return cmp.Or(err, context.Cause(ctx))
+	}
+	replaced := &SchemaPlan{Catalog: base}
+	if err == nil {
+		err = replaced.add(schema.Definitions[0])
+	}
+	if err == nil {
+		p.Catalog = replaced.Catalog
+	} else if !view.ExistsIn(p.Catalog) {
+		p.recordFailure(view, err)
+	}
+	return nil
 }
 
 // isRedefined reports whether definition is that of a pending table or its trigger, or of a view or program that current lacks.

@@ -23,6 +23,9 @@ const (
 // lacked, so a second scan selects all rows whose documents have the size of such a row.
 func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
 	table, from := p.Table, formatFrom(p.Table)
+	if conn.Capabilities().HasStorageEngines {
+		from += source.IgnoreSecondaryIndexes
+	}
 	scanTable := func(text string, visitCells func(cells [][]byte) error) error {
 		query := p.newQuery(text)
 		query.BeforeLargeRow, query.AfterRow = p.outlier.reserve, p.throttleLargeTable

@@ -21,6 +21,9 @@ const (
 	costPerValue = 100 * time.Nanosecond
 )
 
+// IgnoreSecondaryIndexes follows a table's name in a scan that one of them could cover. InnoDB refuses an index that is newer than the snapshot.
+const IgnoreSecondaryIndexes = " USE INDEX ()"
+
 // ReadQuery is a SELECT from one table of a snapshot.
 type ReadQuery struct {
 	Table *catalog.Table
@@ -78,7 +81,7 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	}
 	if err == nil && conn.Capabilities().MayEndScansEarly {
 		// A second row clears the end-of-range flag that the query may have left for the next user of its table handle.
-		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+" LIMIT 2")
+		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+IgnoreSecondaryIndexes+" LIMIT 2")
 	}
 	return time.Since(startTime), err
 }

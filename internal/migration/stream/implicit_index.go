@@ -89,7 +89,11 @@ func (r *resolver) isIndexAbsentOnSource(ctx context.Context, expected *catalog.
 		return false, nil
 	}
 	for name, sourceColumns := range onSource {
-		if slices.Equal(sourceColumns, columns) && !hasIndex(expected, name) {
+		// A new index without a name takes that of the index which it replaces.
+		isExpected := func(index *catalog.Index) bool {
+			return index.Name == name && slices.Equal(source.ListPartColumns(expected, index), columns)
+		}
+		if slices.Equal(sourceColumns, columns) && !slices.ContainsFunc(expected.ListUserIndexes(), isExpected) {
 			return false, nil
 		}
 	}

@@ -125,3 +125,28 @@ func (r *resolver) blockMergedTables(statement *classifiedStatement) error {
 	invalid.Tables = r.selectExistingTables(invalid.Tables)
 	return r.requireInvalidation(invalid)
 }
+
+// rebuildingClauses has a word of each clause for which MySQL may rebuild a table.
+var rebuildingClauses = strings.Fields("add drop modify change convert copy force order engine row_format key_block_size tablespace encryption enforced charset character collate")
+
+// blockDetachedChildren blocks the children of a table that one ALTER TABLE renames and may rebuild. MySQL 8 then shows their foreign keys
+// with the new name, but runs no action until InnoDB has loaded them again. For MySQL 5.7, see ddl.checkMySQL57RenameWithCopy.
+func (r *resolver) blockDetachedChildren(statement *classifiedStatement) error {
+	classification := statement.classification
+	if r.options.replay != nil || ddl.IsMySQL57(r.serverVersion) || !statement.ForeignKeyChecks || classification.Action != ddl.ActionAlter ||
+		len(classification.Targets) < 2 || classification.IsExchange || classification.Targets[0] == classification.Targets[1] {
+		return nil
+	}
+	words := listUnqualifiedNames(statement.SQL, r.getLexerMode(statement.Statement))
+	if !containsAny(words, rebuildingClauses) || slices.Contains(words, "instant") {
+		return nil
+	}
+	invalid := &Invalidation{IsBlocked: true, MayCascade: true, Cause: "one ALTER TABLE has renamed and may have rebuilt a parent table, after which MySQL " +
+		"skips its cascades; run ALTER TABLE ... FORCE on each child on the source"}
+	for _, reference := range listReferences(r.rows.catalog, classification.Targets[0]) {
+		if reference.ForeignKey.ChangesChild() {
+			invalid.Tables = append(invalid.Tables, ddl.GetTableName(reference.Child))
+		}
+	}
+	return r.requireInvalidation(invalid)
+}

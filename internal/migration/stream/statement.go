@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -80,7 +81,7 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := r.blockMergedTables(statement); err != nil {
+	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement)); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)

@@ -1,0 +1,7 @@
+# A renamed parent cascaded only on the cluster
+
+Found by a tester, on real processes.
+
+After one ALTER TABLE that renames and copies a parent, MySQL 8.4 shows the children's keys with the new name but skips their actions, so the cluster deleted rows that the source kept. The binlog does not show when that ends. The stream now blocks the children, and names the rebuild that repairs the source. A source that was in this state before the migration is not detected.
+
+**Test.** `test/repro/regression/renamed_parent_cascades_only_on_cluster.py`.
