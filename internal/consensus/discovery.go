@@ -70,8 +70,8 @@ func (n *Node) isDiscoveryComplete() bool {
 	return n.config.PeerAddress == "" || time.Since(n.listenTime) >= discoveryPeriod.scale(n.config.ElectionTimeout)
 }
 
-func (n *Node) getVoterList() witness.VoterList {
-	return witness.NewVoterList(n.config.WitnessDirectory, append([]string{n.config.Directory, n.config.PeerAddress}, n.config.InitialPeers...)...)
+func (s *store) getVoterList() witness.VoterList {
+	return witness.NewVoterList(s.settings.WitnessDirectory, append([]string{s.settings.Directory, s.settings.PeerAddress}, s.settings.InitialPeers...)...)
 }
 
 // recordAddedVoters lists the voters that are no initial peers outside the data directory. Should that be lost, the node

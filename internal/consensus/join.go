@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,7 +35,7 @@ func (n *Node) joinCluster() error {
 				return err
 			}
 		}
-		if known = result.findNewestConfiguration(n.identity.Configuration); known == nil {
+		if known = result.findNewestConfiguration(n.chooseOwnCluster(result)); known == nil {
 			known = n.bootstrapCluster(self, result)
 		} else if _, isMember := known.FindByID(self.ID); !isMember {
 			var err error
@@ -52,6 +53,23 @@ func (n *Node) joinCluster() error {
 			return err
 		}
 	}
+}
+
+// chooseOwnCluster returns a configuration of the cluster to join, or nil. Any cluster may add this node's address, so
+// one that no initial peer belongs to counts only if a node has joined it at that address before.
+func (n *Node) chooseOwnCluster(result peerStatusSet) *membership.Configuration {
+	isInitialPeer := func(address string, _ *membership.Configuration) bool {
+		return slices.Contains(n.config.InitialPeers, address)
+	}
+	admitting := result.chooseCluster(func(address string, candidate *membership.Configuration) bool {
+		_, isAdded := candidate.FindByAddress(n.config.PeerAddress)
+		return isAdded && isInitialPeer(address, candidate)
+	})
+	previous := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
+		member, _ := candidate.FindByAddress(n.config.PeerAddress)
+		return member.HasJoined()
+	})
+	return cmp.Or(n.identity.Configuration, admitting, previous, result.chooseCluster(isInitialPeer))
 }
 
 // bootstrapCluster returns the first configuration if this node is the first of the

@@ -140,17 +140,21 @@ func (s peerStatusSet) formatFailures() string {
 	return "; no answer from " + strings.Join(s.failures, ", ")
 }
 
-// findNewestConfiguration returns the newest version of current that is known.
-// If current is nil, the cluster with the most answering nodes is chosen.
-func (s peerStatusSet) findNewestConfiguration(current *membership.Configuration) *membership.Configuration {
-	nodeCounts, hasCluster := map[string]int{}, current != nil
-	for _, described := range s.descriptions {
-		if candidate := described.Configuration; candidate != nil && !hasCluster {
-			if nodeCounts[candidate.ClusterID]++; current == nil || nodeCounts[candidate.ClusterID] > nodeCounts[current.ClusterID] {
-				current = candidate
+// chooseCluster returns a configuration of the cluster with the most answers that satisfy isEligible, or nil.
+func (s peerStatusSet) chooseCluster(isEligible func(address string, candidate *membership.Configuration) bool) (chosen *membership.Configuration) {
+	nodeCounts := map[string]int{}
+	for address, described := range s.descriptions {
+		if candidate := described.Configuration; candidate != nil && isEligible(address, candidate) {
+			if nodeCounts[candidate.ClusterID]++; chosen == nil || nodeCounts[candidate.ClusterID] > nodeCounts[chosen.ClusterID] {
+				chosen = candidate
 			}
 		}
 	}
+	return chosen
+}
+
+// findNewestConfiguration returns the newest version of current that is known, or nil if current is nil.
+func (s peerStatusSet) findNewestConfiguration(current *membership.Configuration) *membership.Configuration {
 	for _, described := range s.descriptions {
 		if current != nil && described.Configuration.Supersedes(current) {
 			current = described.Configuration

@@ -208,6 +208,9 @@ func (s *store) checkWitness() error {
 	case verdict == witness.Behind:
 		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
 		s.identity.HasLostEntries = true
+		if len(s.getVoterList().ReadAddresses()) > 0 {
+			s.identity.HasLedUnverified = false // The history that this copy is a prefix of went on to add voters.
+		}
 	case verdict == witness.Current:
 		s.isCurrent = !s.identity.HasLostEntries
 	case s.settings.TrustDisk && !s.identity.HasLostEntries:
