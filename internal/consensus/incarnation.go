@@ -7,10 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/transport"
@@ -27,12 +25,28 @@ const (
 
 // incarnationTable has the highest incarnation of each peer, by member id.
 type incarnationTable struct {
-	writeLock *semaphore.Weighted
-	// stored is replaced, never modified.
-	stored atomic.Pointer[map[uint64]uint64]
+	// writeMutex serializes writers, the goroutines that store the table.
+	writeMutex sync.Mutex
+	writers    sync.WaitGroup
+
+	mutex        sync.Mutex
+	incarnations map[uint64]uint64
 }
 
-func (t *incarnationTable) getIncarnation(id uint64) uint64 { return (*t.stored.Load())[id] }
+func (t *incarnationTable) getIncarnation(id uint64) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.incarnations[id]
+}
+
+func (t *incarnationTable) raiseIncarnation(id, incarnation uint64) (isRaised bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isRaised = incarnation > t.incarnations[id]; isRaised {
+		t.incarnations[id] = incarnation
+	}
+	return isRaised
+}
 
 // loadPeerIncarnations treats a corrupt file as empty, since each peer repeats its number when it connects.
 func (n *Node) loadPeerIncarnations() error {
@@ -40,45 +54,36 @@ func (n *Node) loadPeerIncarnations() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, diskfile.ErrCorrupt) {
 		return err
 	}
-	n.peerIncarnations.writeLock = semaphore.NewWeighted(1)
-	n.peerIncarnations.stored.Store(&stored)
+	n.peerIncarnations.incarnations = maps.Collect(maps.All(stored))
 	return nil
 }
 
-// storeIncarnationBefore returns a handler that calls serve once the incarnation of the stream's sender is durable.
+// storeIncarnationBefore returns a handler that records the incarnation of the stream's sender, and then calls serve. It waits
+// at most an election timeout for the write, since a rebooted peer needs this node's answer even while this disk is full.
 func (n *Node) storeIncarnationBefore(serve transport.Handler) transport.Handler {
 	return func(ctx context.Context, hello transport.Hello, stream net.Conn) {
-		if n.storePeerIncarnation(ctx, hello) != nil {
-			_ = stream.Close()
-			return
+		if hello.ClusterID == n.ClusterID() && n.peerIncarnations.raiseIncarnation(hello.From, hello.Incarnation) {
+			writeContext, endWait := context.WithTimeout(ctx, n.config.ElectionTimeout)
+			n.peerIncarnations.writers.Go(func() {
+				defer endWait()
+				if err := n.writePeerIncarnations(); err != nil {
+					n.cancel(err)
+				}
+			})
+			<-writeContext.Done()
 		}
 		serve(ctx, hello, stream)
 	}
 }
 
-func (n *Node) storePeerIncarnation(ctx context.Context, hello transport.Hello) error {
+func (n *Node) writePeerIncarnations() error {
 	table := &n.peerIncarnations
-	if hello.Incarnation <= table.getIncarnation(hello.From) || hello.ClusterID != n.ClusterID() {
-		return nil
-	}
-	// A write waits for as long as the disk is full, and the peer's retries must not accumulate behind it.
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
-	defer cancel()
-	if err := table.writeLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer table.writeLock.Release(1)
-	if hello.Incarnation <= table.getIncarnation(hello.From) {
-		return nil
-	}
-	next := maps.Collect(maps.All(*table.stored.Load()))
-	next[hello.From] = hello.Incarnation
-	if err := diskfile.WriteJSON(n.config.FS, n.formatPath(incarnationsName), incarnationsFormatVersion, next); err != nil {
-		n.cancel(err)
-		return err
-	}
-	table.stored.Store(&next)
-	return nil
+	table.writeMutex.Lock()
+	defer table.writeMutex.Unlock()
+	table.mutex.Lock()
+	incarnations := maps.Clone(table.incarnations)
+	table.mutex.Unlock()
+	return diskfile.WriteJSON(n.config.FS, n.formatPath(incarnationsName), incarnationsFormatVersion, incarnations)
 }
 
 // findOwnIncarnation returns the highest incarnation that a peer has stored for the member that asked.

@@ -161,6 +161,7 @@ func (n *Node) closeResources() error {
 	if n.transport != nil {
 		n.transport.Close()
 	}
+	n.peerIncarnations.writers.Wait()
 	n.loop.Release()
 	n.uploads.waitForTransfers()
 	if n.files != nil {

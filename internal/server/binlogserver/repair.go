@@ -20,7 +20,7 @@ import (
 
 // A file has the same bytes on every node that has it, so a corrupt event is overwritten with a peer's.
 
-// maxPatchSize ends the search for the end of a corrupt range.
+// maxPatchSize bounds the memory of a repair. A longer corrupt range takes several patches.
 const maxPatchSize = 16 << 20
 
 // RangeRequest names the bytes of a binlog file from Offset to its end.
@@ -181,6 +181,7 @@ func (l *Log) overwriteFromPeer(ctx context.Context, handle vfs.File, size int64
 
 // readPatch returns the peer's events from offset to the next valid local event, or nil. Another release may have
 // encoded the peer's file differently, so both files must have the same checksum before the patch and the same event after it.
+// Of a longer range it returns the first maxPatchSize bytes.
 func readPatch(peerContent io.Reader, local io.ReaderAt, offset, size int64) (patch []byte) {
 	equalsLocal := func(expected []byte, offset int64) bool {
 		actual := make([]byte, len(expected))
@@ -199,10 +200,9 @@ func readPatch(peerContent io.Reader, local io.ReaderAt, offset, size int64) (pa
 		if equalsLocal(events.event, offset) && patch != nil {
 			break
 		}
-		if len(patch) > maxPatchSize {
-			return nil
+		if len(patch) <= maxPatchSize {
+			patch = append(patch, events.event...)
 		}
-		patch = append(patch, events.event...)
 	}
 	return patch
 }
