@@ -22,7 +22,15 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 		return result, false, err
 	}
 	needsForwarding := c.session.needsLeader(parsed) && !c.server.isLeader()
-	if needsForwarding && (parsed.engine == nil || session.StartsWithCommit(ctx, parsed.engine)) {
+	commits, isChained := needsForwarding, false
+	if needsForwarding && parsed.engine != nil {
+		commits, isChained = session.StartsWithCommit(ctx, parsed.engine)
+	}
+	if isChained {
+		session.InheritCharacteristics()
+		defer session.AbandonDeferredBegin() // The procedure may not reach its BEGIN.
+	}
+	if commits {
 		// The implicit commit frees the statement to go to the leader.
 		session.Rollback()
 		return c.route(ctx, parsed)

@@ -16,11 +16,29 @@ var updateKeywords = strings.Fields("INSERT UPDATE DELETE REPLACE LOAD CREATE AL
 // recordLogin returns an error while failed logins block account. A node with outdated accounts may have refused a valid password,
 // so it tells no other.
 func (s *Server) recordLogin(account *accounts.Account, isAuthenticated, isCurrent bool) error {
-	kind := usageFailedLogin
-	if isAuthenticated {
-		kind = usageLogin
+	if !account.Lockout.IsEnabled() {
+		return nil
 	}
-	return s.admitUsage(newUsageReport(kind, account), account.Lockout.IsEnabled() && (isCurrent || isAuthenticated))
+	usage, report := &s.config.Accounts.Usage, newUsageReport(usageLogins, account)
+	if newest := s.reportUsage(report).FailedLogins; isCurrent || newest.Count > usage.GetFailedLogins(account.Name).Count {
+		usage.MergeFailedLogins(account.Name, newest)
+	}
+	err := usage.RecordLogin(account, isAuthenticated, isCurrent, time.Now())
+	if report.FailedLogins = usage.GetFailedLogins(account.Name); isCurrent {
+		s.reportUsage(report)
+	}
+	return err
+}
+
+// recordConnection returns an error if any node has reached MAX_CONNECTIONS_PER_HOUR.
+func (s *Server) recordConnection(account *accounts.Account) error {
+	if err := s.config.Accounts.RecordConnection(account, time.Now()); err != nil || account.HourlyLimits.Connections == 0 {
+		return err
+	}
+	if refusal := s.reportUsage(newUsageReport(usageConnection, account)).Refusal; refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
 // checkConnectionLimits takes the number of connections that the account has on this node, with the new one.
@@ -32,7 +50,7 @@ func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCoun
 	}
 	switch {
 	case limit == 0 || connectionCount <= limit:
-		return s.admitUsage(newUsageReport(usageConnection, account), account.HourlyLimits.Connections > 0)
+		return s.recordConnection(account)
 	case account.MaxConnections > 0:
 		return accounts.NewResourceError(account, "max_user_connections", limit)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/transload/transload/internal/transport"
 )
 
-// Each node reports the use of an account with limits to all others, and a login needs the consent of each that answers.
+// Each node reports the use of an account with limits to all others, and a login uses the counts of each that answers.
 // The counts therefore survive a leader change, and need neither a log entry nor a quorum.
 
 const (
@@ -32,10 +32,9 @@ const (
 type usageKind string
 
 const (
-	usageFailedLogin usageKind = "failed_login"
-	usageLogin       usageKind = "login"
-	usageConnection  usageKind = "connection"
-	usageStatements  usageKind = "statements"
+	usageLogins     usageKind = "logins"
+	usageConnection usageKind = "connection"
+	usageStatements usageKind = "statements"
 	// usageConnectionCount records nothing.
 	usageConnectionCount usageKind = "connection_count"
 )
@@ -44,14 +43,15 @@ const (
 type usageReport struct {
 	Kind         usageKind             `json:"kind"`
 	Account      accounts.Name         `json:"account"`
-	Lockout      accounts.Lockout      `json:"lockout"`
+	FailedLogins accounts.FailedLogins `json:"failed_logins"`
 	HourlyLimits accounts.HourlyLimits `json:"hourly_limits"`
 	QueryCount   int                   `json:"query_count"`
 	UpdateCount  int                   `json:"update_count"`
 }
 
 type usageOutcome struct {
-	Refusal *sqlerror.Error `json:"refusal"`
+	Refusal      *sqlerror.Error       `json:"refusal"`
+	FailedLogins accounts.FailedLogins `json:"failed_logins"`
 	// ConnectionCount is that of the account of a usageConnectionCount report.
 	ConnectionCount int `json:"connection_count"`
 }
@@ -73,15 +73,16 @@ type usagePeer struct {
 }
 
 func newUsageReport(kind usageKind, account *accounts.Account) usageReport {
-	return usageReport{Kind: kind, Account: account.Name, Lockout: account.Lockout, HourlyLimits: account.HourlyLimits}
+	return usageReport{Kind: kind, Account: account.Name, HourlyLimits: account.HourlyLimits}
 }
 
 func (s *Server) recordUsage(reports ...usageReport) (outcome usageOutcome) {
 	for _, report := range reports {
-		account := &accounts.Account{Name: report.Account, Lockout: report.Lockout, HourlyLimits: report.HourlyLimits}
+		account := &accounts.Account{Name: report.Account, HourlyLimits: report.HourlyLimits}
 		switch usage, now := &s.config.Accounts.Usage, time.Now(); report.Kind {
-		case usageLogin, usageFailedLogin:
-			outcome.Refusal, _ = sqlerror.As(usage.RecordLogin(account, report.Kind == usageLogin, now))
+		case usageLogins:
+			usage.MergeFailedLogins(report.Account, report.FailedLogins)
+			outcome.FailedLogins = usage.GetFailedLogins(report.Account)
 		case usageConnection:
 			outcome.Refusal, _ = sqlerror.As(usage.RecordConnection(account, now))
 		case usageConnectionCount:
@@ -100,18 +101,6 @@ func (s *Server) serveUsage(socket net.Conn) {
 	s.serveStreams(socket, func(stream net.Conn) { respond(s.ctx, transport.Hello{}, stream) })
 }
 
-// admitUsage records report here and, if isShared, on the other nodes. It returns the refusal of any.
-func (s *Server) admitUsage(report usageReport, isShared bool) error {
-	refusal := s.recordUsage(report).Refusal
-	if isShared && (refusal == nil || report.Kind == usageFailedLogin) {
-		refusal = cmp.Or(s.reportUsage(report).Refusal, refusal)
-	}
-	if refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
 // reportUsage combines the outcomes of the other nodes.
 func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
 	ctx, cancel := context.WithTimeout(s.ctx, usageTimeout)
@@ -124,6 +113,9 @@ func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
 	for range members {
 		outcome := <-outcomes
 		total.Refusal, total.ConnectionCount = cmp.Or(total.Refusal, outcome.Refusal), total.ConnectionCount+outcome.ConnectionCount
+		if outcome.FailedLogins.Version > total.FailedLogins.Version {
+			total.FailedLogins = outcome.FailedLogins
+		}
 	}
 	return total
 }

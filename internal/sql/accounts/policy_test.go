@@ -34,7 +34,7 @@ func TestConsecutiveFailedLoginsBlockUntilTheLockTimeEnds(t *testing.T) {
 	}{
 		{false, 0, 0}, {true, 0, 0}, {false, 0, 0}, {false, 0, errorAccountBlocked}, {true, day - 1, errorAccountBlocked}, {true, day, 0},
 	} {
-		err := usage.RecordLogin(account, attempt.isAuthenticated, testTime.Add(attempt.elapsed))
+		err := usage.RecordLogin(account, attempt.isAuthenticated, true, testTime.Add(attempt.elapsed))
 		require.Equal(t, attempt.expected, getErrorNumber(err), "attempt %d", index)
 	}
 }

@@ -48,19 +48,31 @@ func (a *Account) resetHourlyCounts() {
 	}
 }
 
+// raiseGenerations raises each generation that differs from its earlier value to now, so that it equals none of a dropped account with this name.
+func (a *Account) raiseGenerations(earlierLockout Lockout, earlierLimits HourlyLimits, now time.Time) {
+	if a.Lockout.Generation != earlierLockout.Generation {
+		a.Lockout.Generation = max(a.Lockout.Generation, int(now.UnixMicro()))
+	}
+	if a.HourlyLimits.Generation != earlierLimits.Generation {
+		a.HourlyLimits.Generation = max(a.HourlyLimits.Generation, int(now.UnixMicro()))
+	}
+}
+
 // Usage counts the failed logins, connections and statements of accounts that one node knows of. As in MySQL, a restart resets it.
 // The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
 	mutex        sync.Mutex
-	failedLogins map[Name]failedLogins
+	failedLogins map[Name]FailedLogins
 	hourlyCounts map[Name]*hourlyCounts
 }
 
-// failedLogins is valid while the account has lockout.
-type failedLogins struct {
-	lockout  Lockout
-	count    int
-	lockedAt time.Time
+// FailedLogins counts consecutive failures. It is valid while the account has Lockout.
+type FailedLogins struct {
+	Lockout  Lockout   `json:"lockout"`
+	Count    int       `json:"count"`
+	LockedAt time.Time `json:"locked_at"`
+	// Version increases with each login on a current node, and so orders the copies of different nodes.
+	Version int `json:"version"`
 }
 
 // hourlyCounts is valid for an hour, while the account has limits.
@@ -71,7 +83,8 @@ type hourlyCounts struct {
 }
 
 // RecordLogin counts a login attempt. It returns an error while failed attempts block the account, even if isAuthenticated.
-func (u *Usage) RecordLogin(account *Account, isAuthenticated bool, now time.Time) error {
+// isCurrent is false on a node whose accounts may be outdated.
+func (u *Usage) RecordLogin(account *Account, isAuthenticated, isCurrent bool, now time.Time) error {
 	lockout := account.Lockout
 	if !lockout.IsEnabled() {
 		return nil
@@ -79,30 +92,50 @@ func (u *Usage) RecordLogin(account *Account, isAuthenticated bool, now time.Tim
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	failed := u.failedLogins[account.Name]
-	isLocked := failed.count >= lockout.AttemptCount
-	if failed.lockout != lockout || isLocked && lockout.Days != unboundedLockDays && now.Sub(failed.lockedAt) >= time.Duration(lockout.Days)*day {
-		failed, isLocked = failedLogins{lockout: lockout}, false
+	isLocked := failed.Count >= lockout.AttemptCount
+	if failed.Lockout != lockout || isLocked && lockout.Days != unboundedLockDays && now.Sub(failed.LockedAt) >= time.Duration(lockout.Days)*day {
+		failed.Lockout, failed.Count, isLocked = lockout, 0, false
 	}
 	if !isLocked && isAuthenticated {
-		delete(u.failedLogins, account.Name)
-		return nil
+		failed.Count = 0
+	} else if !isLocked {
+		failed.Count, failed.LockedAt = failed.Count+1, now
 	}
-	if !isLocked {
-		if u.failedLogins == nil {
-			u.failedLogins = map[Name]failedLogins{}
-		}
-		failed.count, failed.lockedAt = failed.count+1, now
-		u.failedLogins[account.Name] = failed
+	if isCurrent {
+		failed.Version++
 	}
-	if failed.count < lockout.AttemptCount {
+	if u.storeFailedLogins(account.Name, failed); failed.Count < lockout.AttemptCount {
 		return nil
 	}
 	total, remaining := "unlimited", "unlimited"
 	if lockout.Days != unboundedLockDays {
-		total, remaining = strconv.Itoa(lockout.Days), strconv.Itoa(lockout.Days-int(now.Sub(failed.lockedAt)/day))
+		total, remaining = strconv.Itoa(lockout.Days), strconv.Itoa(lockout.Days-int(now.Sub(failed.LockedAt)/day))
 	}
 	return sqlerror.New(errorAccountBlocked, "Access denied for user %s. Account is blocked for %s day(s) (%s day(s) remaining) due to %d consecutive failed logins.",
 		account.Name, total, remaining, lockout.AttemptCount)
+}
+
+func (u *Usage) storeFailedLogins(name Name, failed FailedLogins) {
+	if u.failedLogins == nil {
+		u.failedLogins = map[Name]FailedLogins{}
+	}
+	u.failedLogins[name] = failed
+}
+
+// GetFailedLogins returns this node's copy.
+func (u *Usage) GetFailedLogins(name Name) FailedLogins {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.failedLogins[name]
+}
+
+// MergeFailedLogins adopts the copy of another node if that is newer.
+func (u *Usage) MergeFailedLogins(name Name, other FailedLogins) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if other.Version > u.failedLogins[name].Version {
+		u.storeFailedLogins(name, other)
+	}
 }
 
 // RecordConnection counts a connection, or returns an error if MAX_CONNECTIONS_PER_HOUR is reached.

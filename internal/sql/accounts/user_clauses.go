@@ -102,6 +102,7 @@ func (e *editor) logSpecification(specification userSpecification) {
 
 // configureAccount applies the options first, because they hold the policy for the new password.
 func (e *editor) configureAccount(account *Account, specification userSpecification, options []accountOption) error {
+	defer account.raiseGenerations(account.Lockout, account.HourlyLimits, e.session.Time)
 	if err := e.checkCurrentPassword(account, specification); err != nil {
 		return err
 	}

@@ -54,29 +54,36 @@ func (s *Session) isReadOnlyHere() bool {
 }
 
 // StartsWithCommit reports whether the statement ends the open transaction before it does anything else.
-func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) bool {
+// isChained is true for a procedure that does so with BEGIN, whose transaction inherits the characteristics.
+func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) (commits, isChained bool) {
 	statement = s.resolveExecute(statement)
 	call, isCall := statement.command.(*ast.ProcedureCall)
 	if _, isSet := statement.command.(*ast.Set); !isCall {
-		return !isSet && statement.MayCommit()
+		return !isSet && statement.MayCommit(), false
 	}
 	if statement.history != nil && statement.database != s.database ||
 		slices.ContainsFunc(call.Arguments, func(argument ast.Argument) bool { return mayStartTransaction(argument.Value) }) {
-		return false
+		return false, false
 	}
 	procedure, err := s.findProcedure(s.NewContext(ctx), call)
 	if err != nil {
-		return false
+		return false, false
 	}
 	switch first := findFirstCommand(procedure.Body).(type) {
 	case *ast.Begin:
-		return true
+		return true, true
 	case *ast.EndTransaction:
-		return !first.Chain
+		return !first.Chain, false
 	case *ast.DDL:
-		return !first.IsTemporary
+		return !first.IsTemporary, false
 	}
-	return false
+	return false, false
+}
+
+// InheritCharacteristics gives the next transaction the characteristics of the open one.
+func (s *Session) InheritCharacteristics() {
+	s.next = s.getChainedCharacteristics()
+	s.stateVersion++
 }
 
 // findFirstCommand skips the declarations of a program that use no table. It returns nil if nothing else follows.

@@ -23,7 +23,7 @@ def scenario() -> None:
     other, differences = leader if IS_CONTROL else cluster.get_followers()[0], []
     leader.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT AUTO_INCREMENT PRIMARY KEY)",
                  "CREATE PROCEDURE d.insert_row() BEGIN START TRANSACTION READ WRITE; INSERT INTO t VALUES (); COMMIT; END",
-                 "CREATE PROCEDURE d.leave_open() BEGIN DECLARE n INT DEFAULT 0; START TRANSACTION; INSERT INTO t VALUES (n); END",
+                 "CREATE PROCEDURE d.leave_open() BEGIN DECLARE n INT DEFAULT 0; START TRANSACTION READ WRITE; INSERT INTO t VALUES (n); END",
                  "CREATE PROCEDURE d.read_first() BEGIN DO (SELECT COUNT(*) FROM t); CALL insert_row(); END")
     outcome = execute(cluster.get_followers()[0], ["START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL read_first()"])
     expect(outcome == 1235, f"a procedure that needs the snapshot and then the leader gave {outcome} instead of error 1235")
