@@ -2,8 +2,8 @@
 
 Found by an independent model's test of an earlier fix (`convert_tz_column_prevents_rollback.py`).
 
-Only the session's zone was checked against the source's tables. Named arguments are now checked too, and get 1235.
+Only the session's zone was checked against the source's tables. Named arguments are now checked too, and get 1235, as does AES under another block_encryption_mode than the source's.
 
-**Still open.** A zone name from a column, and AES_ENCRYPT under a session's block_encryption_mode, can also differ there.
+**Still open.** A zone name from a column, and DDL that stores AES values under a session's mode, can also differ there.
 
 **Test.** `test/repro/regression/convert_tz_column_prevents_rollback.py`.

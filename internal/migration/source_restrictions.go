@@ -45,7 +45,7 @@ func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection so
 func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
 	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
 	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
-		"@@global.default_week_format", 4)
+		"@@global.default_week_format, @@global.block_encryption_mode", 5)
 	if err != nil {
 		return limits, err
 	}
@@ -54,7 +54,7 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	if rows, err := conn.Query(ctx, "SELECT Name FROM mysql.time_zone_name"); err == nil && len(rows) <= maxListedZoneCount {
 		limits.TimeZones = new(append([]string{}, slices.Concat(rows...)...))
 	}
-	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat)
+	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat, &limits.BlockEncryptionMode)
 	if err == nil {
 		err = readUnavailableWords(ctx, conn, &limits)
 	}

@@ -17,8 +17,9 @@ type RowDependencies struct {
 	// EvaluatesBeforeImage is true if a replica finds a row, or its index entry, by generated values that it computes again.
 	EvaluatesBeforeImage bool
 	// MayExceedPage is false if every row fits in InnoDB's smallest page.
-	MayExceedPage bool
-	IsInsertOnly  bool
+	MayExceedPage  bool
+	UsesEncryption bool
+	IsInsertOnly   bool
 
 	table *catalog.Table
 	// namedZones are the arguments of CONVERT_TZ that need time zone tables.
@@ -47,6 +48,7 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 				d.namedZones = append(d.namedZones, name)
 			}
 		}
+		d.UsesEncryption = d.UsesEncryption || hasTokens(expression, "aes_encrypt") || hasTokens(expression, "aes_decrypt")
 		d.divides, d.extractsWeek = d.divides || hasTokens(expression, "/"), d.extractsWeek || catalog.ExtractsWeek(expression)
 	}
 	return d

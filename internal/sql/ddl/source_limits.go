@@ -22,6 +22,7 @@ type SourceLimits struct {
 	MaxHeapTableSize       uint64 `json:"max_heap_table_size,omitempty"`
 	DivisionScaleIncrement *int   `json:"div_precision_increment,omitempty"`
 	DefaultWeekFormat      *int   `json:"default_week_format,omitempty"`
+	BlockEncryptionMode    string `json:"block_encryption_mode,omitempty"`
 	// TimeZones is nil unless the source has loaded only these named zones.
 	TimeZones *[]string `json:"time_zones,omitempty"`
 	// ReservedWords are those that only the source reserves, and MissingFunctions those that it lacks.
@@ -125,6 +126,14 @@ func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings,
 		return newRowSizeError(limit)
 	}
 	return l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat)
+}
+
+// CheckEncryptionMode refuses a row whose values the source would compute under another block_encryption_mode than mode.
+func (l *SourceLimits) CheckEncryptionMode(table *catalog.Table, mode string) error {
+	if l.BlockEncryptionMode != "" && !strings.EqualFold(l.BlockEncryptionMode, mode) {
+		return NewReplayError("computing a value of %s with another block_encryption_mode than %s", table.QualifiedName(), l.BlockEncryptionMode)
+	}
+	return nil
 }
 
 func newRowSizeError(limit int) error {

@@ -63,6 +63,9 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	if limits != nil {
 		err = cmp.Or(limits.CheckRow(dependencies, &s.values.Settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
 	}
+	if limits != nil && err == nil && after != nil && dependencies.UsesEncryption {
+		err = limits.CheckEncryptionMode(table, s.getText("block_encryption_mode"))
+	}
 	return logging, err
 }
 

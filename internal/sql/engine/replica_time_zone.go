@@ -79,7 +79,7 @@ func getZoneOfRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) *
 		}
 	}
 	_, offset := instant.In(zone).Zone()
-	return time.FixedZone("", offset)
+	return time.FixedZone("", offset-offset%60) // A value of time_zone has no seconds.
 }
 
 // reproducesRow reports whether row has its stored generated values, and passes its checks, in zone.

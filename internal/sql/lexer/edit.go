@@ -30,19 +30,28 @@ func ApplyEdits(text string, edits []Edit) string {
 // FindWeekModeOffsets returns the offset of the closing parenthesis of each WEEK(date) that starts before end, in an expression or query.
 func FindWeekModeOffsets(c Cursor, end int) (offsets []int) {
 	for ; c.Token.Kind != End && c.Token.Offset < end; c.Advance() {
-		// After these tokens, WEEK names a stored function or a derived table.
-		if !c.IsAt("week") || !c.Peek().Is("(") || slices.ContainsFunc([]string{".", ")", "as"}, c.Previous.Is) {
+		if !c.IsAt("week") {
 			continue
 		}
-		call, hasMode := c, false
-		for call.Accept("week", "("); call.ParenthesisDepth > c.ParenthesisDepth && call.Token.Kind != End; call.Advance() {
-			hasMode = hasMode || call.ParenthesisDepth == c.ParenthesisDepth+1 && call.IsAt(",")
-		}
-		if offset, isCommonTable := call.Previous.Offset, call.IsAt("as") && call.Peek().Is("("); !hasMode && !isCommonTable {
+		if offset, hasComma, isCall := InspectCall(c); isCall && !hasComma {
 			offsets = append(offsets, offset)
 		}
 	}
 	return offsets
+}
+
+// InspectCall reports whether the name at c starts an unqualified call, and not the column list of a derived or common table.
+// It also returns the offset of the closing parenthesis, and whether the call has several arguments.
+func InspectCall(c Cursor) (endOffset int, hasComma, isCall bool) {
+	if !c.Peek().Is("(") || slices.ContainsFunc([]string{".", ")", "as"}, c.Previous.Is) {
+		return 0, false, false
+	}
+	depth := c.ParenthesisDepth
+	c.Advance()
+	for c.Advance(); c.ParenthesisDepth > depth && c.Token.Kind != End; c.Advance() {
+		hasComma = hasComma || c.ParenthesisDepth == depth+1 && c.IsAt(",")
+	}
+	return c.Previous.Offset, hasComma, !c.IsAt("as") || !c.Peek().Is("(")
 }
 
 // BlankComments returns text with spaces in place of its comments and of the marks around version comments. Every token keeps its offset.

@@ -62,7 +62,10 @@ func FormatPortableQuery(text string, mode Mode, database string, isStoredFuncti
 			r.edits = append(r.edits, replaceToken(token, strings.ReplaceAll(token.Text, `\`, `\\`)))
 		}
 		isName := c.Token.Kind == lexer.QuotedIdentifier || c.Token.Kind == lexer.Word && !c.Token.IsReserved()
-		if database != "" && isName && c.Peek().Is("(") && !c.Previous.Is(".") && isStoredFunction(c.Token.Unquote(mode.Mode)) {
+		if database == "" || !isName || !isStoredFunction(c.Token.Unquote(mode.Mode)) {
+			continue
+		}
+		if _, _, isCall := lexer.InspectCall(c); isCall {
 			r.edits = append(r.edits, lexer.NewInsertion(c.Token.Offset, qualifier))
 		}
 	}

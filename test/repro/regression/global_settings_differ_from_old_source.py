@@ -18,6 +18,10 @@ def scenario() -> None:
     node.query("SET GLOBAL div_precision_increment = 12", "CREATE VIEW d.v AS SELECT id FROM d.t")
     with contextlib.suppress(pymysql.NotSupportedError):
         node.query("ALTER TABLE d.t ADD third DECIMAL(30, 18) AS (id / 3) STORED")
+    node.query("ALTER TABLE d.t ADD encrypted VARBINARY(32) AS (AES_ENCRYPT(id, 'key')) STORED")
+    with contextlib.suppress(pymysql.NotSupportedError):
+        node.query("SET block_encryption_mode = 'aes-256-ecb'", "INSERT INTO d.t (id) VALUES (2)")
+    node.query("INSERT INTO d.t (id) VALUES (3)")
     subprocess.run([TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", backup, "--replay-from", node.url], check=True, capture_output=True)
     restored.start()
     failures = []
