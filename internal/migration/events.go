@@ -144,7 +144,7 @@ func readEventHandover(ctx context.Context, conn *source.Conn, databases []strin
 
 // addToTransaction replaces the events of the migrated databases in state.
 func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record) error {
-	current.HasEvents = true
+	current.HasEvents, current.EventCharacterSets = true, nil
 	if current.Fence.StopsEventScheduler {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
@@ -209,9 +209,9 @@ func promoteEvents(transaction *logentry.Transaction, state *statemachine.State,
 	return err
 }
 
-// listEventRestorations returns the statements that give the source's events the status that they have in state, and the latest time
+// listEventRestorations returns, by event, the statements that give the source's events the status that they have in state, and the latest time
 // that the cluster has dispatched. A replica disables every event that it creates or alters.
-func listEventRestorations(ctx context.Context, conn *source.Conn, state *statemachine.State, current record) (statements []string, lastTime int64, err error) {
+func listEventRestorations(ctx context.Context, conn *source.Conn, state *statemachine.State, current record) (statements [][]string, lastTime int64, err error) {
 	var databases []string
 	for _, event := range state.Catalog.ListEvents() {
 		if current.IncludesDatabase(event.Database) {
@@ -235,7 +235,16 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 		if status != onSource.Status {
 			definer := parseDefiner(onSource.Definer)
 			target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: definer.User, DefinerHost: definer.Host}
-			statements = append(statements, ddl.FormatAlterEventStatus(&target, status))
+			alteration := ddl.FormatAlterEventStatus(&target, status)
+			characterSet := onSource.ClientCharacterSet
+			if original := current.EventCharacterSets[catalog.QuoteQualifiedName(onSource.Database, onSource.Name)]; original != "" && hasSameBytesIn(original, event.Body) {
+				characterSet = original
+			}
+			if !hasSameBytesIn(characterSet, alteration) {
+				characterSet = utf8mb4
+			}
+			settings := fmt.Sprintf("SET character_set_client = %s, collation_connection = %s", catalog.QuoteString(characterSet), catalog.QuoteString(onSource.Collation))
+			statements = append(statements, []string{settings, alteration})
 		}
 	}
 	return statements, lastTime, err
@@ -267,15 +276,24 @@ func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.S
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, statement := range statements {
+	for _, eventStatements := range statements {
 		// A refusal, for a missing privilege or an external fence, must not block the rollback.
-		if err := s.Execute(ctx, statement); isRefusal(err) {
-			warnings = append(warnings, fmt.Sprintf("The source refused to restore an event (%s). Run this there: %s", describeError(err), statement))
+		if err := s.executeWithSettings(ctx, eventStatements...); isRefusal(err) {
+			warnings = append(warnings, fmt.Sprintf("The source refused to restore an event (%s). Run this there: %s", describeError(err), strings.Join(eventStatements, "; ")))
 		} else if err != nil {
 			return nil, 0, err
 		}
 	}
 	return warnings, lastTime, nil
+}
+
+// executeWithSettings runs statements, and then undoes their changes of the session settings that an event stores.
+func (s controlSession) executeWithSettings(ctx context.Context, statements ...string) error {
+	if err := s.Execute(ctx, "SET @sql_mode = @@sql_mode, @time_zone = @@time_zone, @client = @@character_set_client, @collation = @@collation_connection"); err != nil {
+		return err
+	}
+	err := s.Execute(ctx, statements...)
+	return cmp.Or(s.Execute(ctx, "SET sql_mode = @sql_mode, time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)
 }
 
 // isRefusal reports whether the source has answered a statement with an error that a retry would get too.

@@ -1,11 +1,15 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
@@ -35,18 +39,42 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 	if err != nil {
 		return err
 	}
-	for _, onSource := range enabled {
-		if !privileges.permitsDefiner(parseDefiner(onSource.Definer)) {
-			t.logger.Warn("an event stays enabled on the old source, because the migration's account could not enable it again",
-				"event", catalog.QuoteQualifiedName(onSource.Database, onSource.Name))
-			continue
+	characterSets := map[string]string{}
+	enabled = slices.DeleteFunc(enabled, func(onSource source.EventState) bool {
+		name, event := catalog.QuoteQualifiedName(onSource.Database, onSource.Name), t.machine.State().Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
+		if event == nil || !privileges.permitsDefiner(parseDefiner(onSource.Definer)) || !onSource.HasPresentDatabaseCollation || !hasSameBytesIn(onSource.ClientCharacterSet, event.Body) {
+			t.logger.Warn("an event stays enabled on the old source, because a rollback could not restore it exactly", "event", name)
+			return true
 		}
+		if onSource.ClientCharacterSet != utf8mb4 {
+			characterSets[name] = onSource.ClientCharacterSet
+		}
+		return false
+	})
+	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+		maps.Copy(characterSets, updated.EventCharacterSets)
+		updated.EventCharacterSets = characterSets
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, onSource := range enabled {
 		isConflict := func(err error) bool { return errors.Is(err, catalog.ErrVersionMismatch) }
 		if err := retry(ctx, isConflict, func(ctx context.Context) error { return t.logEventStatus(ctx, onSource) }); err != nil {
 			return err
 		}
 	}
 	return session.Execute(ctx, fmt.Sprintf("DO WAIT_FOR_EXECUTED_GTID_SET(%s, %.0f)", catalog.QuoteString(t.machine.State().ExecutedGTIDSet().String()), applyTimeout.Seconds()))
+}
+
+const utf8mb4 = "utf8mb4"
+
+// hasSameBytesIn reports whether text is known to have the same bytes in characterSet as in utf8mb4.
+func hasSameBytesIn(characterSet, text string) bool {
+	const lastThreeByteRune = 0xFFFF
+	lastRune := cmp.Or(map[string]rune{utf8mb4: unicode.MaxRune, "utf8mb3": lastThreeByteRune, "utf8": lastThreeByteRune}[characterSet], unicode.MaxASCII)
+	return !strings.ContainsFunc(text, func(character rune) bool { return character > lastRune })
 }
 
 // logEventStatus writes ALTER EVENT to the binlog if the event is enabled and its database accepts writes.
@@ -58,7 +86,7 @@ func (t *term) logEventStatus(ctx context.Context, onSource source.EventState) e
 	}
 	return t.epoch.Commit(ctx, &logentry.Transaction{
 		Origin: logentry.OriginClient, Conditions: logentry.Conditions{CatalogVersion: &state.Catalog.Version},
-		Statement: &logentry.Statement{SQL: ddl.FormatAlterEventStatus(event, catalog.EventEnabled), Database: event.Database},
+		Statement: &logentry.Statement{SQL: ddl.FormatAlterEventStatus(event, catalog.EventEnabled), Database: event.Database, Collation: event.Collation},
 	})
 }
 

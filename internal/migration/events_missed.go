@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -169,8 +168,7 @@ func (t *term) createLateRun(ctx context.Context, session controlSession, curren
 		return err
 	}
 	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("transload_late_%d_%x", missedTime, xxhash.Sum64String(event.Name)))
-	err = session.Execute(ctx, "SET @sql_mode = @@sql_mode, @time_zone = @@time_zone, @collation = @@collation_connection",
+	return session.executeWithSettings(ctx,
 		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
 		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DO "+event.Body)
-	return cmp.Or(session.Execute(ctx, "SET sql_mode = @sql_mode, time_zone = @time_zone, collation_connection = @collation"), err)
 }

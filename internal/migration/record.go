@@ -80,6 +80,8 @@ type record struct {
 	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
 	// The source does not record that as the event's start, so neither side may run a time up to this one.
 	LastLateRunTime int64 `json:"last_late_run_time,omitempty"`
+	// EventCharacterSets has, by qualified name, the character_set_client that an event had before disableSourceEvents made it utf8mb4.
+	EventCharacterSets map[string]string `json:"event_character_sets,omitempty"`
 	// HasEvents is false if the catalog may lack the source's events, because an earlier release copied none.
 	HasEvents bool `json:"has_events,omitempty"`
 }

@@ -134,7 +134,7 @@ func TestRollbackNamesTheEventsThatItMayNotEnable(t *testing.T) {
 	clustertest.Execute(t, k.connect(k.Leader()), "CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
 	match := regexp.MustCompile("Run this there: (.*)").FindStringSubmatch(k.RunCLI("migrate", "rollback"))
 	require.NotNil(t, match)
-	k.execute(match[1])
+	k.execute(strings.Split(match[1], "; ")...)
 	k.requireSameEvents()
 }
 
@@ -247,4 +247,23 @@ func TestRollbackDisablesACompletedEventBeforeItRemovesThePersistedFence(t *test
 	k.RunCLI("migrate", "rollback")
 	require.Regexp(t, "^ALTER .* DISABLE$", queryValue(t, k.source,
 		"SELECT argument FROM mysql.general_log WHERE argument LIKE 'ALTER % EVENT %' OR argument LIKE 'RESET PERSIST%' ORDER BY event_time LIMIT 1"))
+}
+
+func TestRollbackKeepsTheCharacterSetsOfEvents(t *testing.T) {
+	const query = "SELECT GROUP_CONCAT(CONCAT_WS(' ', EVENT_NAME, STATUS, CHARACTER_SET_CLIENT, COLLATION_CONNECTION, DATABASE_COLLATION, CRC32(SQL_MODE), TIME_ZONE) " +
+		"ORDER BY EVENT_NAME) FROM information_schema.EVENTS"
+	k := newMySQLTakeover(t, 1)
+	formatEvent := func(name, literal string) string {
+		return "CREATE EVENT " + name + " ON SCHEDULE AT '2037-01-01' DO DO '" + literal + "'"
+	}
+	k.execute(eventRuns, formatEvent("earlier", "a"), "ALTER DATABASE shop COLLATE utf8mb4_bin", "SET NAMES latin1, sql_mode = 'ANSI', time_zone = '+02:00'",
+		formatEvent("city", "K\xf6ln"), formatEvent("plain", "a"), "SET NAMES utf8mb3", formatEvent("narrow", "Köln"),
+		"SET NAMES utf8mb4 COLLATE utf8mb4_bin", formatEvent("exact", "a"))
+	expected := queryValue(t, k.source, query)
+	k.follow()
+	for range 2 {
+		k.RunCLI("migrate", "cutover")
+		k.RunCLI("migrate", "rollback")
+		require.Equal(t, expected, queryValue(t, k.source, query))
+	}
 }

@@ -95,7 +95,10 @@ func TestStatementsOnLocalAccountsBypassTheOldSource(t *testing.T) {
 	clustertest.Execute(t, cluster, "CREATE USER clerk", "ALTER USER clerk ACCOUNT LOCK", "ALTER USER monitor IDENTIFIED BY 'secret'",
 		"SET PASSWORD FOR monitor = 'other'", "GRANT SELECT ON entries TO observer", "GRANT observer TO monitor", "SET DEFAULT ROLE observer TO monitor",
 		"REVOKE observer FROM monitor", "RENAME USER monitor TO watcher", "GRANT PROCESS ON *.* TO watcher", "DROP USER temporary")
-	for _, statement := range []string{"GRANT observer TO clerk", "DROP USER clerk, watcher", "CREATE USER other DEFAULT ROLE observer"} {
+	for _, statement := range []string{
+		"GRANT observer TO clerk", "DROP USER clerk, watcher", "CREATE USER other DEFAULT ROLE observer",
+		"CREATE DEFINER = watcher TRIGGER set_note BEFORE INSERT ON entries FOR EACH ROW SET NEW.note = ''",
+	} {
 		require.ErrorContains(t, sqlclient.Execute(t.Context(), cluster, statement), "which the old source lacks", statement)
 	}
 	k.RunCLI("migrate", "rollback")

@@ -12,6 +12,10 @@ import (
 type EventState struct {
 	Database, Name, Definer, TimeZone string
 	Status                            catalog.EventStatus
+	// ClientCharacterSet is that of the stored body, and Collation is its collation_connection. Any ALTER EVENT
+	// replaces both with the session's, and the event's database collation with the present one.
+	ClientCharacterSet, Collation string
+	HasPresentDatabaseCollation   bool
 	// LastExecuted is 0 if the event has never started.
 	CreatedAt, AlteredAt, LastExecuted int64
 }
@@ -22,10 +26,12 @@ func (c *Conn) ListEvents(ctx context.Context, databases []string) (states []Eve
 		return nil, nil
 	}
 	rows, err := c.Query(ctx, "SELECT EVENT_SCHEMA, EVENT_NAME, DEFINER, TIME_ZONE, STATUS, CONCAT_WS(' ', FLOOR(UNIX_TIMESTAMP(CREATED)), "+
-		"FLOOR(UNIX_TIMESTAMP(LAST_ALTERED)), COALESCE(FLOOR(UNIX_TIMESTAMP(CONVERT_TZ(LAST_EXECUTED, TIME_ZONE, '+00:00'))), 0)) "+
+		"FLOOR(UNIX_TIMESTAMP(LAST_ALTERED)), COALESCE(FLOOR(UNIX_TIMESTAMP(CONVERT_TZ(LAST_EXECUTED, TIME_ZONE, '+00:00'))), 0)), "+
+		"CHARACTER_SET_CLIENT, COLLATION_CONNECTION, DATABASE_COLLATION IN (SELECT DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = EVENT_SCHEMA) "+
 		"FROM information_schema.EVENTS WHERE EVENT_SCHEMA IN ("+FormatStringList(databases)+")")
 	for _, row := range rows {
 		state := EventState{Database: row[0], Name: row[1], Definer: row[2], TimeZone: row[3], Status: catalog.EventStatus(row[4])}
+		state.ClientCharacterSet, state.Collation, state.HasPresentDatabaseCollation = row[6], row[7], row[8] == "1"
 		if _, err := fmt.Sscan(row[5], &state.CreatedAt, &state.AlteredAt, &state.LastExecuted); err != nil {
 			return nil, fmt.Errorf("times %q of event %s: %w", row[5], catalog.QuoteQualifiedName(row[0], row[1]), err)
 		}

@@ -91,6 +91,9 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 				"database of that name; run `transload migrate finish` first", catalog.QuoteIdentifier(target.Database))
 		}
 	}
+	if err := e.refuseLocalDefiners(transaction.Catalog); err != nil {
+		return err
+	}
 	for _, excluded := range scope.ExcludedTables {
 		dropsDatabase := classification.Object == ddl.ObjectDatabase && classification.Action == ddl.ActionDrop && classification.Targets[0].Database == excluded.Database
 		if dropsDatabase || (classification.NamesTables() && slices.Contains(slices.Concat(classification.Targets, classification.References), excluded)) {
