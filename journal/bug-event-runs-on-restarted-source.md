@@ -6,10 +6,13 @@
 
 **Cause.** MySQL 8 starts its scheduler before it applies persisted variables, such as the fence.
 
-**Fix.** After the cutover, the leader logs an `ALTER EVENT` without effect for each enabled event. A replica disables what it alters, and the rollback already enables such events again.
+**Fix.** Before the fence, the cutover records the enabled events and disables them on the source, without a binlog event. The cluster takes them over as enabled, and an abort or rollback enables them again.
 
-**Still open.** Without a reverse stream, or if the account could not enable an event again, it stays enabled: `test/repro/open/loss/event_runs_on_restarted_source_without_reverse_stream.py`. Altering it directly needs `super_read_only` off, which would admit the writes of privileged applications just after the cutover. Disabling it before the fence, with a record for the handover and the abort, was not tried.
+**Replaced.** The first fix sent an `ALTER EVENT` for each event through the reverse stream, since a replica disables what it alters. That missed `--no-reverse-stream`, and [changed their character sets](bug-rollback-changes-event-character-set.md).
 
-**Test.** `TestRestartedOldSourceRunsNoEvent`.
+**Still open.** An event stays enabled if the account may not name its definer, or if its database's collation has changed, because `ALTER EVENT` would then change its meaning:
+`test/repro/open/loss/event_runs_on_restarted_source_without_definer_privilege.py`. So do all events while a node runs an earlier release. Refusing the cutover would stop every account without `SYSTEM_USER` that migrates an event of `root`.
 
-**Cost.** One binlog transaction for each event, and up to a second before `cutover` returns, outside the freeze.
+**Test.** `TestRestartedOldSourceRunsNoEvent`, `TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler`.
+
+**Cost.** One statement for each event before the fence, during which proxied clients wait.

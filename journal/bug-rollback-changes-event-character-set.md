@@ -6,7 +6,7 @@
 
 **Cause.** Any `ALTER EVENT` stores the session's character set and collation and the database's present collation, but keeps the body's bytes. That fix altered every enabled event twice.
 
-**Fix.** Both statements carry the event's collation, and the rollback restores its character set. An event whose bytes or database collation would change is not disabled, and so belongs to the open part of that bug.
+**Fix.** Both statements now run in a session of the source that has the event's character set and collation. An event whose database collation would change is not disabled, and so belongs to the open part of that bug.
 
 **Siblings.** The rollback had always changed the collation of events that were created on the cluster; it no longer does.
 

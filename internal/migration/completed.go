@@ -30,9 +30,6 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 		if err == nil {
 			err = t.startReverseStream(startContext, session, current)
 		}
-		if err == nil {
-			err = t.disableSourceEvents(startContext, session, current)
-		}
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

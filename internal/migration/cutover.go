@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -245,6 +246,9 @@ func (t *term) stopSourceWrites(ctx context.Context, session controlSession, cur
 	if err := session.drainEvents(ctx, current); err != nil {
 		return err
 	}
+	if err := t.disableSourceEvents(ctx, session, current); err != nil {
+		return err
+	}
 	drainedNodes, areAllDrained := t.drainProxies(ctx, current, proxy.DrainRequest{AttemptNumber: current.AttemptNumber, IsCommitted: true})
 	failpoint.Trigger("cutover-before-fence")
 	if freezeStart.IsZero() {
@@ -329,7 +333,11 @@ func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
 		return err
 	}
 	failpoint.Trigger("after-unfence")
-	warnings, err := t.resumeSourceEvents(ctx, session, current)
+	statusWarnings, err := session.enableSourceEvents(ctx, current)
+	if err != nil {
+		return err
+	}
+	skipWarnings, err := t.resumeSourceEvents(ctx, session, current)
 	var skips []logentry.RecordWrite
 	if err == nil && !current.Fence.WasSuperReadOnly {
 		skips, err = session.skipUnrecordedEventRuns(ctx, t.machine.State(), current)
@@ -339,7 +347,7 @@ func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
 	}
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, skips
-		updated.AttemptFailure = strings.Join(append([]string{updated.AttemptFailure}, warnings...), ". ")
+		updated.AttemptFailure = strings.Join(slices.Concat([]string{updated.AttemptFailure}, statusWarnings, skipWarnings), ". ")
 		return nil
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/events"
@@ -144,7 +143,7 @@ func readEventHandover(ctx context.Context, conn *source.Conn, databases []strin
 
 // addToTransaction replaces the events of the migrated databases in state.
 func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record) error {
-	current.HasEvents, current.EventCharacterSets = true, nil
+	current.HasEvents = true
 	if current.Fence.StopsEventScheduler {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
@@ -167,7 +166,11 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 	}
 	removal.LastID, transaction.Catalog = plan.Catalog.LastID, removal
 	for _, onSource := range h.states {
-		event := applyExclusion(plan.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name), current)
+		event := plan.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
+		if current.Fence.hasDisabled(onSource) {
+			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), current.Fence.DisabledEvents[onSource.QualifiedName()]
+		}
+		event = applyExclusion(event, current)
 		event.Schedule.CreatedAt, event.Schedule.AlteredAt, event.Schedule.ActiveSince = onSource.CreatedAt, onSource.AlteredAt, onSource.AlteredAt
 		var progress events.Progress
 		// The source knows nothing of the runs between an earlier cutover and its rollback.
@@ -233,27 +236,10 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 			status = catalog.EventDisabled
 		}
 		if status != onSource.Status {
-			definer := parseDefiner(onSource.Definer)
-			target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: definer.User, DefinerHost: definer.Host}
-			alteration := ddl.FormatAlterEventStatus(&target, status)
-			characterSet := onSource.ClientCharacterSet
-			if original := current.EventCharacterSets[catalog.QuoteQualifiedName(onSource.Database, onSource.Name)]; original != "" && hasSameBytesIn(original, event.Body) {
-				characterSet = original
-			}
-			if !hasSameBytesIn(characterSet, alteration) {
-				characterSet = utf8mb4
-			}
-			settings := fmt.Sprintf("SET character_set_client = %s, collation_connection = %s", catalog.QuoteString(characterSet), catalog.QuoteString(onSource.Collation))
-			statements = append(statements, []string{settings, alteration})
+			statements = append(statements, listStatusStatements(conn, onSource, status))
 		}
 	}
 	return statements, lastTime, err
-}
-
-// parseDefiner parses source.EventState.Definer.
-func parseDefiner(text string) accounts.Name {
-	index := strings.LastIndex(text, "@")
-	return accounts.Name{User: text[:max(index, 0)], Host: text[index+1:]}
 }
 
 // waitForClock keeps a source whose clock is behind from reaching a time that the cluster has run. Its error appears in the
@@ -276,23 +262,32 @@ func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.S
 	if err != nil {
 		return nil, 0, err
 	}
+	warnings, err = s.runEventRestorations(ctx, statements)
+	return warnings, lastTime, err
+}
+
+// runEventRestorations runs the statements of each event, and returns a sentence for each refusal.
+func (s controlSession) runEventRestorations(ctx context.Context, statements [][]string) (warnings []string, err error) {
 	for _, eventStatements := range statements {
-		// A refusal, for a missing privilege or an external fence, must not block the rollback.
+		// A refusal, for a missing privilege or an external fence, must not keep the attempt from ending.
 		if err := s.executeWithSettings(ctx, eventStatements...); isRefusal(err) {
 			warnings = append(warnings, fmt.Sprintf("The source refused to restore an event (%s). Run this there: %s", describeError(err), strings.Join(eventStatements, "; ")))
 		} else if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
-	return warnings, lastTime, nil
+	return warnings, nil
 }
 
-// executeWithSettings runs statements, and then undoes their changes of the session settings that an event stores.
+// executeWithSettings runs statements, and then undoes their changes of sql_log_bin and of the session settings that an event stores.
 func (s controlSession) executeWithSettings(ctx context.Context, statements ...string) error {
 	if err := s.Execute(ctx, "SET @sql_mode = @@sql_mode, @time_zone = @@time_zone, @client = @@character_set_client, @collation = @@collation_connection"); err != nil {
 		return err
 	}
 	err := s.Execute(ctx, statements...)
+	if slices.Contains(statements, disableBinlog) {
+		err = cmp.Or(s.Execute(ctx, "SET sql_log_bin = 1"), err)
+	}
 	return cmp.Or(s.Execute(ctx, "SET sql_mode = @sql_mode, time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)
 }
 

@@ -274,6 +274,9 @@ func (s controlSession) waitForRecoveredXATransactions(ctx context.Context) erro
 // planFence returns how to fence the source and how to undo that.
 func planFence(ctx context.Context, conn *source.Conn, current record, isExternal bool) (fence, error) {
 	method, err := readFence(ctx, conn)
+	if current.HasLeftoverFence {
+		method.DisabledEvents = current.Fence.DisabledEvents
+	}
 	if method.IsExternal = isExternal; err != nil || isExternal {
 		return method, err
 	}

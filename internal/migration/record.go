@@ -80,8 +80,6 @@ type record struct {
 	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
 	// The source does not record that as the event's start, so neither side may run a time up to this one.
 	LastLateRunTime int64 `json:"last_late_run_time,omitempty"`
-	// EventCharacterSets has, by qualified name, the character_set_client that an event had before disableSourceEvents made it utf8mb4.
-	EventCharacterSets map[string]string `json:"event_character_sets,omitempty"`
 	// HasEvents is false if the catalog may lack the source's events, because an earlier release copied none.
 	HasEvents bool `json:"has_events,omitempty"`
 }
@@ -120,6 +118,8 @@ type fence struct {
 	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
 	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.
 	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
+	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.
+	DisabledEvents map[string]int64 `json:"disabled_events,omitempty"`
 	// Schemas is nil unless the migrated databases are made read-only too.
 	Schemas *schemaFence `json:"schemas,omitempty"`
 }

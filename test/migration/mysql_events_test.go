@@ -93,8 +93,12 @@ func TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler(t *testing.T
 	k.requireRefusal("the cutover was aborted", "migrate", "cutover", "--timeout", "3s")
 	clustertest.Execute(t, locker, "UNLOCK TABLES")
 	require.Equal(t, "ON", queryValue(t, k.source, "SELECT @@event_scheduler"))
+	const enabledCount = "SELECT COUNT(*) FROM information_schema.EVENTS WHERE STATUS = 'ENABLED'"
+	require.Equal(t, "2", queryValue(t, k.source, enabledCount))
+	expected := queryValue(t, k.source, eventDefinitions)
 
 	k.RunCLI("migrate", "cutover", "--no-reverse-stream")
+	require.Equal(t, "0", queryValue(t, k.source, enabledCount), "a restart would run them before the fence applies")
 	host, port, err := net.SplitHostPort(k.Leader().Address)
 	require.NoError(t, err)
 	runClient := func(program, input string, arguments ...string) string {
@@ -107,7 +111,7 @@ func TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler(t *testing.T
 	dump := runClient("mysqldump", "", "--events", "--set-gtid-purged=OFF", database)
 	clustertest.Execute(t, k.connect(k.Leader()), "DROP EVENT idle")
 	runClient("mysql", dump, database)
-	k.requireSameEvents()
+	require.Equal(t, expected, queryValue(t, k.connect(k.Leader()), eventDefinitions))
 }
 
 func TestEventsOfMySQL57(t *testing.T) {

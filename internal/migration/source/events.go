@@ -20,6 +20,9 @@ type EventState struct {
 	CreatedAt, AlteredAt, LastExecuted int64
 }
 
+// QualifiedName returns `database`.`event`.
+func (s EventState) QualifiedName() string { return catalog.QuoteQualifiedName(s.Database, s.Name) }
+
 // ListEvents returns the events of databases.
 func (c *Conn) ListEvents(ctx context.Context, databases []string) (states []EventState, err error) {
 	if len(databases) == 0 {

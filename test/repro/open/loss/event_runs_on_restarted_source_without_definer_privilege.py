@@ -1,15 +1,15 @@
-"""P11, P8, CUT-4: after a cutover with --no-reverse-stream, the old source commits an event again when it restarts.
+"""P11, P8, CUT-4: if the migration's account may not alter an event, the old source commits it again when it restarts.
 
 Trigger: the source has settings from SET PERSIST that take some milliseconds to apply, and is down when a one-time event is due.
 Control: the source keeps running.
 Expected: one run commits, on the cluster. Actual: both sides commit a run.
-Cause: MySQL 8 starts its scheduler before it applies the persisted super_read_only. disableSourceEvents prevents that only
-through the reverse stream, and only for events that the migration's account could enable again.
+Cause: MySQL 8 starts its scheduler before it applies the persisted super_read_only. The cutover therefore disables the events,
+which keeps their definers only with SET_ANY_DEFINER.
 """
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
+from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 
 def scenario() -> None:
@@ -18,8 +18,10 @@ def scenario() -> None:
         "SET PERSIST innodb_log_buffer_size = 268435456", "SET PERSIST key_buffer_size = 268435456",
         "CREATE DATABASE d", "CREATE TABLE d.runs (id INT AUTO_INCREMENT PRIMARY KEY, server_id BIGINT)",
         "CREATE EVENT d.payout ON SCHEDULE AT NOW() + INTERVAL 12 SECOND DO INSERT INTO d.runs (server_id) VALUES (@@server_id)")
+    source.query(f"CREATE USER migrator IDENTIFIED BY '{PASSWORD}'", "GRANT ALL ON *.* TO migrator", "REVOKE SUPER, SET_ANY_DEFINER ON *.* FROM migrator")
+    source.url = source.url.replace("admin:", "migrator:")
     cluster.follow(source)
-    cluster.run("migrate", "cutover", "--no-reverse-stream")
+    cluster.run("migrate", "cutover")
     leader = cluster.get_leader()
     if leader.query("SELECT * FROM d.runs"):
         raise RuntimeError("the event ran before the cutover")
