@@ -117,7 +117,7 @@ func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime t
 func (t *term) checkTablesInFreeze(ctx context.Context, current record) error {
 	options := t.newVerifyOptions(current)
 	options.Throttle, options.ViewAt = nil, t.openFrozenView
-	if _, err := t.runCheckRound(ctx, current, checkRound{options: options, isSelected: func(tableCheck) bool { return true }}); err != nil {
+	if _, err := t.runCheckRound(ctx, current, checkRound{options: options, isFrozen: true, isSelected: func(tableCheck) bool { return true }}); err != nil {
 		return t.describeUnfinishedChecks(current, err)
 	}
 	if len(getCheckStatus(t.machine.State(), &current).UncheckedTables) > 0 {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -20,6 +23,7 @@ type checkRound struct {
 	isSelected func(tableCheck) bool
 	// endsWhenOutdated ends a scan without a useful result with errRoundOutdated, since a cutover would wait for it.
 	endsWhenOutdated bool
+	isFrozen         bool
 }
 
 // runCheckRound records the results of round, and returns what it has compared.
@@ -46,6 +50,13 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 	if err != nil {
 		return nil, err
 	}
+	var unversionedIDs []uint32
+	if !round.isFrozen {
+		if unversionedIDs, err = listUnversionedTables(ctx, current, scanned, rowDifferences); err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(unversionedIDs, id) })
+	}
 	return checks, t.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
 		if !updated.hasSecondCopy() {
 			return errSuperseded
@@ -68,6 +79,7 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 			areRowsEqual := isScanned && len(inRows) == 0
 			result := checkRecord{
 				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID], inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
+				IsUnversioned: slices.Contains(unversionedIDs, check.table.ID),
 			}
 			if !check.includesRows || areRowsEqual {
 				result.EqualRowsRevision = check.rowsRevision
@@ -79,6 +91,30 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 		}
 		return nil
 	})
+}
+
+// listUnversionedTables returns the IDs of the tables whose rowDifferences may be concurrent writes, because their engine on the source has no snapshots.
+func listUnversionedTables(ctx context.Context, current record, scanned []tableCheck, rowDifferences map[uint32][]string) (ids []uint32, err error) {
+	differing := slices.DeleteFunc(slices.Clone(scanned), func(check tableCheck) bool { return len(rowDifferences[check.table.ID]) == 0 })
+	if len(differing) == 0 {
+		return nil, nil
+	}
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if !conn.Capabilities().HasStorageEngines {
+		return nil, nil
+	}
+	for _, check := range differing {
+		if engine, _, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(check.table)); err != nil {
+			return nil, err
+		} else if engine != "" && !strings.EqualFold(engine, "InnoDB") {
+			ids = append(ids, check.table.ID)
+		}
+	}
+	return ids, nil
 }
 
 // readLatestCheck returns the zero value if the table of check is dropped or invalid.

@@ -292,6 +292,7 @@ func (t *term) commitCutover(current record, final gtid.Set, taken *handover) er
 			cluster.preparedXIDs = append(cluster.preparedXIDs, strings.TrimPrefix(name, stream.PreparedRecordPrefix))
 		}
 		taken.addToTransaction(transaction, state.Catalog)
+		updated.Attempt.SourceStart = taken.serverStart
 		if err := taken.events.addToTransaction(transaction, state, updated); err != nil {
 			return err
 		}

@@ -3,15 +3,20 @@
 package migration_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
@@ -79,6 +84,34 @@ func TestLaggingMySQL57StaysDurable(t *testing.T) {
 	require.Equal(t, "1,1", queryValue(t, k.source, syncSettingsQuery))
 	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	k.RunCLI("migrate", "rollback", "--timeout", "2m")
+	k.requireSameData()
+}
+
+func TestRollbackFreezesWritesForASourceThatCannotKeepUp(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k.follow()
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	k.makeSourceLag()
+	cluster := k.connect(k.Leader())
+	// The writer keeps the source 2,000 transactions behind.
+	stopWrites := repeatInBackground(t, func() error {
+		var appliedCount, committedCount int
+		const query = "SELECT COUNT(*) FROM entries"
+		err := errors.Join(k.source.QueryRow(query).Scan(&appliedCount), cluster.QueryRow(query).Scan(&committedCount))
+		var writers errgroup.Group
+		writers.SetLimit(16)
+		for range appliedCount + 2000 - committedCount {
+			writers.Go(func() error {
+				return sqlclient.Execute(t.Context(), cluster, "INSERT INTO entries (note) VALUES ('lag')")
+			})
+		}
+		_ = writers.Wait() // The fence refuses them.
+		return errors.Join(err, poll.Sleep(t.Context(), 50*time.Millisecond))
+	})
+	// Only the delay, and not the host's disk, limits the source.
+	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 3000, GLOBAL sync_binlog = 0, GLOBAL innodb_flush_log_at_trx_commit = 2")
+	k.RunCLI("migrate", "rollback", "--timeout", "100s")
+	stopWrites()
 	k.requireSameData()
 }
 

@@ -94,6 +94,10 @@ func (s *Server) AddOptions(options ...string) { s.options = slices.Concat(s.opt
 // Restart kills the server if it runs, starts it on the same port and waits until it accepts connections.
 func (s *Server) Restart(ctx context.Context) error {
 	s.Kill()
+	// mysqld refuses to start if another process has got the ID in the killed one's lock file.
+	if err := os.RemoveAll(filepath.Join(s.DataDirectory(), "mysqld.sock.lock")); err != nil {
+		return err
+	}
 	port := strconv.Itoa(s.Port)
 	command, err := s.buildCommand(context.WithoutCancel(ctx), append([]string{
 		"--bind-address=127.0.0.1", "--port=" + port, "--socket=mysqld.sock", "--skip-name-resolve",
