@@ -151,10 +151,9 @@ func newTableCheck(schema *catalog.Catalog, table *catalog.Table, skippedStateme
 	isAltered := func(table *catalog.Table) bool { return table.GetRowsVersion() > firstTableVersion }
 	return tableCheck{
 		table: table, revision: formatRevision(func(table *catalog.Table) uint32 { return table.Version }),
-		rowsRevision: formatRevision((*catalog.Table).GetRowsVersion),
-		includesRows: skippedStatement != nil || isAltered(table) || slices.ContainsFunc(ancestors, isAltered),
-		// The copy of a table with another engine counts as altered.
-		isOnlyForCopy: !isReverse && table.HasTransactionalEngine(),
+		rowsRevision:  formatRevision((*catalog.Table).GetRowsVersion),
+		includesRows:  skippedStatement != nil || isAltered(table) || slices.ContainsFunc(ancestors, isAltered),
+		isOnlyForCopy: !isReverse,
 	}
 }
 
@@ -279,6 +278,17 @@ func getCheckStatus(state *statemachine.State, current *record) (status CheckSta
 	status.differingTables = summary.listDifferingNames()
 	status.Differences = slices.Compact(slices.Sorted(slices.Values(append(summary.tableDifferences, summary.verifyDifferences...))))
 	return status
+}
+
+// requestUnversionedChecks returns the writes that make the next freeze compare the tables outside InnoDB again, because
+// a restart of the source can change them until then.
+func requestUnversionedChecks(state *statemachine.State) (writes []logentry.RecordWrite) {
+	for _, table := range state.Catalog.AllTables() {
+		if last, err := readCheckRecord(state, getCheckRecordName(table)); err == nil && !table.HasTransactionalEngine() && len(last.Differences) == 0 {
+			writes = append(writes, logentry.RecordWrite{Name: getCheckRecordName(table)})
+		}
+	}
+	return writes
 }
 
 // listObsoleteCheckRecords returns the deletions of the records of dropped tables.

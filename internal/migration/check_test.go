@@ -52,7 +52,7 @@ func TestOnlyIndexDDLKeepsTheComparisonOfRows(t *testing.T) {
 		last := checkRecord{Version: checkRecordVersion, Revision: earlier.revision, EqualRowsRevision: earlier.rowsRevision}
 		for _, withoutScan := range []checkRecord{{}, last} {
 			remaining, isPending := earlier.subtract(withoutScan)
-			require.Equal(t, test.table != "unversioned", isPending && remaining.includesRows, "the copy of %s needs a scan", test.table)
+			require.True(t, isPending && remaining.includesRows, "the copy of %s needs a scan", test.table)
 		}
 		last.IsCopyCompared = true
 		remaining, isPending := check.subtract(last)

@@ -347,7 +347,7 @@ func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
 		return err
 	}
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, skips
+		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, append(skips, requestUnversionedChecks(t.machine.State())...)
 		updated.AttemptFailure = strings.Join(slices.Concat([]string{updated.AttemptFailure}, statusWarnings, skipWarnings), ". ")
 		return nil
 	})
