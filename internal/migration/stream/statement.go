@@ -289,7 +289,11 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
-		return engine.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, nil)
+		var access *accounts.Access
+		if r.options.replay != nil {
+			access = &accounts.Access{}
+		}
+		return engine.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, access)
 	}
 	build := func(ctx context.Context) error {
 		_, err := schemachange.Execute(ctx, r.epoch, request)

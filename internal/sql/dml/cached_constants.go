@@ -12,11 +12,19 @@ import (
 // MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for the statement.
 
 // cacheConstants returns query with such operands cached, if its rows may be interleaved with writes.
-func (f *feedback) cacheConstants(query plan.Node) plan.Node {
+func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
 	if f.isBuffered || !f.readsState && !slices.ContainsFunc(f.readTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.ForeignKeys, hasAction) }) {
 		return query
 	}
-	return cacheOwnConstants(plan.MapInputs(query, f.cacheConstants))
+	// The planner does not see a cached operand, but the plan is valid only for the types of its variables.
+	for _, e := range plan.ListExpressions(query) {
+		expression.Visit(e, func(operand plan.Expression) {
+			if _, isVariable := operand.(*expression.UserVariable); isVariable {
+				p.builder.Facts.Record(operand, false)
+			}
+		})
+	}
+	return cacheOwnConstants(plan.MapInputs(query, func(input plan.Node) plan.Node { return p.cacheConstants(f, input) }))
 }
 
 func cacheOwnConstants(node plan.Node) plan.Node {

@@ -29,7 +29,7 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	}
 	change.feedback = newFeedback(bound.Targets[0].Scan.Table, input, expressions)
 	expressions = append(expressions, plan.ListTreeExpressions(input)...)
-	change.input = p.buildRows(change.feedback.cacheConstants(input), change.saved)
+	change.input = p.buildRows(p.cacheConstants(&change.feedback, input), change.saved)
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
 	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
