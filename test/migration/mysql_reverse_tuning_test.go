@@ -110,6 +110,7 @@ func TestRollbackFreezesWritesForASourceThatCannotKeepUp(t *testing.T) {
 	})
 	// Only the delay, and not the host's disk, limits the source.
 	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 3000, GLOBAL sync_binlog = 0, GLOBAL innodb_flush_log_at_trx_commit = 2")
+	k.waitForCondition(k.source, "COUNT(*) > 1300 FROM entries") // The lag has stopped shrinking.
 	k.RunCLI("migrate", "rollback", "--timeout", "100s")
 	stopWrites()
 	k.requireSameData()
