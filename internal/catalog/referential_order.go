@@ -5,6 +5,9 @@ import "slices"
 // ListReferencesInExecutionOrder is ReferencingForeignKeys in the order in which InnoDB checks them and runs their actions:
 // index by index of parent, and then by database and constraint name. The caller must not modify the slice.
 func (c *Catalog) ListReferencesInExecutionOrder(parent *Table) []Reference {
+	if !parent.HasTransactionalEngine() || parent.Partitioning != nil {
+		return nil // InnoDB does not find such a parent.
+	}
 	getIndexPosition := func(reference Reference) int {
 		columns, _ := parent.FindColumns(reference.ForeignKey.ReferencedColumns)
 		return slices.Index(parent.Indexes, parent.FindIndexStartingWith(columns)) // The primary index has -1.

@@ -93,3 +93,12 @@ func TestHiddenCascadesInvalidateTheirTargets(t *testing.T) {
 	k.waitForFailure("add that database to --databases")
 	requireRefused(t, k.connect(k.Leader()), "SELECT * FROM orders")
 }
+
+func TestMyISAMParentDoesNotCascade(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("SET foreign_key_checks = 0", "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
+		"CREATE TABLE orders (id INT PRIMARY KEY) ENGINE = MyISAM", "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)")
+	k.follow()
+	k.execute("DELETE FROM orders")
+	k.requireCaughtUp()
+}

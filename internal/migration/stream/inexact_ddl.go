@@ -104,7 +104,8 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 	switch {
 	case !r.options.StoresUnencrypted && (isEncrypted || source.DeclaresEncryption(statement.SQL)):
 		return sqlerror.NewUnsupported("an encrypted table")
-	case engine != "" && !strings.EqualFold(engine, "InnoDB") && !classification.IsLike && len(classification.References) > 0 && !slices.Contains(words, "engine"):
+	case engine != "" && !strings.EqualFold(engine, "InnoDB") && !classification.IsLike && !slices.Contains(words, "engine") &&
+		len(classification.References)+len(listReferences(r.rows.catalog, classification.Targets[0])) > 0:
 		return sqlerror.NewUnsupported("a foreign key that the source's default_storage_engine may have ignored")
 	default:
 		return err
