@@ -103,8 +103,7 @@ func (t *Transaction) openForRead(ctx context.Context, table *catalog.Table, ind
 	if options.Lock = t.getLockMode(*options); options.Lock == LockNone {
 		snapshot, err := t.openSnapshot(ctx, table, index)
 		if err == nil && t.streamed.view != nil && t.streamed.checkedSnapshot != t.snapshot {
-			t.streamed.checkedSnapshot = t.snapshot
-			return nil, snapshot, t.handleError(t.checkStreamedReads(ctx, t.snapshot))
+			return nil, snapshot, t.handleError(t.checkStreamedReadsInSnapshot(ctx))
 		}
 		return nil, snapshot, ConvertError(err)
 	}

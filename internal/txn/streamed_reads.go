@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -16,7 +17,7 @@ import (
 
 var errLockedRowChanged = sqlerror.New(sqlerror.Deadlock, "The source of the migration changed a row that the transaction had locked, and the transaction was rolled back; try restarting transaction")
 
-// maxStreamedSpanCount bounds streamedReads.spans. Beyond it, any transaction of the source is a conflict.
+// maxStreamedSpanCount is the length at which streamedReads.spans is compacted.
 const maxStreamedSpanCount = 10_000
 
 // streamedReads are the locking reads of a transaction in databases that follow their source.
@@ -24,6 +25,8 @@ type streamedReads struct {
 	// view is nil before the first. Every span has in it the rows that were read.
 	view  *statemachine.View
 	spans []streamedSpan
+	// compactedSpanCount is the length of spans after the last compactSpans.
+	compactedSpanCount int
 	// checkedSnapshot is the last snapshot of plain reads that was compared with view.
 	checkedSnapshot *statemachine.View
 }
@@ -37,9 +40,39 @@ type streamedSpan struct {
 func getSuccessorKey(key []byte) []byte { return append(bytes.Clone(key), 0) }
 
 func (r *streamedReads) addSpan(table *catalog.Table, index *catalog.Index, lower, upper []byte) {
-	if len(r.spans) < maxStreamedSpanCount {
-		r.spans = append(r.spans, streamedSpan{tableIndex{table, index}, bytes.Clone(lower), bytes.Clone(upper)})
+	if len(r.spans) >= max(maxStreamedSpanCount, 2*r.compactedSpanCount) {
+		r.compactSpans()
 	}
+	r.spans = append(r.spans, streamedSpan{tableIndex{table, index}, bytes.Clone(lower), bytes.Clone(upper)})
+}
+
+func compareSpanIndexes(a, b streamedSpan) int {
+	return cmp.Or(cmp.Compare(a.index.ID, b.index.ID), cmp.Compare(a.table.Version, b.table.Version))
+}
+
+// compactSpans merges overlapping spans. If more than half of maxStreamedSpanCount remain, it also merges consecutive spans
+// in pairs, which makes a change of a key between the two a conflict.
+func (r *streamedReads) compactSpans() {
+	slices.SortFunc(r.spans, func(a, b streamedSpan) int { return cmp.Or(compareSpanIndexes(a, b), bytes.Compare(a.lower, b.lower)) })
+	if r.mergeSpans(false); len(r.spans) > maxStreamedSpanCount/2 {
+		r.mergeSpans(true)
+	}
+	r.compactedSpanCount = len(r.spans)
+}
+
+// mergeSpans requires sorted spans. It never merges spans of different indexes or table versions.
+func (r *streamedReads) mergeSpans(mergesDisjointPairs bool) {
+	merged := r.spans[:1]
+	for i, span := range r.spans[1:] {
+		last := &merged[len(merged)-1]
+		isMergeable := bytes.Compare(span.lower, last.upper) <= 0 || mergesDisjointPairs && i%2 == 0
+		if !isMergeable || compareSpanIndexes(*last, span) != 0 {
+			merged = append(merged, span)
+		} else if bytes.Compare(span.upper, last.upper) > 0 {
+			last.upper = span.upper
+		}
+	}
+	r.spans = merged
 }
 
 // recordStreamedSpan adds the keys that the cursor has passed. Its iterator is still open.
@@ -87,13 +120,31 @@ func (t *Transaction) checkStreamedReads(ctx context.Context, view *statemachine
 	if earlier == nil || view.AppliedIndex <= earlier.AppliedIndex || view.Catalog == earlier.Catalog && view.UpstreamGTIDSet().Equal(earlier.UpstreamGTIDSet()) {
 		return nil
 	}
-	if len(t.streamed.spans) == maxStreamedSpanCount {
-		return errLockedRowChanged
-	}
 	for i := 0; i < len(t.streamed.spans) && err == nil; i++ {
 		err = t.compareSpan(ctx, t.streamed.spans[i], earlier, view)
 	}
 	return err
+}
+
+// checkStreamedReadsInSnapshot is checkStreamedReads for t.snapshot. An interrupted check is repeated by the next plain read.
+func (t *Transaction) checkStreamedReadsInSnapshot(ctx context.Context) error {
+	err := t.checkStreamedReads(ctx, t.snapshot)
+	if err == nil {
+		t.streamed.checkedSnapshot = t.snapshot
+	}
+	return err
+}
+
+// checkStreamedReadsAtStatementEnd covers the spans that the statement recorded after a plain read took a snapshot that is newer
+// than the statement's view. If hasFailed is true, it defers the check to the next plain read.
+func (t *Transaction) checkStreamedReadsAtStatementEnd(ctx context.Context, hasFailed bool) error {
+	if !t.statement.hasStreamedView || t.snapshot == nil || t.streamed.checkedSnapshot != t.snapshot {
+		return nil
+	}
+	if t.streamed.checkedSnapshot = nil; hasFailed {
+		return nil
+	}
+	return t.checkStreamedReadsInSnapshot(ctx)
 }
 
 // checkStreamedReadsAtCommit keeps a transaction from storing, in another database, what it has derived from rows that have changed.

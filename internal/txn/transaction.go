@@ -194,6 +194,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	case !t.options.Autocommit:
 		t.hasUnconfirmedAnswer, err = true, t.waitForDependency(ctx)
 	}
+	err = cmp.Or(err, t.checkStreamedReadsAtStatementEnd(ctx, statementErr != nil || err != nil))
 	if err != nil {
 		t.RollbackTo(t.statement.start)
 	}
