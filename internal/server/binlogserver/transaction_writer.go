@@ -45,7 +45,10 @@ func (w *transactionWriter) writeTransaction() (err error) {
 	case t.Binlog.FollowsUpstream:
 		w.encoder.MarkFollowsUpstream()
 	default:
-		err = t.VisitRowGroups(t.ListNontransactionalTables(w.schema), w.encodeRun)
+		logged := logentry.Transaction{RowFiles: &logentry.RowFiles{VisitRows: func(visit func([]logentry.RowChange) error) error {
+			return t.VisitRows(func(rows []logentry.RowChange) error { return visit(omitIntermediateVersions(w.schema, rows)) })
+		}}}
+		err = logged.VisitRowGroups(t.ListNontransactionalTables(w.schema), w.encodeRun)
 	}
 	if err == nil {
 		err = w.endGTID()
@@ -108,13 +111,48 @@ func (w *transactionWriter) encodeRun(rows []logentry.RowChange, startsGroup boo
 	return w.encodeRows(rows)
 }
 
+// isReplacement reports whether rows starts with the delete and the insert of one row.
+func isReplacement(rows []logentry.RowChange) bool {
+	return rows[0].After == nil && len(rows) > 1 && bytes.Equal(rows[0].Key, rows[1].Key)
+}
+
+// omitIntermediateVersions keeps only the first delete and the last insert of a keyless InnoDB row that is replaced repeatedly.
+// A replica would scan each deleted version at every later delete.
+func omitIntermediateVersions(schema *catalog.Catalog, rows []logentry.RowChange) []logentry.RowChange {
+	lastInserts, isOmitted := map[string]int{}, map[int]bool{}
+	for i := 0; i < len(rows); i++ {
+		if !isReplacement(rows[i:]) {
+			delete(lastInserts, string(rows[i].Key))
+			continue
+		}
+		if table := schema.TableByID(rows[i].TableID); table == nil || !table.HasRowID() || !table.HasTransactionalEngine() {
+			continue
+		}
+		if insert, isRepeated := lastInserts[string(rows[i].Key)]; isRepeated {
+			isOmitted[insert], isOmitted[i] = true, true
+		}
+		i++
+		lastInserts[string(rows[i].Key)] = i
+	}
+	if len(isOmitted) == 0 {
+		return rows
+	}
+	kept := make([]logentry.RowChange, 0, len(rows)-len(isOmitted))
+	for i := range rows {
+		if !isOmitted[i] {
+			kept = append(kept, rows[i])
+		}
+	}
+	return kept
+}
+
 // groupReplacements returns rows with the deletes first in each series that replaces distinct rows. They then share events, for each of
 // which a replica scans the table once.
 func groupReplacements(rows []logentry.RowChange) []logentry.RowChange {
 	grouped, isReplaced := make([]logentry.RowChange, 0, len(rows)), map[string]bool{}
 	var inserts []logentry.RowChange
 	for i := 0; i < len(rows); i++ {
-		startsReplacement := rows[i].After == nil && i+1 < len(rows) && bytes.Equal(rows[i].Key, rows[i+1].Key)
+		startsReplacement := isReplacement(rows[i:])
 		if len(inserts) > 0 && (!startsReplacement || isReplaced[string(rows[i].Key)]) {
 			grouped, inserts, isReplaced = append(grouped, inserts...), inserts[:0], map[string]bool{}
 		}

@@ -76,11 +76,12 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 			b.failForClient(context.function, "Expression of %s '%s' contains a disallowed function: %s.", context.description, owner, name)
 		}
 	}
+	isSetAgain := context == defaultContext && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool { return strings.EqualFold(edit.Name, owner) })
 	var positions []int
 	for _, name := range e.Columns {
 		position := b.table.FindColumn(name)
 		isReplaced := isOld && position >= 0 && b.sources[position] != b.old.FindColumn(name) &&
-			(b.sources[position] != NewColumn || context != partitionContext && b.session.isClient())
+			(b.sources[position] != NewColumn || context != partitionContext && !isSetAgain && b.session.isClient())
 		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
 		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
 			return edit.NewName != "" && strings.EqualFold(edit.Name, name)

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -16,6 +17,8 @@ type replicaRules struct {
 	session *Session
 	// trial evaluates expressions in other zones than that of session. It is nil until then.
 	trial *Session
+	// lastOffset is the last fixed zone that findTimeZone returned, or nil.
+	lastOffset *time.Location
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte

@@ -25,7 +25,7 @@ func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.R
 	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
 		afterZone = r.findTimeZone(table, after)
 	} else if isNamed {
-		afterZone = getZoneOfRow(table, before, afterZone)
+		afterZone = getZoneOfRow(table, choose(hasZoneDependentKey(table), before, nil), afterZone)
 	}
 	beforeZone := afterZone
 	if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, afterZone) {
@@ -44,7 +44,29 @@ func formatLoggedZone(zone *time.Location) string {
 }
 
 // findTimeZone returns a zone that reproduces row, if possible a fixed one, and else the offset of the session's zone.
+// It prefers the last one, because each change starts an event, for which a replica may scan the table.
 func (r *replicaRules) findTimeZone(table *catalog.Table, row rowcodec.Row) *time.Location {
+	if r.lastOffset != nil && !hasZoneDependentKey(table) && r.reproducesRow(table, row, r.lastOffset) {
+		return r.lastOffset
+	}
+	zone := r.searchTimeZones(table, row)
+	if !ddl.HasOffsetTransitions(zone) {
+		r.lastOffset = zone
+	}
+	return zone
+}
+
+// hasZoneDependentKey reports whether table has keys that depend on the zone and that reproducesRow cannot compare.
+func hasZoneDependentKey(table *catalog.Table) bool {
+	dependsOnZone := func(index *catalog.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			return part.Expression != "" && table.MayDependOnTimeZone(part.Expression)
+		})
+	}
+	return slices.ContainsFunc(table.Indexes, dependsOnZone) || slices.ContainsFunc(table.DeclaredIndexes, dependsOnZone)
+}
+
+func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row) *time.Location {
 	sessionZone := r.session.values.TimeZone
 	sessionOffset := getZoneOfRow(table, row, sessionZone)
 	if r.reproducesRow(table, row, sessionOffset) {
