@@ -37,9 +37,6 @@ func TestStatementsWhoseTextIsNotEnough(t *testing.T) {
 			"ALTER TABLE dates ADD due_on DATE AS (DATE(due_at))"},
 		{"SET default_storage_engine = MyISAM", "CREATE TABLE unchecked (id INT, FOREIGN KEY (id) REFERENCES u (id) ON DELETE CASCADE)",
 			"INSERT INTO u (id) VALUES (8)", "INSERT INTO unchecked VALUES (8)", "DELETE FROM u WHERE id = 8"},
-		{"CREATE TABLE parent (id INT PRIMARY KEY)", "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)",
-			"INSERT INTO parent VALUES (1)", "INSERT INTO child VALUES (1)", "SET foreign_key_checks = 0", "ALTER TABLE parent RENAME renamed, ALGORITHM = COPY",
-			"SET foreign_key_checks = 1", "DELETE FROM renamed"},
 	} {
 		k.execute(statements...)
 		k.requireRecopied()
@@ -65,4 +62,18 @@ func TestProgramsKeepTheCollationOfTheirCreation(t *testing.T) {
 	const query = "SELECT CONCAT(loaded('a', 'A'), streamed('a', 'A'))"
 	require.Equal(t, "00", queryValue(t, k.source, query))
 	require.Equal(t, "00", queryValue(t, k.connect(k.Leader()), query))
+}
+
+func TestRebuildingRenameBlocksChildrenUntilTheyAreRebuilt(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE parent (id INT PRIMARY KEY)", "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)",
+		"INSERT INTO parent VALUES (1), (2)", "INSERT INTO child VALUES (1), (2)")
+	k.follow()
+	k.execute("SET foreign_key_checks = 0", "ALTER TABLE parent RENAME renamed, ALGORITHM = COPY")
+	k.waitForFailure("skips its cascades")
+	k.execute("DELETE FROM renamed WHERE id = 1", "ALTER TABLE child FORCE")
+	k.runRecopyCommand("shop.child")
+	k.requireRecopied()
+	k.execute("DELETE FROM renamed")
+	k.requireCaughtUp()
 }

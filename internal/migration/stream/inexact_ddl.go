@@ -27,9 +27,6 @@ func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
 		return sqlerror.NewUnsupported("a routine's name with other accents than in its definition")
 	case classification.Action == ddl.ActionDrop || classification.IsTemporary:
 		return nil // The source adds TEMPORARY to such a DROP.
-	case classification.Action == ddl.ActionAlter && len(classification.Targets) > 1 && !statement.ForeignKeyChecks &&
-		len(listReferences(r.rows.catalog, classification.Targets[0])) > 0:
-		return sqlerror.NewUnsupported("a rename after which foreign keys may keep the old name")
 	case classification.Object == catalog.ObjectView:
 		// The source's own text quotes the words that only MySQL 8 reserves.
 		if _, err := parser.ParseQuery(classification.Select, parser.ParseMode(statement.session.SQLMode, r.getNameCase())); sqlerror.HasNumber(err, sqlerror.ParseError) {
@@ -134,7 +131,7 @@ var rebuildingClauses = strings.Fields("add drop modify change convert copy forc
 // with the new name, but runs no action until InnoDB has loaded them again. For MySQL 5.7, see ddl.checkMySQL57RenameWithCopy.
 func (r *resolver) blockDetachedChildren(statement *classifiedStatement) error {
 	classification := statement.classification
-	if r.options.replay != nil || ddl.IsMySQL57(r.serverVersion) || !statement.ForeignKeyChecks || classification.Action != ddl.ActionAlter ||
+	if r.options.replay != nil || ddl.IsMySQL57(r.serverVersion) || classification.Action != ddl.ActionAlter ||
 		len(classification.Targets) < 2 || classification.IsExchange || classification.Targets[0] == classification.Targets[1] {
 		return nil
 	}
