@@ -20,12 +20,19 @@ const minZoneOffset, maxZoneOffset, zoneOffsetStep = -12 * 3600, 14 * 3600, 15 *
 
 // selectTimeZones returns the logged time_zone of each image. They differ only if no zone serves both. An absent image is nil.
 func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeName, afterName string) {
+	if hasZoneDependentKey(table) {
+		// A replica finds an index entry only in the zone that wrote it, so the zone must follow from the row alone.
+		findName := func(row, other rowcodec.Row) string {
+			return formatLoggedZone(r.searchTimeZones(table, choose(row != nil, row, other), r.session.engine.getGlobalTimeZone()))
+		}
+		return findName(before, after), findName(after, before)
+	}
 	afterZone := r.session.values.TimeZone
 	mayBeCascade := before != nil && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
 	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
 		afterZone = r.findTimeZone(table, after)
 	} else if isNamed {
-		afterZone = getZoneOfRow(table, choose(hasZoneDependentKey(table), before, nil), afterZone)
+		afterZone = getZoneOfRow(table, nil, afterZone)
 	}
 	beforeZone := afterZone
 	if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, afterZone) {
@@ -46,10 +53,10 @@ func formatLoggedZone(zone *time.Location) string {
 // findTimeZone returns a zone that reproduces row, if possible a fixed one, and else the offset of the session's zone.
 // It prefers the last one, because each change starts an event, for which a replica may scan the table.
 func (r *replicaRules) findTimeZone(table *catalog.Table, row rowcodec.Row) *time.Location {
-	if r.lastOffset != nil && !hasZoneDependentKey(table) && r.reproducesRow(table, row, r.lastOffset) {
+	if r.lastOffset != nil && r.reproducesRow(table, row, r.lastOffset) {
 		return r.lastOffset
 	}
-	zone := r.searchTimeZones(table, row)
+	zone := r.searchTimeZones(table, row, r.session.values.TimeZone)
 	if !ddl.HasOffsetTransitions(zone) {
 		r.lastOffset = zone
 	}
@@ -66,23 +73,22 @@ func hasZoneDependentKey(table *catalog.Table) bool {
 	return slices.ContainsFunc(table.Indexes, dependsOnZone) || slices.ContainsFunc(table.DeclaredIndexes, dependsOnZone)
 }
 
-func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row) *time.Location {
-	sessionZone := r.session.values.TimeZone
-	sessionOffset := getZoneOfRow(table, row, sessionZone)
-	if r.reproducesRow(table, row, sessionOffset) {
-		return sessionOffset
+func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row, preferredZone *time.Location) *time.Location {
+	preferredOffset := getZoneOfRow(table, row, preferredZone)
+	if r.reproducesRow(table, row, preferredOffset) {
+		return preferredOffset
 	}
 	globalZone := r.session.engine.getGlobalTimeZone()
 	candidates := []*time.Location{getZoneOfRow(table, row, globalZone)}
 	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
 		candidates = append(candidates, time.FixedZone("", offset))
 	}
-	for _, zone := range append(candidates, sessionZone, globalZone) {
+	for _, zone := range append(candidates, preferredZone, globalZone) {
 		if r.reproducesRow(table, row, zone) {
 			return zone
 		}
 	}
-	return sessionOffset
+	return preferredOffset
 }
 
 func (e *Engine) getGlobalTimeZone() *time.Location {
