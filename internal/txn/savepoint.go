@@ -2,14 +2,19 @@ package txn
 
 import (
 	"slices"
-	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 type savepoint struct {
 	name string
 	mark Mark
+}
+
+// hasName ignores case and accents, as MySQL does.
+func (s savepoint) hasName(name string) bool {
+	return catalog.CollationUTF8MB3General.Implementation().Collate([]byte(s.name), []byte(name), false) == 0
 }
 
 // Mark is a position in the changes of a transaction.
@@ -50,7 +55,7 @@ func (t *Transaction) RollbackTo(mark Mark) {
 }
 
 func (t *Transaction) findSavepoint(name string) (int, error) {
-	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
 	if position < 0 {
 		return 0, sqlerror.New(1305, "SAVEPOINT %s does not exist", name)
 	}
@@ -67,7 +72,7 @@ func (t *Transaction) ListSavepoints() (names []string) {
 
 // SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
 func (t *Transaction) SetSavepoint(name string) {
-	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return strings.EqualFold(s.name, name) })
+	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
 	t.savepoints = append(t.savepoints, savepoint{name, t.Mark()})
 }
 

@@ -19,6 +19,13 @@ const changeOverhead = 16
 // Insert adds row, or returns a *DuplicateKeyError. duplicateLock is the lock that it then keeps on
 // the existing row: LockExclusive for REPLACE and ON DUPLICATE KEY UPDATE, else LockShared.
 func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode) (primaryKey []byte, err error) {
+	return t.InsertAndCheck(ctx, table, row, duplicateLock, func() error { return nil })
+}
+
+// InsertAndCheck is Insert that calls checkForeignKeys after it has written the row of a table that is not temporary. As in InnoDB,
+// a row that fails the check does not advance the AUTO_INCREMENT counter. The caller undoes that row.
+func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode,
+	checkForeignKeys func() error) (primaryKey []byte, err error) {
 	if table.IsTemporary() {
 		return t.writeTemporaryRow(table, nil, row)
 	}
@@ -36,7 +43,13 @@ func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowc
 	} else {
 		write.newKey = rowcodec.AppendPrimaryKey(nil, table, row)
 	}
-	return write.newKey, t.handleError(write.execute(ctx))
+	if err := write.execute(ctx); err != nil {
+		return write.newKey, t.handleError(err)
+	}
+	if err := checkForeignKeys(); err != nil {
+		return write.newKey, err
+	}
+	return write.newKey, t.handleError(write.advanceAutoIncrement())
 }
 
 // Update replaces the row at primaryKey with after, whose key may differ, or returns a
@@ -167,9 +180,11 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// As in InnoDB, a duplicate does not raise the counter.
-	if err := w.advanceAutoIncrement(); err != nil {
-		return err
+	// As in InnoDB, a duplicate does not raise the counter. InsertAndCheck raises it for a new row.
+	if w.before != nil {
+		if err := w.advanceAutoIncrement(); err != nil {
+			return err
+		}
 	}
 
 	change := logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}

@@ -39,6 +39,9 @@ func (s *scope) bindAggregateFunction(call *ast.Call) *expression.Aggregate {
 			bound.Value = arguments[index]
 		} else {
 			bound.Value = s.bindSortValue(key.Key)
+			if subquery, isSubquery := bound.Value.(*expression.Subquery); isSubquery && subquery.IsInvariant() { // MySQL does not evaluate it.
+				bound.Value = newInteger(1)
+			}
 		}
 		order = append(order, bound)
 	}

@@ -187,5 +187,5 @@ func (b *binder) countNode() {
 func (b *binder) countExpandedNodes(count int) {
 	b.nodeCount += count
 	b.ExpandedNodeCount += count
-	refuseIf(b.ExpandedNodeCount > maxExpandedNodes, "so many columns, or nested references to views, common table expressions or aliases")
+	refuseIf(b.ExpandedNodeCount > maxExpandedNodes, "so many columns, nested IN lists of rows, or nested references to views, common table expressions or aliases")
 }

@@ -87,24 +87,28 @@ func (c *change) finish(selection *ast.RowSelection, ignoresErrors bool) *plan.C
 func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 	c := s.beginChange(&update.RowSelection, writeUpdate)
 	var assigned []*column
+	readsAssignedColumn := false
 	for _, assignment := range update.Assignments {
 		named := c.visible.requireColumn(assignment.Column, clauseSelect)
 		named.table.requireWritable(writeUpdate)
 		stored := named.recordWrite(writeUpdate)
 		c.addTarget(named.table, stored.table)
 		value := c.bindAssignedValue(stored, assignment.Value)
-		if c.hasSeveralTables && value != nil {
-			// MySQL gives the old or the new value, depending on its join order.
+		if value != nil && !readsAssignedColumn {
 			read := expression.ListColumns(value)
-			refuseIf(slices.ContainsFunc(assigned, func(earlier *column) bool { return read.Contains(earlier.value.(*plan.Column).ID) }),
-				"a value that reads a column assigned earlier in an UPDATE of several tables")
+			readsAssignedColumn = slices.ContainsFunc(assigned, func(earlier *column) bool { return read.Contains(earlier.value.(*plan.Column).ID) })
 		}
 		assigned = append(assigned, stored)
 		c.assignments[stored.table] = append(c.assignments[stored.table], plan.Assignment{Position: stored.Origin.Position, Value: value})
 	}
 	refuseIf(c.hasSeveralTables && c.block.accessesVariables, unorderedAssignment)
 	rejectKeyUpdateConflict(assigned)
-	return c.finish(&update.RowSelection, update.Ignores)
+	// MySQL gives the old or the new value, depending on its join order.
+	refuseIf(readsAssignedColumn && c.hasSeveralTables, "a value that reads a column assigned earlier in an UPDATE of several tables")
+	result := c.finish(&update.RowSelection, update.Ignores)
+	refuseIf(readsAssignedColumn && mayReadSubqueryFirst(result.Input),
+		"a value that reads a column assigned earlier in an UPDATE with IN (subquery) or EXISTS; assign it first for the old value, or add ORDER BY for the new one")
+	return result
 }
 
 // rejectKeyUpdateConflict rejects an assignment to the primary key of a table that is also updated under another alias.

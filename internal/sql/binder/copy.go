@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // choosingFunctions return one of their arguments.
@@ -48,6 +49,8 @@ func (b *binder) convertCopiedValue(value plan.Expression, target *catalog.Colum
 		return b.newCall("+", value, newInteger(0))
 	case from.IsTemporal() && to.IsNumeric(), from == catalog.KindFloat && to.IsString() && to != catalog.KindText && to != catalog.KindBlob:
 		return b.newCall("cast as double", value)
+	case from == catalog.KindDouble && value.Type().Scale != sqlvalue.VariableScale && to.IsString() && to != catalog.KindText && to != catalog.KindBlob:
+		return b.newCall("cast as double", value) // The text has no trailing zeros.
 	case (from == catalog.KindFloat || from == catalog.KindBit) && (to == catalog.KindText || to == catalog.KindBlob):
 		return b.newCall("concat", value)
 	}

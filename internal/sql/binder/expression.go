@@ -78,9 +78,35 @@ func (b *binder) newCall(name string, operands ...plan.Expression) plan.Expressi
 	return must(expression.NewCall(b.ctx, name, operands...))
 }
 
+func isRowInList(node ast.Node) bool {
+	operation, isOperation := node.(*ast.Operation)
+	if !isOperation || operation.Name != ast.OperatorIn {
+		return false
+	}
+	_, isRow := operation.Operands[0].(*ast.Row)
+	return isRow
+}
+
+// bindRowInList binds row IN (members). The plan repeats row for each member, so nested lists grow exponentially.
+func (s *scope) bindRowInList(row ast.Expression, members []ast.Expression) plan.Expression {
+	firstNodeCount, isNested := s.nodeCount, false
+	value := s.bindExpression(row)
+	ast.Walk(row, func(node ast.Node) bool {
+		isNested = isNested || isRowInList(node)
+		return !isNested
+	})
+	if isNested {
+		s.countExpandedNodes((s.nodeCount - firstNodeCount) * (len(members) - 1))
+	}
+	return must(expression.NewInList(s.ctx, value, s.bindExpressions(members)))
+}
+
 func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	if e.Name == ast.OperatorAnd || e.Name == ast.OperatorOr {
 		return s.newCall(e.Name, s.bindExpressions(appendTerms(nil, e, e.Name))...)
+	}
+	if isRowInList(e) {
+		return s.bindRowInList(e.Operands[0], e.Operands[1:])
 	}
 	switch operands := s.bindExpressions(e.Operands); e.Name {
 	case ast.OperatorEqual, ast.OperatorNotEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater,

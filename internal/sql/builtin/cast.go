@@ -21,6 +21,7 @@ var castDefinitions = map[string]definition{
 	"cast as float":    {1, 1, func(*binder) *Function { return bindFloatCast(true) }},
 	"cast as real":     {1, 1, func(b *binder) *Function { return bindFloatCast(b.Mode.RealAsFloat) }},
 	"cast as char":     {3, 3, func(b *binder) *Function { return bindStringCast(b, b.getKnownLength(1, -1), b.getCharacterSet(2)) }},
+	"char as text":     {2, 2, bindCharactersAsText},
 	"convert using":    {2, 2, func(b *binder) *Function { return bindStringCast(b, -1, b.getCharacterSet(1)) }},
 	"cast as char binary": {3, 3, func(b *binder) *Function {
 		collation, _ := catalog.LookupCollation(b.getCharacterSet(2).CharsetName() + "_bin")
@@ -184,6 +185,13 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 		}
 		return text + strings.Repeat("\x00", length-len(text))
 	})
+}
+
+// bindCharactersAsText is the USING clause of CHAR. Unlike that of CONVERT, its result is as coercible as a literal.
+func bindCharactersAsText(b *binder) *Function {
+	function := bindStringCast(b, -1, b.getCharacterSet(1))
+	function.Type = function.Type.With(func(t *sqlvalue.Type) { t.Coercibility = sqlvalue.CoercibilityLiteral })
+	return function
 }
 
 func bindCollate(b *binder) *Function {

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -130,6 +131,11 @@ func bindBetween(b *binder) *Function {
 			comparators = separate
 		}
 	}
+	for i := 1; i <= 2; i++ {
+		if b.types[0].IsColumn && b.types[0].Kind == catalog.KindTime && b.types[i].IsNumber() {
+			b.checkConstants(step{i, refuseNumberBeyondTime})
+		}
+	}
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
 		lowerOrder, isLowerKnown := comparators[0].compareArguments(c, 0, 1)
 		upperOrder, isUpperKnown := comparators[1].compareArguments(c, 0, 2)
@@ -138,6 +144,14 @@ func bindBetween(b *binder) *Function {
 		}
 		return nil
 	})
+}
+
+// refuseNumberBeyondTime refuses a bound of BETWEEN that MySQL compares with the packed form of a TIME column.
+func refuseNumberBeyondTime(c *Call, index int) {
+	const maxTimeNumber = 838_59_59
+	if !c.get(index).IsNull() && math.Abs(c.getDouble(index)) > maxTimeNumber {
+		c.Refuse("BETWEEN of a TIME column and a number outside the range of TIME")
+	}
 }
 
 // mayBeMorePrecise reports whether bound may have a time or fractional seconds that the type column lacks.

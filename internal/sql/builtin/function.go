@@ -294,6 +294,8 @@ func (b *binder) refuse(format string, arguments ...any) *Function {
 type Operands interface {
 	// EvaluateOperand returns an argument, and reports an error to the call's Context.
 	EvaluateOperand(index int) sqlvalue.Datum
+	// CheckCancellation returns an error if the statement was killed or has timed out.
+	CheckCancellation() error
 	// String returns the SQL text of the call, for error messages.
 	fmt.Stringer
 }
@@ -307,6 +309,8 @@ type Call struct {
 	values []value
 	// usedCount is above the index of every evaluated argument.
 	usedCount int
+	// stepCount counts the calls of shouldStop.
+	stepCount uint
 }
 
 // Evaluate returns the function's result. The caller then checks environment.Err.
@@ -330,6 +334,15 @@ func (c *Call) start(environment *Environment, function *Function, operands Oper
 func (c *Call) finish() {
 	clear(c.values[:c.usedCount])
 	c.usedCount = 0
+}
+
+// shouldStop reports whether the call has failed or its statement was canceled. A loop that may take quadratic time calls it in each step.
+func (c *Call) shouldStop() bool {
+	const stepsPerCheck = 256
+	if c.stepCount++; c.stepCount%stepsPerCheck == 0 {
+		c.FailWith(c.operands.CheckCancellation())
+	}
+	return c.HasFailed()
 }
 
 func (c *Call) count() int { return len(c.values) }

@@ -247,6 +247,9 @@ func bindJSONValid(b *binder) *Function {
 }
 
 func (c *Call) containsJSON(target, candidate *node) bool {
+	if c.shouldStop() {
+		return false
+	}
 	switch target.Kind {
 	case binaryjson.KindObject:
 		return candidate.Kind == binaryjson.KindObject && !slices.ContainsFunc(candidate.Children, func(member node) bool {
@@ -289,10 +292,27 @@ func (c *Call) hasElement(array, searched *node) bool {
 	return slices.ContainsFunc(getElements(array), func(element node) bool { return c.CompareJSON(&element, searched) == 0 })
 }
 
+func (c *Call) hasCommonElement(first, second []node) bool {
+	if len(first) < len(second) {
+		first, second = second, first
+	}
+	sorted := make([]*node, len(second))
+	for i := range second {
+		sorted[i] = &second[i]
+	}
+	slices.SortFunc(sorted, c.CompareJSON)
+	for i := range first {
+		if _, isFound := slices.BinarySearchFunc(sorted, &first[i], c.CompareJSON); isFound {
+			return true
+		}
+	}
+	return false
+}
+
 func bindJSONOverlaps(b *binder) *Function {
 	return newJSONPredicate(b, func(c *Call, first, second *node) datum {
 		if first.Kind != binaryjson.KindObject || second.Kind != binaryjson.KindObject {
-			return sqlvalue.NewBoolean(slices.ContainsFunc(getElements(first), func(element node) bool { return c.hasElement(second, &element) }))
+			return sqlvalue.NewBoolean(c.hasCommonElement(getElements(first), getElements(second)))
 		}
 		return sqlvalue.NewBoolean(slices.ContainsFunc(first.Children, func(member node) bool {
 			index, isFound := second.FindMember(member.Key)

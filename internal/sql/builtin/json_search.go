@@ -80,8 +80,14 @@ func bindJSONSearch(b *binder) *Function {
 			return nil
 		}
 		pattern, paths := c.getLikePattern(patternIndex, escapeIndex, collation), map[*node][]byte{}
+		totalSize := 0
 		visitStrings(root, []byte("$"), func(text *node, path []byte) {
-			if pattern.match(sqlvalue.ViewString(text.Bytes)) && c.fitsPacket(b.name, len(path)) {
+			isComplete := !searchesAll && c.count() <= firstPathIndex && len(paths) > 0
+			if isComplete || c.shouldStop() || !pattern.match(sqlvalue.ViewString(text.Bytes)) || !c.fitsPacket(b.name, len(path)) {
+				return
+			}
+			// listFoundPaths makes a second copy.
+			if totalSize += 2 * len(path); c.FitsMemory(totalSize) {
 				paths[text] = bytes.Clone(path)
 			}
 		})

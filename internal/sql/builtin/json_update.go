@@ -162,6 +162,9 @@ func (e jsonEdit) remove() {
 	} else if parent, last := e.findParent(); parent != nil {
 		if position, isFound := last.FindChild(parent); isFound {
 			parent.Children = slices.Delete(parent.Children, position, position+1)
+		} else if len(e.path) > 1 && len(e.path.Find(e.root)) > 0 { // [0] of a value that is no array is that value.
+			e.path = e.path[:len(e.path)-1]
+			e.remove()
 		}
 	}
 }

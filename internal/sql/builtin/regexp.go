@@ -255,7 +255,7 @@ func bindRegexpReplace(b *binder) *Function {
 // writeReplacement expands $n, and takes a character after a backslash literally.
 func (s *search) writeReplacement(result *strings.Builder, replacement string) {
 	isDigitAt := func(i int) bool { return i < len(replacement) && replacement[i] >= '0' && replacement[i] <= '9' }
-	for i := 0; i < len(replacement) && !s.call.HasFailed(); i++ {
+	for i := 0; i < len(replacement) && !s.call.HasFailed() && result.Len() <= s.call.MaxPacketSize; i++ {
 		switch rest := replacement[i:]; {
 		case strings.HasPrefix(rest, "${") || strings.HasPrefix(rest, `\u`) || strings.HasPrefix(rest, `\U`):
 			s.call.Refuse("named groups and Unicode escapes in the replacement of REGEXP_REPLACE")
@@ -274,7 +274,7 @@ func (s *search) writeReplacement(result *strings.Builder, replacement string) {
 			}
 			if group > s.GroupCount() {
 				s.call.Fail(3686, "Index out of bounds in regular expression search.")
-			} else if text, isMatched := s.Group(group); isMatched {
+			} else if text, isMatched := s.Group(group); isMatched && s.call.FitsMemory(2*(result.Len()+len(text))) {
 				result.WriteString(text)
 			}
 		}

@@ -124,7 +124,7 @@ func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 			}
 			text = dropCharacters(text, collation, position-1)
 		}
-		for implementation := collation.Implementation(); len(text) >= len(searched); position++ {
+		for implementation := collation.Implementation(); len(text) >= len(searched) && !c.shouldStop(); position++ {
 			if implementation.Collate(sqlvalue.ViewBytes(text[:len(searched)]), sqlvalue.ViewBytes(searched), false) == 0 {
 				return int64(position)
 			}

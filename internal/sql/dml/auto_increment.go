@@ -61,6 +61,16 @@ func (s *sequence) recordExplicitValue(row rowcodec.Row) {
 	}
 }
 
+// advanceCounter makes the table's later values follow that of row. InnoDB does so for a duplicate of INSERT ... SELECT.
+func (s *sequence) advanceCounter(ctx *expression.Context, w *Writer, row rowcodec.Row) error {
+	if s.position < 0 {
+		return nil
+	}
+	value := commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, row[s.position])
+	_, err := w.Transaction.UpdateAutoIncrement(ctx, s.table, func(last uint64) (uint64, error) { return max(last, value), nil })
+	return err
+}
+
 // generateValue gives row the next value, and returns it.
 func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcodec.Row) (generated uint64, err error) {
 	columnType := &s.table.Columns[s.position].Type

@@ -125,6 +125,21 @@ func (w *Writer) checkParents(ctx *expression.Context, table *catalog.Table, bef
 	return nil
 }
 
+// isOwnChild reports whether InnoDB finds row among its own children when it removes the key in columns. It changes one index
+// after the other, so a later index still has the old entry.
+func isOwnChild(table *catalog.Table, reference catalog.Reference, columns []int, row rowcodec.Row) bool {
+	if reference.Child != table || getChangedKey(row, nil, reference.ForeignKey.Columns) == nil {
+		return false
+	}
+	childIndex := table.FindIndexStartingWith(reference.ForeignKey.Columns)
+	if slices.Index(table.Indexes, childIndex) <= slices.Index(table.Indexes, table.FindIndexStartingWith(columns)) {
+		return false
+	}
+	parentKey := rowcodec.NewKeySearch(table, childIndex, table, columns, row)
+	childKey := rowcodec.NewKeySearch(table, childIndex, table, reference.ForeignKey.Columns, row)
+	return parentKey.Matches(row) && slices.EqualFunc(parentKey.Prefixes, childKey.Prefixes, bytes.Equal)
+}
+
 // applyToChildren runs the referential actions for a parent row that became after, or was deleted if after is nil.
 func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row, chain []cascadeStep) error {
 	for _, reference := range w.Catalog.ListReferencesInExecutionOrder(table) {
@@ -144,6 +159,9 @@ func (w *Writer) applyToChildren(ctx *expression.Context, table *catalog.Table, 
 			if lock = txn.LockExclusive; len(chain)+1 >= maxCascadeDepth && returnsToDeletedRow(chain, reference, values) {
 				return errCascadeDepth
 			}
+		}
+		if (lock == txn.LockShared || after != nil) && isOwnChild(table, reference, columns, before) {
+			return newReferencedError(reference)
 		}
 		children, err := w.findRows(ctx, reference.Child, reference.ForeignKey.Columns, table, columns, before, lock)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
@@ -96,6 +97,7 @@ func (i *Insert) Execute(ctx *expression.Context, writer *Writer) (_ Outcome, er
 	source := i.Source
 	if query, isQuery := source.(querySource); isQuery {
 		query.feedback, query.schema = &i.feedback, writer.Catalog
+		query.query = &rowCounter{executor.Query{Root: query.query, HasLimit: query.hasLimit}, writer.CountsAllRows, &run.outcome}
 		source = query
 	}
 	err = source.VisitRows(ctx, func(inputs []Input) error {
@@ -153,14 +155,23 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 	if r.Replaces || r.upsert != nil {
 		duplicateLock = txn.LockExclusive
 	}
-	var mark txn.Mark
+	checkParents := func() error {
+		if !w.ForeignKeyChecks {
+			return nil
+		}
+		return w.checkParents(ctx, r.Table, nil, row)
+	}
 	for isStored := false; !isStored; {
-		mark = w.Transaction.Mark()
-		_, err := w.Transaction.Insert(ctx, r.Table, row, duplicateLock)
+		mark := w.Transaction.Mark()
+		_, err := w.Transaction.InsertAndCheck(ctx, r.Table, row, duplicateLock, checkParents)
 		if err == nil {
 			break
 		}
 		duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
+		if _, isQuery := r.Source.(querySource); isDuplicate && isQuery && !hasGeneratedValue {
+			err = cmp.Or(r.sequence.advanceCounter(ctx, w, row), err)
+			duplicate, isDuplicate = errors.AsType[*txn.DuplicateKeyError](err)
+		}
 		if !isDuplicate || duplicateLock == txn.LockShared {
 			return false, w.undoOnError(mark, err)
 		}
@@ -178,13 +189,11 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 		if position := r.sequence.position; hasGeneratedValue && slices.Equal(existing[position], row[position]) {
 			return false, w.undoOnError(mark, duplicate)
 		}
-		if isStored, err = r.replaceDuplicate(ctx, duplicate, existing, row); err != nil {
-			return false, err
+		if isStored, err = r.replaceDuplicate(ctx, duplicate, existing, row); isStored && err == nil {
+			err = w.undoOnError(mark, checkParents())
 		}
-	}
-	if w.ForeignKeyChecks {
-		if err := w.checkParents(ctx, r.Table, nil, row); err != nil {
-			return false, w.undoOnError(mark, err)
+		if err != nil {
+			return false, err
 		}
 	}
 	r.outcome.AffectedRows++
@@ -193,6 +202,10 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 }
 
 func (r *insertion) setLastID() {
+	// In these cases, MySQL resets its row buffer before it reads the id.
+	if _, isQuery := r.Source.(querySource); isQuery && (r.upsert != nil || len(r.writer.Catalog.Triggers(r.Table)) > 0) {
+		return
+	}
 	if row := r.lastRow; r.hasStoredRow && r.sequence.position >= 0 && row[r.sequence.position] != nil {
 		valueType, value := &r.Table.Columns[r.sequence.position].Type, row[r.sequence.position]
 		if r.outcome.LastID = commit.GetAutoIncrementValue(valueType, value); valueType.Kind.IsInteger() && !valueType.Unsigned {

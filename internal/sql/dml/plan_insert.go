@@ -21,7 +21,8 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	if bound.Query != nil {
 		insert.feedback.isBuffered = insert.feedback.isBuffered || usesTemporaryTable(bound.Query)
 		columns := bound.Query.Columns()
-		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns}
+		_, hasLimit := bound.Query.(*plan.Limit)
+		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns, hasLimit: hasLimit}
 	} else {
 		insert.Source = p.planValues(bound)
 	}

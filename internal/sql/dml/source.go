@@ -47,8 +47,9 @@ func (s *valuesSource) VisitRows(ctx *expression.Context, visit func(row []Input
 
 // querySource is the SELECT of an INSERT.
 type querySource struct {
-	query   executor.Operator
-	columns []*plan.Column
+	query    executor.Operator
+	columns  []*plan.Column
+	hasLimit bool
 	// feedback and schema are set in the copy that one execution uses.
 	feedback *feedback
 	schema   *catalog.Catalog
@@ -64,4 +65,17 @@ func (s querySource) VisitRows(ctx *expression.Context, visit func(row []Input) 
 		}
 		return visit(inputs)
 	})
+}
+
+// rowCounter is an executor.Operator that records FOUND_ROWS() of query in outcome.
+type rowCounter struct {
+	query         executor.Query
+	countsAllRows bool
+	outcome       *Outcome
+}
+
+func (c *rowCounter) Run(ctx *expression.Context, emit func() error) (err error) {
+	c.outcome.HasQuery = true
+	c.outcome.FoundRowCount, err = c.query.Run(ctx, c.countsAllRows, func(expression.Row) error { return emit() })
+	return err
 }

@@ -48,6 +48,8 @@ type Writer struct {
 	IsStrict bool
 	// RejectsNull is IsStrict for NULL in a NOT NULL column.
 	RejectsNull bool
+	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.
+	CountsAllRows bool
 
 	ignoresErrors, hasCascaded bool
 	rowNumber                  int
@@ -70,6 +72,9 @@ type Outcome struct {
 	GeneratedID, LastID uint64
 	// Info is the text of the OK packet, without its count of warnings.
 	Info string
+	// FoundRowCount is FOUND_ROWS() if HasQuery, which is true for INSERT ... SELECT.
+	FoundRowCount int64
+	HasQuery      bool
 }
 
 // Statement is a planned write.
@@ -184,6 +189,10 @@ func (w *Writer) updateRow(ctx *expression.Context, table *catalog.Table, primar
 	}
 	if err := w.applyToChildren(ctx, table, before, after, chain); err != nil {
 		return err
+	}
+	// For a new primary key, InnoDB inserts the entry of each index again, and so checks the unchanged foreign keys too.
+	if chain == nil && !table.HasRowID() && !rowcodec.EqualParts(table.Primary, before, after) {
+		before = nil
 	}
 	return w.checkParents(ctx, table, before, after)
 }

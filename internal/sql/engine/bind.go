@@ -42,7 +42,11 @@ func estimatePlanSize(query *ast.Query, bound *binder.Statement) int {
 }
 
 func (e *environment) BindParameter(index int) expression.Expression {
-	return &expression.Parameter{Index: index, ValueType: e.target.parameterTypes[index], IsPlaceholder: e.target.hasPlaceholders}
+	parameter := &expression.Parameter{Index: index, ValueType: e.target.parameterTypes[index], IsPlaceholder: e.target.hasPlaceholders}
+	if parameter.IsPlaceholder && expression.IsInvalidParameterType(parameter.ValueType) {
+		return &expression.InvalidParameter{Parameter: *parameter}
+	}
+	return parameter
 }
 
 func (e *environment) BindProgramVariable(name ast.Variable) expression.Expression {

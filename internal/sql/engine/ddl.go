@@ -272,6 +272,7 @@ func (s *Session) insertSelectedRows(ctx *expression.Context, f *frame, table *c
 	for i := range columns {
 		names[i] = columns[i].Name
 	}
+	defer func(original int64) { s.counters.FoundRows = original }(s.counters.FoundRows)
 	text := fmt.Sprintf("INSERT INTO %s (%s) %s", table.QualifiedName(), catalog.JoinIdentifiers(names, ", "), query)
 	return s.executeTextInProgram(ctx, f.program, f.writer, text)
 }

@@ -67,6 +67,10 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 			return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to sleep.")
 		}
 		s.discardUnreadSnapshot()
+		if remaining := time.Until(s.sleepDeadline); !s.sleepDeadline.IsZero() && remaining < parseTimeout(arguments[0]) {
+			s.stopExecutionTimer()
+			return true, poll.Sleep(ctx, remaining)
+		}
 		return false, poll.Sleep(ctx, parseTimeout(arguments[0]))
 	})
 	functions["last_insert_id"] = &expression.FunctionDefinition{Name: "last_insert_id", MaximumCount: 1, Type: sqlvalue.TypeUnsigned, Evaluate: accessLastInsertID}

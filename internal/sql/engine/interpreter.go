@@ -153,6 +153,9 @@ func (i *interpreter) runBlock(ctx *expression.Context, block *ast.Block) error 
 	i.scope = entered
 	err := i.runList(ctx, block.Statements)
 	i.scope = entered.parent
+	for _, declared := range entered.variables {
+		declared.setCell(nil)
+	}
 	if jump, ok := errors.AsType[*transfer](err); ok && (jump.exitedScope == entered || jump.jump != nil && jump.jump.Label == block.Label) {
 		return nil
 	}
@@ -292,6 +295,7 @@ func (i *interpreter) declareVariables(ctx *expression.Context, declaration *ast
 		if declared[name] = created; err != nil {
 			return unhandledError{err}
 		}
+		created.memory = &i.memory
 		if err := i.runInstruction(ctx, declaration, func(ctx *expression.Context) error {
 			if declaration.Default == nil {
 				return nil

@@ -88,6 +88,13 @@ func TestTimeoutAndCancellationInterruptJoins(t *testing.T) {
 	require.True(t, sqlerror.HasNumber(err, 1317), "actual error: %v", err)
 }
 
+func TestTimeoutInterruptsQuadraticFunctions(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("SET max_execution_time = 50")
+	client.RequireError("SELECT JSON_CONTAINS(CONCAT('[', REPEAT('0,', 30000), '1]'), CONCAT('[', REPEAT('1,', 30000), '1]'))", 3024)
+	client.RequireError("SELECT LOCATE(CONCAT(REPEAT('a', 50000), 'b'), REPEAT('a', 2000000))", 3024)
+}
+
 type panickingWriter struct{ discardingWriter }
 
 func (panickingWriter) WriteRow([]wire.Value) error { panic("injected by the test") }

@@ -88,6 +88,9 @@ func (f *fileSource) bindColumns(tree *ast.Load) (positions []int, err error) {
 		}
 	}
 	for _, assignment := range tree.Assignments {
+		if hasRandomSequence(assignment.Value) {
+			return nil, sqlerror.NewUnsupported("RAND with a constant seed in LOAD DATA")
+		}
 		positions, f.assignments = append(positions, findColumn(assignment.Column.Name)), append(f.assignments, newFileAssignment(assignment.Value))
 	}
 	return positions, err

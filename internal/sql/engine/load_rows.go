@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
@@ -51,7 +52,7 @@ func newFileAssignment(value ast.Expression) fileAssignment {
 	hasColumn, hasSubquery := false, false
 	ast.Walk(value, func(node ast.Node) bool {
 		switch node.(type) {
-		case *ast.ColumnName:
+		case *ast.ColumnName, *ast.Default:
 			hasColumn = true
 		case ast.QueryExpression:
 			hasSubquery = true
@@ -162,10 +163,36 @@ func (f *fileSource) checkEncoding(column *catalog.Column, field []byte, lineNum
 	return nil
 }
 
+func (f *fileSource) namesOwnColumn(query *ast.Query) (isNamed bool) {
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		if keyword, isDefault := node.(*ast.Default); isDefault && keyword.Column != nil {
+			node = keyword.Column
+		}
+		name, isName := node.(*ast.ColumnName)
+		isNamed = isNamed || isName && f.table.FindColumn(name.Name) >= 0
+		return !isNamed
+	})
+	return isNamed
+}
+
+// hasRandomSequence reports whether value has RAND(literal), whose sequence would restart for each row.
+func hasRandomSequence(value ast.Expression) (isFound bool) {
+	ast.Walk(value, func(node ast.Node) bool {
+		if call, isCall := node.(*ast.Call); isCall && !isFound && strings.EqualFold(call.Name, "rand") && len(call.Arguments) == 1 {
+			_, isFound = call.Arguments[0].(*ast.Literal)
+		}
+		return !isFound
+	})
+	return isFound
+}
+
 func (f *fileSource) evaluateAssignment(ctx *expression.Context, assignment *fileAssignment) (dml.Input, error) {
 	s := f.session
 	if assignment.query != nil {
 		value, err := s.evaluate(ctx, &frame{reusesPlans: true}, assignment.query)
+		if sqlerror.HasNumber(err, sqlerror.UnknownColumn) && f.namesOwnColumn(assignment.query) {
+			err = sqlerror.NewUnsupported("a value of LOAD DATA with both a subquery and a loaded column; read the field into a user variable")
+		}
 		return dml.Input{Value: value.Datum, Type: value.Type}, err
 	}
 	if assignment.rowValue != nil && assignment.bound == nil {

@@ -41,6 +41,9 @@ type program struct {
 
 // invocation is one execution of a program.
 type invocation struct {
+	// memory accounts for the parameters and local variables, which outlive each statement.
+	memory expression.MemoryAccount
+
 	program *program
 	// scope is the innermost block.
 	scope *scope
@@ -162,6 +165,11 @@ func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer R
 		if err := cmp.Or(s.switchToDefiner(object), s.checkProgramAccess(call)); err != nil {
 			return err
 		}
+	}
+	call.memory.Pool = &s.engine.memory
+	defer call.memory.Reset()
+	if err := call.chargeParameters(); err != nil {
+		return err
 	}
 	runner := interpreter{session: s, frame: &frame{reusesPlans: true, writer: writer, program: call}, callerStrictState: s.strict, invocation: call}
 	s.setStrictState(s.strict.enterStatement(strictNowhere))

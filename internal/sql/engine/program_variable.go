@@ -21,6 +21,8 @@ type variable struct {
 	isAssigned *bool
 	// trigger is set for a column of NEW or OLD.
 	trigger *invocation
+	// memory, if not nil, is charged for the content of cell.
+	memory *expression.MemoryAccount
 }
 
 // checkPrivilege requires a privilege of the trigger's definer on a column of NEW or OLD.
@@ -42,6 +44,9 @@ func (v *variable) assign(ctx *expression.Context, value sqlvalue.Value) error {
 	defer s.setStrictState(s.widenStrictScope(strictInQueries))
 	destination := expression.Destination{Column: v.column, RowNumber: 1, Strict: ctx.IsStrict}
 	cell, err := expression.Store(ctx, destination, value.Datum, value.Type)
+	if err == nil && v.memory != nil {
+		err = v.memory.Reserve(len(cell))
+	}
 	if err != nil {
 		if cell = nil; v.isAssigned != nil {
 			cell = storeAdjustedValue(ctx, v.column, value)
@@ -59,7 +64,11 @@ func storeAdjustedValue(ctx *expression.Context, column *catalog.Column, value s
 	return cell
 }
 
+// setCell requires that v.memory, if not nil, was charged for cell.
 func (v *variable) setCell(cell rowcodec.Value) {
+	if v.memory != nil {
+		v.memory.Release(len(*v.cell))
+	}
 	if *v.cell = cell; v.isAssigned != nil {
 		*v.isAssigned = true
 	}
@@ -75,6 +84,18 @@ func (v *variable) resetAfterError() {
 func (v *variable) read(ctx *expression.Context) (sqlvalue.Value, error) {
 	value, err := ctx.Decode(&v.column.Type, *v.cell)
 	return sqlvalue.Value{Datum: value, Type: v.valueType}, err
+}
+
+// chargeParameters makes i.memory account for the parameters.
+func (i *invocation) chargeParameters() error {
+	for _, parameter := range i.program.Parameters {
+		charged := i.scope.variables[parameter.Name]
+		if err := i.memory.Reserve(len(*charged.cell)); err != nil {
+			return err
+		}
+		charged.memory = &i.memory
+	}
+	return nil
 }
 
 // findVariable returns nil if the name is not a variable of the program, or i is nil.

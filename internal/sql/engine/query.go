@@ -148,12 +148,13 @@ func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Que
 }
 
 func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result, error) {
-	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, executor.ScansWholeTarget) {
+	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, func(tree executor.Operator) bool { return executor.ScansWholeTarget(ctx, tree) }) {
 		return Result{}, sqlerror.New(1175, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
 	}
 
 	writer := dml.Writer{Settings: s.settings.writes, Host: writeHost{s}, Transaction: s.transaction, Catalog: s.statement.catalog}
 	writer.CountsFoundRows = s.options.Client.Capabilities&mysql.CLIENT_FOUND_ROWS != 0
+	writer.CountsAllRows = planned.query.CountsAllRows
 	if s.strict.ignoresErrors = planned.write.IgnoresErrors(); s.strict.ignoresErrors && s.strict.scope == strictNowhere {
 		s.strict.outermostIgnoresErrors = true
 	}
@@ -173,6 +174,9 @@ func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result,
 	}
 	if err != nil {
 		return Result{}, err
+	}
+	if outcome.HasQuery {
+		s.counters.FoundRows = outcome.FoundRowCount
 	}
 	result := Result{AffectedRows: outcome.AffectedRows, LastInsertID: outcome.LastID}
 	// LAST_INSERT_ID(expression) also sets the value in the OK packet.
@@ -213,6 +217,14 @@ func toTypedValues(row expression.Row, schema []binder.Column) []sqlvalue.Value 
 	return values
 }
 
+// getSelectLimit returns sql_select_limit, which applies to no query with a LIMIT or below a stored program.
+func (s *Session) getSelectLimit(planned *queryPlan) uint64 {
+	if planned.root.HasLimit || len(s.running) > 0 {
+		return math.MaxUint64
+	}
+	return s.settings.selectLimit
+}
+
 // sendRows streams the result of a query. The columns are sent with the first row, so that an early error replaces them.
 func (s *Session) sendRows(ctx *expression.Context, f *frame, query *ast.Query) error {
 	if f.writer == nil {
@@ -223,10 +235,7 @@ func (s *Session) sendRows(ctx *expression.Context, f *frame, query *ast.Query) 
 	var foundRowCount int64
 	err := s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
 		columns = planned.columns.withNames(f.columnNames)
-		limit := s.settings.selectLimit
-		if planned.root.HasLimit || f.program != nil {
-			limit = math.MaxUint64
-		}
+		limit := s.getSelectLimit(planned)
 		foundRowCount, err = planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
 			if rowCount == limit && query.CountsAllRows {
 				return nil

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -45,11 +46,17 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 		restoreVariables := f.program.saveVariables(query.Into)
 		result.AffectedRows = 0
 		foundRowCount, err := planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
+			if result.AffectedRows == s.getSelectLimit(planned) {
+				return choose(query.CountsAllRows, nil, errStopVisiting)
+			}
 			if result.AffectedRows++; result.AffectedRows > 1 {
 				return sqlerror.New(1172, "Result consisted of more than one row")
 			}
 			return s.assignSelectedRow(ctx, f, planned, toTypedValues(row, planned.columns.schema))
 		})
+		if errors.Is(err, errStopVisiting) {
+			foundRowCount, err = int64(result.AffectedRows), nil
+		}
 		if err == nil {
 			s.counters.FoundRows = foundRowCount
 		} else if s.requiresStatementRetry(err) {

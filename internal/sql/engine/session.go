@@ -59,6 +59,8 @@ type Session struct {
 	hasCommitted bool
 	// executionTimer enforces max_execution_time on the client's statement. It may be nil.
 	executionTimer *time.Timer
+	// sleepDeadline is when executionTimer expires, if that ends a SLEEP without failing the statement. Otherwise it is zero.
+	sleepDeadline time.Time
 
 	locks        *txn.Session
 	lockedTables []txn.TableLock
@@ -124,6 +126,7 @@ func (s *Session) GetCurrentDatabase() string { return s.database }
 // SetCurrentDatabase sets the default database without checking it.
 func (s *Session) SetCurrentDatabase(name string) {
 	s.database = name
+	s.resetDatabaseVariables()
 	s.stateVersion++
 }
 

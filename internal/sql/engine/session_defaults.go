@@ -19,6 +19,7 @@ const ClientHandshakeVariable = "transload_character_set_client_handshake"
 func (s *Session) resetVariables() {
 	s.variables = readSettings(s.engine.config.Pipeline.Machine().State())
 	delete(s.variables, ClientHandshakeVariable) // A leader of a release without it could not import the session.
+	s.resetDatabaseVariables()
 	capabilities := wire.Capabilities(s.options.Client.Capabilities)
 	if capabilities.Has(mysql.CLIENT_INTERACTIVE) {
 		s.variables["wait_timeout"] = s.getVariable("interactive_timeout")

@@ -127,14 +127,36 @@ func TestLoadDataLocal(t *testing.T) {
 		{"missing and surplus fields", "INTO TABLE t", "1\n2\tb\tc\n", "1,NULL; 2,b"},
 		{"duplicates are skipped", "INTO TABLE t", "1\ta\n1\tb\n", "1,a"},
 		{"duplicates are replaced", "REPLACE INTO TABLE t", "1\ta\n1\tb\n", "1,b"},
+		{"default of a column", "INTO TABLE t (id, @s) SET s = IF(@s = '', DEFAULT(s), @s)", "1\ta\n2\t\n", "1,a; 2,NULL"},
 		{"character set", "INTO TABLE t CHARACTER SET latin1", "1\t\xe9\n", "1,é"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			client := enginetest.Start(t).ConnectWithOptions(t, engine.SessionOptions{OpenLocalFile: func(string) (io.ReadCloser, error) {
-				return io.NopCloser(strings.NewReader(test.content)), nil
-			}})
+			client := connectWithLocalFile(t, test.content)
 			client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(20)); LOAD DATA LOCAL INFILE 'f' " + test.clauses)
 			client.RequireRows("SELECT * FROM t", test.expected)
 		})
 	}
+}
+
+func connectWithLocalFile(t *testing.T, content string) *enginetest.Client {
+	return enginetest.Start(t).ConnectWithOptions(t, engine.SessionOptions{OpenLocalFile: func(string) (io.ReadCloser, error) {
+		return io.NopCloser(strings.NewReader(content)), nil
+	}})
+}
+
+func TestLoadDataUsesAssignedDatabaseCharacterSet(t *testing.T) {
+	client := connectWithLocalFile(t, "é\n")
+	client.MustExecute("CREATE TABLE t (s TEXT); SET character_set_database = latin1; LOAD DATA LOCAL INFILE 'f' INTO TABLE t")
+	client.MustExecute("SET character_set_database = binary; LOAD DATA LOCAL INFILE 'f' INTO TABLE t")
+	client.MustExecute("SET character_set_database = latin1; USE test; LOAD DATA LOCAL INFILE 'f' INTO TABLE t")
+	client.RequireRows("SELECT s FROM t", "Ã©; é; é")
+}
+
+func TestLoadDataRefusesUnsupportedAssignments(t *testing.T) {
+	client := connectWithLocalFile(t, "a\n")
+	client.MustExecute("CREATE TABLE t (a TEXT, b TEXT)")
+	const load = "LOAD DATA LOCAL INFILE 'f' INTO TABLE t (a) SET b = "
+	client.RequireError(load+"(SELECT CONCAT(a, '!'))", sqlerror.NotSupportedYet)
+	client.RequireError(load+"RAND(1)", sqlerror.NotSupportedYet)
+	client.RequireError(load+"(SELECT missing)", sqlerror.UnknownColumn)
 }

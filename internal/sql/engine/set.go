@@ -124,7 +124,7 @@ func (s *Session) assign(ctx *expression.Context, f *frame, target ast.Variable,
 func getCompanion(name string, value any) (companion, companionValue string) {
 	text, _ := value.(string)
 	switch prefix, subject, _ := strings.Cut(strings.Replace(name, "character_set", "charset", 1), "_"); {
-	case subject != "connection" && subject != "server":
+	case subject != "connection" && subject != "server" && subject != "database":
 	case prefix == "charset":
 		collation, _ := catalog.LookupDefaultCollation(text)
 		return "collation_" + subject, collation.Name()

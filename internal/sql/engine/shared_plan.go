@@ -82,11 +82,11 @@ func (s *Session) getPlanForParameters(ctx *expression.Context, f *frame, query 
 	} else if err != nil {
 		return nil, err
 	}
-	// Only binding shows which parameters stand for numbers.
+	// Only binding shows which parameters stand for numbers, dates and times.
 	if converted, isChanged := built.facts.Contexts.Convert(&s.values, parameters); isChanged {
 		built, err = s.buildPlan(ctx, f, query, converted)
 	}
-	if err == nil && f.reusesPlans && built.isReusable {
+	if err == nil && f.reusesPlans && built.isReusable && !slices.ContainsFunc(built.parameterTypes, expression.IsInvalidParameterType) {
 		s.engine.plans.Add(key, built, built.supersedes)
 	}
 	return built, err

@@ -171,6 +171,10 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		defer cancel(nil)
 		s.executionTimer = time.AfterFunc(timeout, func() { cancel(errExecutionTimeout) })
 		defer s.stopExecutionTimer()
+		if isOnlySelectList(s.resolveExecute(statement).command.(*ast.Query)) {
+			s.sleepDeadline = time.Now().Add(timeout)
+			defer func() { s.sleepDeadline = time.Time{} }()
+		}
 	}
 	if !readsDiagnostics(statement.command) {
 		s.clearWarnings()
@@ -211,6 +215,12 @@ func (s *Session) getExecutionTimeout(statement *Statement) time.Duration {
 		return cmp.Or(query.Timeout, s.settings.executionTimeout)
 	}
 	return 0
+}
+
+// isOnlySelectList reports whether MySQL finishes query without a check for its timeout.
+func isOnlySelectList(query *ast.Query) bool {
+	block, isBlock := query.Tree.(*ast.Select)
+	return isBlock && !query.HasFromClause && block.Where == nil && !callsStoredFunction(query)
 }
 
 func (s *Session) stopExecutionTimer() {

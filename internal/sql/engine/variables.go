@@ -235,6 +235,9 @@ func (s *Session) ReadVariable(ctx *expression.Context, name string, isGlobal bo
 }
 
 func (s *Session) readDatabaseVariable(name string) string {
+	if assigned, isAssigned := s.variables[name].(string); isAssigned && len(s.running) == 0 {
+		return assigned
+	}
 	collation := catalog.CollationDefault
 	if found := s.engine.config.Pipeline.Machine().State().Catalog.Database(s.database); found != nil {
 		collation = found.Collation
@@ -243,6 +246,12 @@ func (s *Session) readDatabaseVariable(name string) string {
 		return collation.Name()
 	}
 	return collation.CharsetName()
+}
+
+// resetDatabaseVariables makes character_set_database and collation_database follow the default database.
+func (s *Session) resetDatabaseVariables() {
+	delete(s.variables, "character_set_database")
+	delete(s.variables, "collation_database")
 }
 
 // readSettings returns the global values that differ from the built-in defaults. It omits any that this version rejects.

@@ -1,12 +1,14 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor/keyrange"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -116,14 +118,34 @@ func Explain(rowEstimates map[Operator]float64, roots ...Operator) string {
 }
 
 // ScansWholeTarget reports whether the plan of an UPDATE or DELETE reads a table that it changes without an index range or a LIMIT.
-func ScansWholeTarget(operator Operator) bool {
+func ScansWholeTarget(ctx *expression.Context, operator Operator) bool {
 	switch operator := operator.(type) {
 	case *Limit:
 		return false
 	case *Scan:
-		return operator.Source.StoredRow != nil && operator.Passes[0].Condition.IsEmpty()
+		return operator.Source.StoredRow != nil && !operator.hasKeyRange() && !hasFalseConstant(ctx, operator.Guards)
 	}
-	return slices.ContainsFunc(describe(operator).inputs, func(input *Operator) bool { return ScansWholeTarget(*input) })
+	return slices.ContainsFunc(describe(operator).inputs, func(input *Operator) bool { return ScansWholeTarget(ctx, *input) })
+}
+
+// hasKeyRange reports whether the first pass has a condition other than IS NOT NULL of a NOT NULL column.
+func (s *Scan) hasKeyRange() bool {
+	pass := s.Passes[0]
+	pass.Condition.Terms = slices.DeleteFunc(slices.Clone(pass.Condition.Terms), func(term keyrange.Term) bool {
+		return term.Comparison == keyrange.IsNotNull && !cmp.Or(pass.SearchedTable, s.Source.Table).Columns[term.Position].Nullable
+	})
+	if len(pass.Condition.Terms) == len(s.Passes[0].Condition.Terms) {
+		return !pass.Condition.IsEmpty()
+	}
+	return slices.ContainsFunc(s.Source.Table.ListStoredIndexes(), func(index *catalog.Index) bool {
+		return len(index.Parts) > 0 && pass.Condition.Restricts(index.Parts[0].Column)
+	})
+}
+
+func hasFalseConstant(ctx *expression.Context, conditions []expression.Expression) bool {
+	constants := slices.DeleteFunc(slices.Clone(conditions), func(e expression.Expression) bool { return !expression.IsConstant(e) || !expression.IsMovable(e) })
+	isTrue, err := expression.TestConditions(ctx, constants)
+	return !isTrue && err == nil
 }
 
 // ListTargetIndexes returns the indexes through which the plan of an UPDATE or DELETE reads the tables that it changes.

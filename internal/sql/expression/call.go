@@ -48,17 +48,23 @@ func (c *Call) computeKnown(ctx *Context) {
 		return
 	}
 	environment := &builtin.Environment{Context: sqlvalue.Context{Settings: ctx.Settings, Now: ctx.Now}}
-	if datum := new(builtin.Call).Evaluate(environment, c.Function, knownOperands(arguments)); environment.Err() == nil {
+	if datum := new(builtin.Call).Evaluate(environment, c.Function, knownOperands{ctx, arguments}); environment.Err() == nil {
 		c.known = &sqlvalue.Value{Type: c.Function.Type, Datum: datum}
 	}
 	c.readsInvalidDate = environment.HasReadInvalidDate ||
 		slices.ContainsFunc(arguments, func(argument builtin.Argument) bool { return argument.ReadsInvalidDate })
 }
 
-type knownOperands []builtin.Argument
+type knownOperands struct {
+	ctx       *Context
+	arguments []builtin.Argument
+}
 
-func (k knownOperands) EvaluateOperand(index int) sqlvalue.Datum { return k[index].Known.Datum }
-func (knownOperands) String() string                             { return "" }
+func (k knownOperands) EvaluateOperand(index int) sqlvalue.Datum {
+	return k.arguments[index].Known.Datum
+}
+func (k knownOperands) CheckCancellation() error { return k.ctx.Err() }
+func (knownOperands) String() string             { return "" }
 
 var typeBooleanNumber = sqlvalue.TypeBoolean.With(func(t *sqlvalue.Type) { t.IsBoolean = false })
 
@@ -137,6 +143,8 @@ func (f *callFrame) EvaluateOperand(index int) sqlvalue.Datum {
 	return datum
 }
 
+func (f *callFrame) CheckCancellation() error { return f.ctx.Err() }
+
 func (f *callFrame) String() string { return f.call.String() }
 
 // Eval implements Expression.
@@ -155,6 +163,9 @@ func (c *Call) Eval(ctx *Context) (sqlvalue.Datum, error) {
 	}
 	frame.ctx, frame.call = ctx, c
 	datum := frame.Evaluate(&state.Environment, c.Function, frame)
+	if operandSize := frame.memory.Size() / operandExpansion; operandSize > 0 && EstimateContentSize(datum) < operandSize/2 {
+		datum = cloneContent(datum)
+	}
 	frame.memory.Release(ctx)
 	frame.ctx, frame.call = nil, nil
 	state.idleFrames = append(state.idleFrames, frame)

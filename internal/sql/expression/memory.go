@@ -2,6 +2,7 @@ package expression
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -155,6 +156,17 @@ func EstimateContentSize(value sqlvalue.Datum) int {
 		return value.Size()
 	}
 	return 0
+}
+
+// cloneContent copies a value that may be a part of a larger one, so that it retains only what EstimateContentSize counts.
+func cloneContent(value sqlvalue.Datum) sqlvalue.Datum {
+	switch value := value.(type) {
+	case string:
+		return strings.Clone(value)
+	case *sqlvalue.JSON:
+		return value.Detach()
+	}
+	return value
 }
 
 // GetSpillThreshold returns the memory that an operator keeps if it can spill.

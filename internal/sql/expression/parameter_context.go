@@ -3,13 +3,67 @@ package expression
 import (
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// ParameterContexts maps the index of a placeholder to the numeric class of the operands beside it. MySQL
-// converts a string parameter to that class, so that balance + ? is exact for drivers that send numbers as text.
-type ParameterContexts map[int]sqlvalue.Class
+// parameterContext is the type that MySQL derives for a placeholder.
+type parameterContext uint8
+
+const (
+	contextNone parameterContext = iota
+	contextInteger
+	contextDecimal
+	contextDouble
+	contextTime
+	contextDateTime
+	// contextDate becomes a DATETIME if the parameter has a time.
+	contextDate
+	// contextDateOrTime converts only a parameter that has a date.
+	contextDateOrTime
+)
+
+var numericContexts = map[sqlvalue.Class]parameterContext{
+	sqlvalue.ClassInteger: contextInteger, sqlvalue.ClassDecimal: contextDecimal, sqlvalue.ClassDouble: contextDouble,
+}
+
+// ParameterContexts maps the index of a placeholder to the type that its function or the operands beside it imply. MySQL
+// converts a string parameter to that type, so that balance + ? is exact for drivers that send numbers as text.
+type ParameterContexts map[int]parameterContext
+
+// invalidParameterTypes maps the type of a converted string to an equal type, whose identity marks a lossy conversion.
+var invalidParameterTypes = func() map[*sqlvalue.Type]*sqlvalue.Type {
+	marked := map[*sqlvalue.Type]*sqlvalue.Type{}
+	for _, t := range []*sqlvalue.Type{
+		sqlvalue.TypeSigned, decimalParameterTypes[sqlvalue.MaxScale], sqlvalue.TypeDouble, sqlvalue.TypeDate, dateTimeParameterTypes[1], timeParameterTypes[1],
+	} {
+		marked[t] = new(*t)
+	}
+	return marked
+}()
+
+// IsInvalidParameterType reports whether ParameterContexts.Convert gave t to a string that is not wholly a value of its context.
+func IsInvalidParameterType(t *sqlvalue.Type) bool {
+	for _, marked := range invalidParameterTypes {
+		if t == marked {
+			return true
+		}
+	}
+	return false
+}
+
+// InvalidParameter is a Parameter whose type satisfies IsInvalidParameterType. As in MySQL, only its evaluation warns, so
+// a strict write accepts it in a branch that is not taken.
+type InvalidParameter struct{ Parameter }
+
+// Eval implements Expression.
+func (p *InvalidParameter) Eval(ctx *Context) (sqlvalue.Datum, error) {
+	ctx.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s value in parameter %d", p.ValueType.Kind, p.Index+1)
+	return ctx.Parameters[p.Index], ctx.TakeError()
+}
 
 // listPeerOperands returns the operands of the named function that share one type.
 func listPeerOperands(name string, operands []Expression) (peers []Expression) {
@@ -32,49 +86,164 @@ func listPeerOperands(name string, operands []Expression) (peers []Expression) {
 	}
 }
 
-func (f *Facts) recordParameterContexts(c *Call) {
-	var indexes []int
+func isPlaceholder(e Expression) bool {
+	parameter, isParameter := e.(*Parameter)
+	return isParameter && parameter.IsPlaceholder
+}
+
+func getNumericContext(peers []Expression) parameterContext {
 	class := sqlvalue.ClassNull
-	for _, peer := range listPeerOperands(c.Name, c.operandList) {
-		if parameter, isParameter := peer.(*Parameter); isParameter && parameter.IsPlaceholder {
-			indexes = append(indexes, parameter.Index)
-		} else {
+	for _, peer := range peers {
+		if !isPlaceholder(peer) {
 			class = max(class, peer.Type().Class())
 		}
 	}
-	if class >= sqlvalue.ClassInteger && class <= sqlvalue.ClassDouble {
-		for _, index := range indexes {
+	return numericContexts[class]
+}
+
+// getTemporalContext returns contextNone unless the peers that have a type are all dates or all times.
+func getTemporalContext(peers []Expression) (context parameterContext) {
+	for _, peer := range peers {
+		switch t := peer.Type(); {
+		case isPlaceholder(peer), t.Kind == sqlvalue.KindNull:
+		case t.Kind == catalog.KindTime && (context == contextNone || context == contextTime):
+			context = contextTime
+		case t.Class() != sqlvalue.ClassDateTime || context == contextTime:
+			return contextNone
+		case t.Kind == catalog.KindDate && context != contextDateTime:
+			context = contextDate
+		default:
+			context = contextDateTime
+		}
+	}
+	return context
+}
+
+var dateUnits = []sqlvalue.Datum{"year", "quarter", "month", "week", "day", "year_month"}
+
+// deriveParameterContext returns the context of the placeholders among the returned operands of c.
+func deriveParameterContext(c *Call) (parameterContext, []Expression) {
+	peers := listPeerOperands(c.Name, c.operandList)
+	switch c.Name {
+	case "+ interval", "- interval":
+		if unit := c.Function.Arguments()[2].Known; unit != nil && !slices.Contains(dateUnits, unit.Datum) {
+			return contextDateTime, c.operandList[:1]
+		}
+		return contextDate, c.operandList[:1]
+	case "hour", "minute", "second", "microsecond", "time":
+		return contextDateOrTime, c.operandList
+	case "=", "<=>", "<", "<=", ">", ">=", "between":
+		// builtin.Comparator converts a parameter beside a date or a TIME column.
+		if getTemporalContext(c.operandList) == contextTime && !slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn }) {
+			return contextTime, c.operandList
+		}
+	case "coalesce", "ifnull", "greatest", "least", "if", "case", "case of":
+		if context := getTemporalContext(peers); context != contextNone {
+			return context, peers
+		}
+	}
+	return getNumericContext(peers), peers
+}
+
+func (f *Facts) recordParameterContexts(c *Call) {
+	context, operands := deriveParameterContext(c)
+	for _, operand := range operands {
+		if context != contextNone && isPlaceholder(operand) {
 			if f.Contexts == nil {
 				f.Contexts = ParameterContexts{}
 			}
-			f.Contexts[index] = class
+			f.Contexts[operand.(*Parameter).Index] = context
 		}
 	}
 }
 
-// Convert returns parameters with the strings that are wholly numbers converted. It does not modify parameters.
+// Convert returns parameters with each string converted to the type of its context. It does not modify parameters.
 func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (converted []sqlvalue.Value, isChanged bool) {
 	converted = parameters
-	for index, class := range p {
-		if index >= len(parameters) { // a variable of a stored program
+	for index, context := range p {
+		// A larger index is that of a variable of a stored program.
+		if index >= len(parameters) || parameters[index].Type.Class() != sqlvalue.ClassString {
 			continue
 		}
-		text, isString := parameters[index].Datum.(string)
-		if !isString {
-			continue
+		value, isValid := context.convertString(state, parameters[index])
+		if !isValid {
+			value.Type = invalidParameterTypes[value.Type]
 		}
-		number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
-		if integer, err := strconv.ParseInt(text, 10, 64); err == nil && class == sqlvalue.ClassInteger {
-			number = sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeSigned}
-		} else if !state.Try(func(trial *sqlvalue.Context) {
-			number.Datum = trial.ToDecimal(sqlvalue.Value{Type: parameters[index].Type, Datum: text})
-		}) {
+		if value.Type == parameters[index].Type {
 			continue
 		}
 		if !isChanged {
 			converted, isChanged = slices.Clone(parameters), true
 		}
-		converted[index] = number
+		converted[index] = value
 	}
 	return converted, isChanged
+}
+
+func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	switch _, isString := v.Datum.(string); {
+	case v.IsNull(): // It has the type of an earlier execution's string.
+		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
+	case !isString:
+		return v, true
+	case c == contextInteger, c == contextDecimal, c == contextDouble:
+		return c.convertToNumber(state, v)
+	case c == contextTime:
+		return convertToTime(state, v)
+	default:
+		return c.convertToDate(state, v)
+	}
+}
+
+func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	text := strings.Trim(v.Datum.(string), " ")
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && c == contextInteger {
+		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeSigned}, true
+	}
+	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
+	if state.Try(func(trial *sqlvalue.Context) { number.Datum = trial.ToDecimal(v) }) {
+		return number, true
+	}
+	double := sqlvalue.Value{Type: sqlvalue.TypeDouble}
+	if isValid = state.Try(func(trial *sqlvalue.Context) { double.Datum = trial.ToDouble(v) }); c == contextDouble || isValid && text != "" {
+		return double, isValid
+	}
+	if c == contextInteger {
+		state.Try(func(trial *sqlvalue.Context) {
+			number.Datum, number.Type = trial.ToInteger(v).Saturate(), sqlvalue.TypeSigned
+		})
+	}
+	return number, false
+}
+
+func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
+	converted.Type = timeParameterTypes[1]
+	isValid = state.Try(func(trial *sqlvalue.Context) {
+		if duration, hasValue := trial.ToTime(v); hasValue {
+			converted.Datum = duration
+		}
+	})
+	if parsed, isWhole := state.ParseTemporal(v, true, sqlvalue.DateRules{}); parsed.HasDate {
+		isValid = isWhole
+	}
+	return converted, isValid
+}
+
+func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
+	const minDateLength = len("2000-01-01")
+	date, isValid := state.ParseTemporal(v, false, sqlvalue.DateRules{AllowInvalidDates: state.Mode.AllowInvalidDates})
+	hasValue := isValid
+	if !isValid {
+		state.Try(func(trial *sqlvalue.Context) { date, hasValue = trial.ToDateTime(v, trial.GetDateRules()) })
+	}
+	if hasValue {
+		converted.Datum = sqlvalue.NewDateTime(date.Fields)
+	}
+	if text := v.Datum.(string); c == contextDateOrTime && (!isValid || len(text) < minDateLength || text[len("2000")] != '-') {
+		return v, true
+	}
+	if converted.Type = dateTimeParameterTypes[1]; c == contextDate && (!date.HasTime || !isValid) {
+		converted.Type = sqlvalue.TypeDate
+	}
+	return converted, isValid
 }

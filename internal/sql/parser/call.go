@@ -194,7 +194,7 @@ func (c *cursor) parseCharacters() ast.Expression {
 	if c.definition != nil {
 		return newOperation("char using", append(codes, characterSet)...)
 	}
-	return newOperation("convert using", newOperation("char", codes...), characterSet)
+	return newOperation("char as text", newOperation("char", codes...), characterSet)
 }
 
 func (c *cursor) parseSubstring() ast.Expression {

@@ -6,6 +6,7 @@
 package sqlvalue
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
@@ -142,6 +143,22 @@ func (j *JSON) Size() int {
 		j.size = len(j.encoded) + jsonNodeSize*binaryjson.CountValues(j.encoded)
 	}
 	return j.size
+}
+
+// Detach returns an equal document that keeps no enclosing document alive.
+func (j *JSON) Detach() *JSON {
+	if len(j.encoded) > 0 || j.root == nil {
+		return j
+	}
+	return NewJSON(cloneNodeWithText(*j.root))
+}
+
+func cloneNodeWithText(node binaryjson.Node) binaryjson.Node {
+	node.Key, node.Bytes, node.Children = slices.Clone(node.Key), slices.Clone(node.Bytes), slices.Clone(node.Children)
+	for i := range node.Children {
+		node.Children[i] = cloneNodeWithText(node.Children[i])
+	}
+	return node
 }
 
 func getTreeSize(node *binaryjson.Node) int {

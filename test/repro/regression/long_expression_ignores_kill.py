@@ -1,13 +1,4 @@
-"""CLIENT-4, LIMIT-3: KILL ends a connection and frees its locks.
-
-Trigger: in a transaction that holds a row lock, (1) JSON_OVERLAPS of two arrays of 100,000 ids, or (2) a
-statement of 1 KB with 40 nested row IN lists. MySQL answers each within a second. Control: 100 ids, 3 levels.
-Expected: the statement ends by itself or at KILL, and the row can be updated.
-Actual: (1) runs for minutes and (2) for days, on one core each. KILL answers OK, but the lock stays.
-Causes (proven by stack dumps): internal/sql/builtin/json_query.go:289 (and :263 for JSON_CONTAINS) compares all pairs;
-a row IN shares its left operand between its members, and internal/sql/expression/expression.go:65, called from
-binder/block.go:123, visits it once for each path. Neither checks for cancellation; nor do LIKE and LOCATE.
-"""
+"""CLIENT-4, LIMIT-3: JSON_OVERLAPS of large arrays and nested row IN lists end by themselves or at KILL, which frees the locks."""
 import contextlib
 import json
 import threading

@@ -1,13 +1,4 @@
-"""LIMIT-1, LIMIT-2: resident memory stays within --memory; a larger statement gets 3170.
-
-Trigger: one of three short statements. The first two need no privilege and no table. Control: small counts.
-Expected: a result or an error within the budget.
-Actual: memory grows toward 6, 10 and 2 GB. The script stops the node at 800 MiB. KILL does not end the first two.
-Causes (proven by reading and stack dumps):
-1. internal/sql/builtin/json_search.go:84 checks the size of each path, but not their sum.
-2. internal/sql/builtin/regexp.go:246 checks the result only after it has expanded every $0 of one match.
-3. internal/sql/engine/program_variable.go:23 does not charge the variables of stored programs.
-"""
+"""LIMIT-1, LIMIT-2: JSON_SEARCH, REGEXP_REPLACE and the variables of stored programs stay within --memory."""
 import contextlib
 import re
 import threading

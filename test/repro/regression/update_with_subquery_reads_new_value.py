@@ -1,12 +1,4 @@
-"""SQL-1: an UPDATE with IN (subquery) or EXISTS stores MySQL's values, or gets error 1235.
-
-Trigger: SET status = 'shipped', previous_status = status WHERE id IN (SELECT ...). MySQL 8.4 runs it as a join, and here reads the old
-status. Its manual promises the new one for a single table, so this is arguably its fault, but docs/compatibility.md does not list it.
-Expected: previous_status = 'paid' as in MySQL, or the refusal that the same statement gets when it is written with JOIN.
-Actual: previous_status = 'shipped'.
-Control: WHERE id IN (1).
-Cause (from the code): internal/sql/binder/change.go:96 refuses such an assignment only if the FROM clause has several tables.
-"""
+"""SQL-1: an UPDATE with IN (subquery) that reads a column after assigning it stores MySQL's values, or gets error 1235."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario

@@ -1,13 +1,4 @@
-"""LIMIT-1, LIMIT-2: resident memory stays within --memory; a statement spills or gets 3170.
-
-Trigger: INSERT ... SELECT, an aggregate or an IN subquery buffers LEFT(text, n) or document->'$.key' of
-50,000 rows with 16 KB values. Control: the same statements on a short column.
-Expected: about 1 MB of buffered values.
-Actual: each short result keeps its whole source value alive, so memory grows with the size of the table,
-without a bound. The script stops the node at 800 MiB.
-Cause (lead, consistent with all measurements): the results are Go substrings or subtrees of the source value, and
-internal/sql/expression/memory.go:144 charges only their own length; buffering operators do not copy them.
-"""
+"""LIMIT-1, LIMIT-2: a buffered substring or JSON member does not keep its source value in memory."""
 import contextlib
 import re
 import threading

@@ -1,12 +1,4 @@
-"""SQL-1: SET_VAR is still ignored in a subquery, CTE or cursor, and for max_execution_time.
-
-Trigger: the hint is in the query block that has the GROUP_CONCAT, which is not the outermost one; or in a cursor; or it sets
-max_execution_time.
-Expected: 2001 bytes, and an interrupted SLEEP, as in MySQL.
-Actual: the text is cut at 1024 bytes, and there is no timeout.
-Control: the hint in the outermost block.
-Cause: parseHints returns if subqueryDepth > 0; cursors do not apply Query.Settings; hintedVariables lacks max_execution_time.
-"""
+"""SQL-1: SET_VAR applies in a subquery, CTE or cursor, and its max_execution_time interrupts SLEEP."""
 
 import pymysql
 
