@@ -132,8 +132,8 @@ func bindBetween(b *binder) *Function {
 		}
 	}
 	for i := 1; i <= 2; i++ {
-		if b.types[0].IsColumn && b.types[0].Kind == catalog.KindTime && b.types[i].IsNumber() {
-			b.checkConstants(step{i, refuseNumberBeyondTime})
+		if b.types[0].IsColumn && b.types[0].Kind == catalog.KindTime && b.types[i].IsNumber() && b.arguments[i].isResolvable() {
+			b.constantChecks = append(b.constantChecks, step{i, refuseNumberBeyondTime})
 		}
 	}
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
