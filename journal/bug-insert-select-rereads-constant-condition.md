@@ -11,3 +11,5 @@ Found by an independent model's test (`insert_select_rereads_constant_condition.
 **Test.** The script, now in test/repro/regression.
 
 **Cost.** None measured; no format changes.
+
+**What failed.** The first fix also cached them in UPDATE and DELETE, which then deleted rows that MySQL keeps. There MySQL caches only a wholly constant condition and the range of an index. row_feedback.txt has those cases.

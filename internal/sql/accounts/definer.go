@@ -119,10 +119,6 @@ func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.Sta
 		}
 	}
 	if maps.Equal(changed, set.byName) {
-		// A replay cannot know the session's roles, so it grants exactly if the binlog names the creator.
-		if created != nil && transaction.Binlog != nil {
-			transaction.Binlog.InvokerUser, transaction.Binlog.InvokerHost = "", ""
-		}
 		return nil
 	}
 	return newSet(changed).AddToTransaction(transaction, record)

@@ -51,10 +51,10 @@ func isUniqueLookup(filter *plan.Filter) bool {
 	var fixed []plan.Expression
 	for _, condition := range filter.Conditions {
 		if comparison, left, right, _ := expression.MatchComparison(condition); comparison == expression.Equal {
-			if expression.IsConstant(left) {
+			if isConstantOrVariable(left) {
 				left, right = right, left
 			}
-			if _, isColumn := left.(*plan.Column); isColumn && expression.IsConstant(right) {
+			if _, isColumn := left.(*plan.Column); isColumn && isConstantOrVariable(right) {
 				fixed = append(fixed, left)
 			}
 		}
@@ -65,4 +65,9 @@ func isUniqueLookup(filter *plan.Filter) bool {
 			return part.Expression != "" || !fixedColumns.Contains(scan.Output[part.Column].ID)
 		})
 	})
+}
+
+func isConstantOrVariable(e plan.Expression) bool {
+	variable, isVariable := e.(*expression.UserVariable)
+	return isVariable && !variable.IsAssigned || expression.IsConstant(e)
 }

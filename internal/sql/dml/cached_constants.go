@@ -9,7 +9,8 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for the statement.
+// MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for a query. In UPDATE and DELETE, it
+// does so only if the whole condition is constant, or to find the range of an index, whose rows it then tests again.
 
 // cacheConstants returns query with such operands cached, if its rows may be interleaved with writes.
 func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
@@ -24,13 +25,20 @@ func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
 			}
 		})
 	}
-	return cacheOwnConstants(plan.MapInputs(query, func(input plan.Node) plan.Node { return p.cacheConstants(f, input) }))
+	return f.cacheOwnConstants(plan.MapInputs(query, func(input plan.Node) plan.Node { return p.cacheConstants(f, input) }))
 }
 
-func cacheOwnConstants(node plan.Node) plan.Node {
+func (f *feedback) cacheOwnConstants(node plan.Node) plan.Node {
 	replace := func(conditions []plan.Expression) (replaced []plan.Expression) {
 		for _, condition := range conditions {
-			replaced = append(replaced, expression.Replace(condition, newCachedConstant))
+			switch cached, columns := expression.Replace(condition, newCachedConstant), expression.ListColumns(condition); {
+			case !f.isChange || len(columns) == 0:
+				replaced = append(replaced, cached)
+			case cached != condition && !expression.IsVolatile(cached) && slices.ContainsFunc(condition.Operands(), f.isIndexedColumn):
+				replaced = append(replaced, cached, condition)
+			default:
+				replaced = append(replaced, condition)
+			}
 		}
 		return replaced
 	}
@@ -57,4 +65,9 @@ func newCachedConstant(e plan.Expression) plan.Expression {
 			return expression.GetCached(ctx, &e, func() (sqlvalue.Datum, error) { return e.Eval(ctx) })
 		}})
 	return cached
+}
+
+func (f *feedback) isIndexedColumn(e plan.Expression) bool {
+	column, isColumn := e.(*plan.Column)
+	return isColumn && f.indexedColumns.Contains(column.ID)
 }

@@ -18,6 +18,9 @@ type feedback struct {
 	target *catalog.Table
 	// isBuffered is true if MySQL too reads all rows before it writes one.
 	isBuffered bool
+	// isChange is true for UPDATE and DELETE. indexedColumns begin an index of their target.
+	isChange       bool
+	indexedColumns expression.ColumnSet
 	// readsState is true if the query has a volatile call or a user variable that MySQL evaluates for each row.
 	readsState bool
 	// hasSideEffects is true if an expression outside the query may write.
@@ -28,11 +31,21 @@ type feedback struct {
 // newFeedback analyzes query. values are the statement's other expressions, in which nil is DEFAULT.
 func newFeedback(target *catalog.Table, query plan.Node, values []plan.Expression) feedback {
 	result := feedback{target: target}
+	plan.VisitNodes(query, func(node plan.Node) {
+		if scan, isScan := node.(*plan.Scan); isScan && scan.StoredRow != nil {
+			result.isChange = true
+			for position, column := range scan.Output {
+				if scan.Table.FindIndexStartingWith([]int{position}) != nil {
+					result.indexedColumns = result.indexedColumns.Union(expression.NewColumnSet(column))
+				}
+			}
+		}
+	})
 	plan.VisitAllNodes(query, func(node plan.Node) {
 		if scan, isScan := node.(*plan.Scan); isScan {
 			result.readTables = append(result.readTables, scan.Table)
 		}
-		for _, e := range plan.ListExpressions(cacheOwnConstants(node)) {
+		for _, e := range plan.ListExpressions(result.cacheOwnConstants(node)) {
 			result.readsState = result.readsState || expression.IsVolatile(e) || expression.Contains(e, func(e plan.Expression) bool {
 				_, isVariable := e.(*expression.UserVariable)
 				return isVariable

@@ -168,7 +168,7 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 			break
 		}
 		duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
-		if _, isQuery := r.Source.(querySource); isDuplicate && isQuery && !hasGeneratedValue {
+		if _, isQuery := r.Source.(querySource); isDuplicate && isQuery && !hasGeneratedValue && r.Table.HasTransactionalEngine() {
 			err = cmp.Or(r.sequence.advanceCounter(ctx, w, row), err)
 			duplicate, isDuplicate = errors.AsType[*txn.DuplicateKeyError](err)
 		}

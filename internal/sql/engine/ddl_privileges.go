@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -108,9 +109,15 @@ func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
 }
 
 // AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
-func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) error {
-	if string(state.Record(SettingRecordPrefix+"automatic_sp_privileges")) == "0" {
-		return nil
+func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) (err error) {
+	recordCount := len(transaction.Records)
+	if string(state.Record(SettingRecordPrefix+"automatic_sp_privileges")) != "0" {
+		err = accounts.AddRoutineGrants(transaction, state, creator, access)
 	}
-	return accounts.AddRoutineGrants(transaction, state, creator, access)
+	// A replay knows neither that variable nor the session's roles, so it grants exactly if the binlog names the creator.
+	isRoutine := func(object *catalog.Object) bool { return accounts.GetRoutineLevel(object.Kind) != "" }
+	if len(transaction.Records) == recordCount && transaction.Binlog != nil && slices.ContainsFunc(transaction.Catalog.PutObjects, isRoutine) {
+		transaction.Binlog.InvokerUser, transaction.Binlog.InvokerHost = "", ""
+	}
+	return err
 }
