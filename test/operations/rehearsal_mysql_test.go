@@ -117,6 +117,13 @@ func TestRehearsalOfABusySourceRequestsNoLockAndFindsNoFalseDifference(t *testin
 		"CREATE TABLE hits (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM", "CREATE VIEW all_hits AS SELECT id FROM hits")
 	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
 	cluster.RunCLI("migrate", "wait")
+	// The comparison after the load requests a lock for its snapshot. It leaves the MyISAM table to the cutover.
+	clustertest.WaitUntil(t, func() error {
+		if unchecked := cluster.Status().Migration.UncheckedTables; len(unchecked) > 1 {
+			return fmt.Errorf("tables %v are not compared yet", unchecked)
+		}
+		return nil
+	})
 	clustertest.Execute(t, source, "SET sql_log_bin = 0", "INSERT INTO changed VALUES (1)", "TRUNCATE performance_schema.events_statements_summary_global_by_event_name")
 	cluster.RunCLI("migrate", "proxy", "--enable")
 
