@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, the options with their figures, and the choice. Package names and figures are those
 of the time. [docs/architecture.md](../docs/architecture.md) describes the current system.
+Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and its cost.
 
 ## Migration: load and verification
 
