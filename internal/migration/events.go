@@ -167,6 +167,9 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 	removal.LastID, transaction.Catalog = plan.Catalog.LastID, removal
 	for _, onSource := range h.states {
 		event := plan.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
+		if event == nil {
+			return fmt.Errorf("the definition of event %s has another name; create the event again from a utf8mb4 client", onSource.QualifiedName())
+		}
 		if current.Fence.hasDisabled(onSource) {
 			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), current.Fence.DisabledEvents[onSource.QualifiedName()]
 		}

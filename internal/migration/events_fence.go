@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // At its start, MySQL 8 runs the scheduler before it applies the persisted super_read_only. A cutover therefore also gives the source's
@@ -94,6 +95,18 @@ func listStatusStatements(conn *source.Conn, event source.EventState, status cat
 	alteration := ddl.FormatAlterEventStatus(&target, status)
 	if prefix, hasClause := strings.CutSuffix(alteration, " ON REPLICA"); hasClause && conn.VersionNumber() < firstVersionWithReplicaClause {
 		alteration = prefix + " ON SLAVE"
+	}
+	// The source reads the statement in the event's character set, which it would otherwise replace.
+	if !sqlvalue.IsASCII(alteration) {
+		encoded, isExact := "", false
+		if collation, isSupported := catalog.LookupDefaultCollation(event.ClientCharacterSet); isSupported {
+			encoded, isExact = sqlvalue.Transcode(alteration, collation, catalog.CollationDefault)
+		}
+		if isExact {
+			alteration = encoded
+		} else {
+			event.ClientCharacterSet = catalog.CollationDefault.CharsetName()
+		}
 	}
 	settings := fmt.Sprintf("SET character_set_client = %s, collation_connection = %s", catalog.QuoteString(event.ClientCharacterSet), catalog.QuoteString(event.Collation))
 	return []string{settings, alteration}

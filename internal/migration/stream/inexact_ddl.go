@@ -101,6 +101,8 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 	switch {
 	case !r.options.StoresUnencrypted && (isEncrypted || source.DeclaresEncryption(statement.SQL)):
 		return sqlerror.NewUnsupported("an encrypted table")
+	case strings.EqualFold(engine, "InnoDB") && !plan.Change.PutTables[0].HasTransactionalEngine():
+		return sqlerror.NewUnsupported("a table for whose engine the source has substituted InnoDB")
 	case engine != "" && !strings.EqualFold(engine, "InnoDB") && !classification.IsLike && !slices.Contains(words, "engine") &&
 		len(classification.References)+len(listReferences(r.rows.catalog, classification.Targets[0])) > 0:
 		return sqlerror.NewUnsupported("a foreign key that the source's default_storage_engine may have ignored")
