@@ -3,6 +3,7 @@ package mysqltest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -44,6 +45,8 @@ type Server struct {
 	reservation *ports.Reservation
 	process     *os.Process
 	exited      chan struct{}
+	// exitState is valid once exited is closed.
+	exitState *os.ProcessState
 }
 
 // GetProgramPath returns the path of a MySQL program, such as mysqlbinlog.
@@ -116,6 +119,7 @@ func (s *Server) Restart(ctx context.Context) error {
 	s.process, s.exited = command.Process, exited
 	go func() {
 		_ = command.Wait()
+		s.exitState = command.ProcessState
 		cancel()
 		close(exited)
 	}()
@@ -137,6 +141,16 @@ func (s *Server) Shutdown() { s.signalAndWait(syscall.SIGTERM) }
 func (s *Server) Close() {
 	s.Kill()
 	s.reservation.Release()
+}
+
+// checkRunning returns the exit status and the error log of a server that has exited.
+func (s *Server) checkRunning() error {
+	select {
+	case <-s.exited:
+		return s.describeFailure("mysqld has exited", errors.New(s.exitState.String()))
+	default:
+		return nil
+	}
 }
 
 func (s *Server) signalAndWait(signal syscall.Signal) {

@@ -12,7 +12,12 @@ func Start(t testing.TB, options ...string) *Server {
 	t.Helper()
 	server, err := Launch(t.Context(), t.TempDir(), options...)
 	require.NoError(t, err)
-	t.Cleanup(server.Close)
+	t.Cleanup(func() {
+		if err := server.checkRunning(); err != nil && t.Failed() {
+			t.Log(err)
+		}
+		server.Close()
+	})
 	return server
 }
 
