@@ -126,6 +126,9 @@ func readTableCheck(state *statemachine.State, table *catalog.Table, current *re
 	if request := state.Record(comparisonRequestRecordName); request != nil { // The source may have lost any statement.
 		skippedStatement = slices.Concat(skippedStatement, request)
 	}
+	if revision := stream.GetCascadeRevision(state.Record, table); revision != nil {
+		skippedStatement = slices.Concat(skippedStatement, revision)
+	}
 	return newTableCheck(state.Catalog, table, skippedStatement, current.Reverse != nil)
 }
 

@@ -102,3 +102,68 @@ func TestMyISAMParentDoesNotCascade(t *testing.T) {
 	k.execute("DELETE FROM orders")
 	k.requireCaughtUp()
 }
+
+func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY, total INT)", "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
+		"INSERT INTO orders (id) VALUES (1), (2), (3), (4)", "INSERT INTO items SELECT id FROM orders", "ALTER TABLE orders RENAME sales, MODIFY total BIGINT")
+	k.follow()
+	// A recopy does not repair the source.
+	for _, statement := range []string{"DELETE FROM sales WHERE id = 1", "DELETE FROM sales WHERE id = 2"} {
+		k.RunCLI("migrate", "verify")
+		k.execute(statement)
+		k.requireRefusal("differ", "migrate", "cutover")
+		k.runRecopyCommand(database + ".items")
+	}
+	k.execute("ALTER TABLE items FORCE", "DELETE FROM sales WHERE id = 3")
+	k.RunCLI("migrate", "cutover")
+	k.requireSameData()
+	client := k.connect(k.Leader())
+	_, err := client.ExecContext(t.Context(), "ALTER TABLE sales RENAME orders, MODIFY total INT")
+	require.ErrorContains(t, err, "renaming the parent table")
+	clustertest.Execute(t, client, "ALTER TABLE sales RENAME orders", "ALTER TABLE orders MODIFY total INT")
+}
+
+func TestCascadesThroughTwoSecondaryKeys(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	// The index on code precedes that on number in each definition, but InnoDB has it last in orders_added.
+	for suffix, definition := range map[string][]string{
+		"added":   {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL)", "ALTER TABLE orders_$ ADD UNIQUE (code)"},
+		"created": {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL UNIQUE)"},
+	} {
+		for _, statement := range append(definition,
+			"CREATE TABLE shipments_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT, FOREIGN KEY (code) REFERENCES orders_$ (code) ON DELETE CASCADE, "+
+				"FOREIGN KEY (number) REFERENCES orders_$ (number) ON DELETE SET NULL)",
+			"CREATE TABLE labels_$ (id INT PRIMARY KEY, number INT, FOREIGN KEY (number) REFERENCES shipments_$ (number) ON DELETE CASCADE ON UPDATE CASCADE)",
+			"INSERT INTO orders_$ VALUES (1, 1, 1)", "INSERT INTO shipments_$ VALUES (1, 1, 1)", "INSERT INTO labels_$ VALUES (1, 1)") {
+			k.execute(strings.ReplaceAll(statement, "$", suffix))
+		}
+	}
+	k.follow()
+	k.execute("DELETE FROM orders_created")
+	k.requireCaughtUp()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+	k.execute("DELETE FROM orders_added")
+	k.requireRecopied()
+}
+
+func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	formatBody := func(table string) string {
+		return fmt.Sprintf("DELETE FROM %s.%s WHERE id = 1; SET foreign_key_checks = 0; DELETE FROM %[1]s.%[2]s WHERE id = 2; SET foreign_key_checks = 1;", database, table)
+	}
+	for _, parent := range []string{"orders", "depots"} {
+		k.execute("CREATE TABLE "+parent+" (id INT PRIMARY KEY)", "INSERT INTO "+parent+" VALUES (1), (2)",
+			"CREATE TABLE "+parent+"_items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES "+parent+" (id) ON DELETE CASCADE)", "INSERT INTO "+parent+"_items VALUES (1), (2)")
+	}
+	k.execute("CREATE DATABASE other", "CREATE TABLE other.requests (id INT PRIMARY KEY)",
+		"CREATE FUNCTION other.remove_orders() RETURNS INT DETERMINISTIC BEGIN "+formatBody("orders")+" RETURN 1; END")
+	k.follow("--databases", database)
+	k.execute("DO other.remove_orders()")
+	k.requireRecopied()
+	k.RunCLI("migrate", "pause")
+	k.execute("CREATE TRIGGER other.remove_depots AFTER INSERT ON other.requests FOR EACH ROW BEGIN "+formatBody("depots")+" END",
+		"INSERT INTO other.requests VALUES (1)", "DROP TRIGGER other.remove_depots")
+	k.RunCLI("migrate", "resume")
+	k.requireRecopied()
+}

@@ -87,10 +87,13 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 		// InnoDB compares bytes, so a change of case cascades too.
 		changed = func(position int) bool { return !isIdentical(before[position], after[position]) }
 	}
-	for _, action := range r.listActions(parent, changed) {
-		if slices.ContainsFunc(action.parentColumns, func(position int) bool { return before[position] == nil }) {
-			continue
-		}
+	actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool {
+		return slices.ContainsFunc(action.parentColumns, func(position int) bool { return before[position] == nil })
+	})
+	if err := r.checkActionOrder(parent, actions); err != nil {
+		return err
+	}
+	for _, action := range actions {
 		if err := r.executeAction(action, before, after, depth); err != nil {
 			return err
 		}
@@ -136,6 +139,7 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 				updatedImage = encodeImage(child, updated)
 			}
 			r.cascadedTables[child.ID] = r.cascadedTables[child.ID] || updated != nil
+			r.recordFirstCascade(action)
 			if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
 				return err
 			}

@@ -50,6 +50,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// Received, if set, may have the next transactions.
 	Received *source.TransactionCache
+	// UnmigratedPrograms may be nil if Selection omits nothing.
+	UnmigratedPrograms *UnmigratedPrograms
 	// PasswordDefaults is the global policy under which Replay records password changes.
 	PasswordDefaults accounts.PasswordDefaults
 	// replay is nil unless Replay runs the Follower.

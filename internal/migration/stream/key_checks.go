@@ -17,7 +17,11 @@ func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
 		return nil
 	}
 	if r.mixedKeyCheckTables == nil {
-		r.mixedKeyCheckTables = listMixedKeyCheckTables(r.catalog)
+		unmigrated, err := r.options.UnmigratedPrograms.listObjects(r.ctx, r.options, r.catalog)
+		if err != nil {
+			return err
+		}
+		r.mixedKeyCheckTables = listMixedKeyCheckTables(append(unmigrated, r.catalog.AllObjects()...), r.catalog.NameCase)
 	}
 	if !r.mixedKeyCheckTables[ddl.GetTableName(row.table)] {
 		return nil
@@ -44,23 +48,27 @@ func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
 }
 
 // listMixedKeyCheckTables returns the tables that a function or trigger which uses foreign_key_checks may write, or belongs to.
-func listMixedKeyCheckTables(schema *catalog.Catalog) map[ddl.Name]bool {
+func listMixedKeyCheckTables(objects []*catalog.Object, nameCase catalog.NameCase) map[ddl.Name]bool {
 	tables, programs := map[ddl.Name]bool{}, programTexts{}
-	if !slices.ContainsFunc(schema.AllObjects(), func(object *catalog.Object) bool { return usesKeyChecks(getProgramText(object).sql) }) {
+	if !slices.ContainsFunc(objects, programUsesKeyChecks) {
 		return tables
 	}
-	programs.addCatalog(schema)
-	for _, object := range schema.AllObjects() {
+	programs.addObjects(objects)
+	for _, object := range objects {
 		if object.Kind != catalog.ObjectFunction && object.Kind != catalog.ObjectTrigger {
 			continue
 		}
-		if names, _ := programs.expandNames(getProgramText(object).parseNames(schema.NameCase), schema.NameCase); names.usesKeyChecks {
+		if names, _ := programs.expandNames(getProgramText(object).parseNames(nameCase), nameCase); names.usesKeyChecks {
 			for _, name := range append(names.targets, ddl.Name{Database: object.Database, Name: object.Table}) {
 				tables[name] = true
 			}
 		}
 	}
 	return tables
+}
+
+func programUsesKeyChecks(object *catalog.Object) bool {
+	return usesKeyChecks(getProgramText(object).sql)
 }
 
 func usesKeyChecks(sql string) bool {

@@ -89,7 +89,7 @@ func (r *resolver) commitLargeTransaction(ctx context.Context, last *binlog.Tran
 	}
 	defer r.epoch.DiscardFiles(files...)
 	r.rows.spool.commitTransaction(last.GTID)
-	return r.commitAlone(ctx, last, records, func(transaction *logentry.Transaction) error {
+	return r.commitAlone(ctx, last, append(records, r.rows.cascadeRecords...), func(transaction *logentry.Transaction) error {
 		transaction.Catalog, transaction.Files = r.large.change, files
 		transaction.Counters = append(transaction.Counters, r.large.rows.indexes.Counters()...)
 		return r.epoch.Commit(ctx, transaction)

@@ -63,31 +63,43 @@ func (p programTexts) add(kind catalog.ObjectKind, database, name string, text p
 
 // readPrograms returns the programs of schema, which are those at the stream's position, and the current ones of all databases of the source.
 func readPrograms(ctx context.Context, config source.Config, schema *catalog.Catalog) (programTexts, error) {
+	objects, err := readSourcePrograms(ctx, config, triggersQuery, viewsQuery, routinesQuery)
+	if err != nil {
+		return nil, err
+	}
+	programs := programTexts{}
+	programs.addObjects(append(objects, schema.AllObjects()...))
+	return programs, nil
+}
+
+// The queries of readSourcePrograms.
+const (
+	triggersQuery = "SELECT 'TRIGGER', EVENT_OBJECT_SCHEMA, TRIGGER_NAME, ACTION_STATEMENT, SQL_MODE, EVENT_OBJECT_TABLE FROM information_schema.TRIGGERS"
+	viewsQuery    = "SELECT 'VIEW', TABLE_SCHEMA, TABLE_NAME, VIEW_DEFINITION, '', '' FROM information_schema.VIEWS"
+	routinesQuery = "SELECT ROUTINE_TYPE, ROUTINE_SCHEMA, ROUTINE_NAME, ROUTINE_DEFINITION, SQL_MODE, '' FROM information_schema.ROUTINES"
+)
+
+// readSourcePrograms returns the names and bodies of the programs that the account can see.
+func readSourcePrograms(ctx context.Context, config source.Config, queries ...string) (objects []*catalog.Object, err error) {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	programs := programTexts{}
-	for _, query := range []string{
-		"SELECT 'TRIGGER', EVENT_OBJECT_SCHEMA, EVENT_OBJECT_TABLE, ACTION_STATEMENT, SQL_MODE FROM information_schema.TRIGGERS",
-		"SELECT 'VIEW', TABLE_SCHEMA, TABLE_NAME, VIEW_DEFINITION, '' FROM information_schema.VIEWS",
-		"SELECT ROUTINE_TYPE, ROUTINE_SCHEMA, ROUTINE_NAME, ROUTINE_DEFINITION, SQL_MODE FROM information_schema.ROUTINES",
-	} {
+	for _, query := range queries {
 		rows, err := conn.Query(ctx, query)
 		if err != nil {
 			return nil, err
 		}
 		for _, row := range rows {
-			programs.add(catalog.ObjectKind(row[0]), row[1], row[2], programText{row[3], row[1], row[4]})
+			objects = append(objects, &catalog.Object{Kind: catalog.ObjectKind(row[0]), Database: row[1], Name: row[2], Body: row[3], SQLMode: row[4], Table: row[5]})
 		}
 	}
-	programs.addCatalog(schema)
-	return programs, nil
+	return objects, nil
 }
 
-func (p programTexts) addCatalog(schema *catalog.Catalog) {
-	for _, object := range schema.AllObjects() {
+func (p programTexts) addObjects(objects []*catalog.Object) {
+	for _, object := range objects {
 		p.add(object.Kind, object.Database, cmp.Or(object.Table, object.Name), getProgramText(object))
 	}
 }

@@ -68,7 +68,11 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.rows.ctx = ctx
 	r.startGeneration(1)
-	err := r.resolveGroups(ctx, reader)
+	// The source may drop a program before the stream has reached its last use.
+	_, err := r.options.UnmigratedPrograms.listObjects(ctx, &r.options, r.rows.catalog)
+	if err == nil {
+		err = r.resolveGroups(ctx, reader)
+	}
 	r.discardLargeTransaction()
 	r.rows.view.Close()
 	r.cancelViewRequest()
@@ -257,7 +261,7 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []l
 		return err
 	}
 	r.rows.spool.commitTransaction(transaction.GTID)
-	r.pending.open.addTransaction(transaction.Transaction, records)
+	r.pending.open.addTransaction(transaction.Transaction, append(records, r.rows.cascadeRecords...))
 	return nil
 }
 

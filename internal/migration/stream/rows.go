@@ -28,6 +28,7 @@ func (e *partialCopyError) Error() string {
 type rowResolver struct {
 	// ctx is that of the connection. One logged row can cascade to any number of stored ones.
 	ctx     context.Context
+	options *Options
 	catalog *catalog.Catalog
 	filter  Filter
 	spool   *Spool
@@ -43,6 +44,11 @@ type rowResolver struct {
 	unloggedSize int
 	// cascadedTables has the ID of each table that the current transaction has cascaded into, and whether that has updated a row.
 	cascadedTables map[uint32]bool
+	// cascadeRecords commit with the current transaction, and recordedForeignKeys need no further one; see recordFirstCascade.
+	cascadeRecords      []logentry.RecordWrite
+	recordedForeignKeys map[*catalog.ForeignKey]bool
+	// unorderedForeignKeys caches, by parent, the pairs that checkActionOrder refuses.
+	unorderedForeignKeys map[*catalog.Table][][2]*catalog.ForeignKey
 	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
 	mixedKeyCheckTables map[ddl.Name]bool
 	// expressions caches the results of compileExpression for generated columns.
@@ -54,7 +60,7 @@ type expression = func(rowcodec.Row) (rowcodec.Value, error)
 
 // newRowResolver returns a rowResolver that still needs ctx, view and a call of startGeneration.
 func newRowResolver(options Options) *rowResolver {
-	r := &rowResolver{filter: options.Filter, tracksAutoIncrement: options.replay != nil, cascadedTables: map[uint32]bool{}}
+	r := &rowResolver{options: &options, filter: options.Filter, tracksAutoIncrement: options.replay != nil, cascadedTables: map[uint32]bool{}}
 	if r.filter != nil {
 		r.spool = r.filter.GetSpool()
 	}
@@ -72,11 +78,13 @@ func newRowResolver(options Options) *rowResolver {
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
 	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
+	r.recordedForeignKeys, r.unorderedForeignKeys = map[*catalog.ForeignKey]bool{}, map[*catalog.Table][][2]*catalog.ForeignKey{}
 }
 
 // beginTransaction precedes each attempt to resolve a transaction.
 func (r *rowResolver) beginTransaction() error {
 	clear(r.cascadedTables)
+	r.cascadeRecords = nil
 	return r.spool.beginTransaction()
 }
 

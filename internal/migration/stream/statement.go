@@ -127,6 +127,7 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 		return err
 	}
 	if !isMigrated {
+		r.trackUnmigratedProgram(statement, text)
 		r.pending.open.addTransaction(transaction, nil)
 		return nil
 	}

@@ -115,6 +115,10 @@ func (p *planner) planAlterTable() {
 	onlyRenames := to != nil && reflect.DeepEqual(change, &syntax.TableChange{RenameTo: to, Algorithm: change.Algorithm, ForbidsLock: change.ForbidsLock})
 	if to != nil && *to != GetTableName(old) && (!onlyRenames || change.Algorithm == "COPY") {
 		p.checkMySQL57RenameWithCopy(old)
+		// If MySQL 8 rebuilds the table, it then skips the children's actions and refuses their new rows.
+		if change.Algorithm != "INSTANT" && len(p.catalog.ReferencingForeignKeys(old)) > 0 {
+			p.refuseIfReplayed("renaming the parent table %s in the same statement as other changes", old.QualifiedName())
+		}
 	}
 	if onlyRenames {
 		if *to != GetTableName(old) {

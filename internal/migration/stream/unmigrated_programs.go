@@ -1,0 +1,79 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// UnmigratedPrograms has the views, triggers and routines that the catalog lacks because Options.Selection omits them.
+// They are read from the source once, and then follow the stream. The zero value is ready for use by successive Followers.
+type UnmigratedPrograms struct {
+	objects map[catalog.ObjectKey]*catalog.Object
+	isRead  bool
+}
+
+// listObjects reads the source only if something is omitted and schema has a cascade. A nil p has no objects.
+func (p *UnmigratedPrograms) listObjects(ctx context.Context, options *Options, schema *catalog.Catalog) ([]*catalog.Object, error) {
+	if p == nil {
+		return nil, nil
+	}
+	if !p.isRead && len(options.Databases)+len(options.ExcludedTables) > 0 && slices.ContainsFunc(schema.AllTables(), func(table *catalog.Table) bool {
+		return slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
+	}) {
+		objects, err := readSourcePrograms(ctx, options.Source, triggersQuery, routinesQuery)
+		// MySQL 5.7 opens the definition of every table to list the views.
+		var views []*catalog.Object
+		if err == nil && slices.ContainsFunc(objects, programUsesKeyChecks) {
+			views, err = readSourcePrograms(ctx, options.Source, viewsQuery)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range append(objects, views...) {
+			if p.objects[object.Key()] == nil {
+				p.addObject(object, options, schema.NameCase)
+			}
+		}
+		p.isRead = true
+	}
+	return slices.Collect(maps.Values(p.objects)), nil
+}
+
+func (p *UnmigratedPrograms) addObject(object *catalog.Object, options *Options, nameCase catalog.NameCase) {
+	if options.IncludesTable(ddl.Name{Database: object.Database, Name: cmp.Or(object.Table, object.Name)}.FoldCase(nameCase)) {
+		return
+	}
+	if p.objects == nil {
+		p.objects = map[catalog.ObjectKey]*catalog.Object{}
+	}
+	p.objects[object.Key()] = object
+}
+
+// trackUnmigratedProgram applies a statement that changes nothing in the catalog to Options.UnmigratedPrograms.
+func (r *resolver) trackUnmigratedProgram(statement *classifiedStatement, text string) {
+	programs, classification := r.options.UnmigratedPrograms, statement.classification
+	if programs == nil || !slices.Contains([]catalog.ObjectKind{catalog.ObjectView, catalog.ObjectTrigger, catalog.ObjectFunction, catalog.ObjectProcedure}, classification.Object) {
+		return
+	}
+	r.rows.mixedKeyCheckTables = nil
+	for _, name := range classification.Targets {
+		object := &catalog.Object{Kind: classification.Object, Database: name.Database, Name: name.Name, SQL: text, SQLMode: statement.session.SQLMode}
+		if object.Kind == catalog.ObjectView {
+			object.DefaultDatabase = statement.Database
+		} else if len(classification.References) > 0 {
+			object.Table = classification.References[0].Name
+		}
+		switch {
+		case classification.Action == ddl.ActionDrop:
+			delete(programs.objects, object.Key())
+		case classification.IsConditional && programs.objects[object.Key()] != nil:
+		case classification.Action == ddl.ActionCreate || object.Kind == catalog.ObjectView:
+			programs.addObject(object, &r.options, r.getNameCase())
+		}
+	}
+}

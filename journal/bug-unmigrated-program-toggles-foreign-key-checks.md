@@ -1,0 +1,13 @@
+# An unmigrated program that toggled foreign_key_checks lost a child
+
+Found by a developer, as a sibling of the same bug in migrated programs, and reproduced on real processes.
+
+**Cause.** One rows event has the `foreign_key_checks` of its first row only. The stream distrusts it for tables that a toggling function or trigger writes, but looked only at the catalog, which lacks other databases and the triggers of excluded tables.
+
+**Fix.** `stream/unmigrated_programs.go` reads those programs from the source when the stream starts, if the migration omits anything and has a cascade. It then follows their CREATE and DROP statements.
+
+**Remaining.** A program that the account cannot see, or that the source has dropped while no stream ran and whose CREATE precedes the position, leaves no trace. Only `migrate verify` finds its effect.
+
+**Test.** `TestUnmigratedProgramTogglesKeyChecks`.
+
+**Cost.** Two dictionary queries at each start of such a stream.
