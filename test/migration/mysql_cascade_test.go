@@ -167,3 +167,19 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 	k.RunCLI("migrate", "resume")
 	k.requireRecopied()
 }
+
+func TestParentWithSubstitutedEngineCascades(t *testing.T) {
+	k := newMySQLTakeover(t, 1, "--disabled-storage-engines=MyISAM", "--sql-mode=")
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)")
+	k.follow()
+	for parent, statements := range map[string][]string{
+		"orders": {"ALTER TABLE orders ENGINE = MyISAM"},
+		"depots": {"CREATE TABLE staged (id INT PRIMARY KEY) ENGINE = MyISAM", "RENAME TABLE staged TO depots"},
+	} {
+		k.RunCLI("migrate", "pause")
+		k.execute(append(statements, "CREATE TABLE "+parent+"_items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES "+parent+" (id) ON DELETE CASCADE)",
+			"INSERT INTO "+parent+" VALUES (1), (2)", "INSERT INTO "+parent+"_items VALUES (1), (2)", "DELETE FROM "+parent+" WHERE id = 1")...)
+		k.RunCLI("migrate", "resume")
+		k.requireRecopied()
+	}
+}

@@ -2,11 +2,13 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -90,7 +92,8 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 		return nil
 	}
 	words := listUnqualifiedNames(statement.SQL, r.getLexerMode(statement.Statement))
-	if classification.Action != ddl.ActionCreate && !containsAny(words, []string{"encryption", "tablespace"}) {
+	maySubstitute := !plan.Change.PutTables[0].HasTransactionalEngine() && !strings.Contains(statement.session.SQLMode, "NO_ENGINE_SUBSTITUTION")
+	if classification.Action != ddl.ActionCreate && !maySubstitute && !containsAny(words, []string{"encryption", "tablespace"}) {
 		return nil
 	}
 	conn, err := r.connectToSource(ctx)
@@ -109,6 +112,31 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 	default:
 		return err
 	}
+}
+
+// invalidateSubstitutedParents has each parent copied again, with its children, that only the catalog has outside InnoDB, so that its
+// cascades would not run. refuseUnloggedOptions does not find a table that the source has renamed, and earlier releases did not ask.
+// id is the last transaction, or zero.
+func (r *resolver) invalidateSubstitutedParents(ctx context.Context, id gtid.GTID) error {
+	schema := r.rows.catalog
+	for _, table := range schema.AllTables() {
+		if r.options.replay != nil || table.HasTransactionalEngine() || table.Recopy != nil || len(schema.ReferencingForeignKeys(table)) == 0 ||
+			!r.options.IncludesTable(ddl.GetTableName(table)) {
+			continue
+		}
+		conn, err := r.connectToSource(ctx)
+		if err != nil || !conn.Capabilities().HasStorageEngines {
+			return err
+		}
+		engine, _, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))
+		if strings.EqualFold(engine, "InnoDB") {
+			err = r.commitInvalidation(ctx, id, *newReplayFailure(table, errors.New("the source has substituted InnoDB for its engine")))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // blockMergedTables blocks the tables that DDL makes parts of a MERGE table, because the binlog has their rows under its name.

@@ -145,7 +145,9 @@ func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid
 	if err := r.drain(ctx); err != nil {
 		return err
 	}
-	invalid.Cause = fmt.Sprintf("transaction %s: %s", id, invalid.Cause)
+	if id != (gtid.GTID{}) {
+		invalid.Cause = fmt.Sprintf("transaction %s: %s", id, invalid.Cause)
+	}
 	var transaction logentry.Transaction
 	if err := invalid.AddToTransaction(&transaction, r.epoch.State().Catalog, r.options.Selection); err != nil {
 		return err

@@ -71,6 +71,9 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	// The source may drop a program before the stream has reached its last use.
 	_, err := r.options.UnmigratedPrograms.listObjects(ctx, &r.options, r.rows.catalog)
 	if err == nil {
+		err = r.invalidateSubstitutedParents(ctx, gtid.GTID{})
+	}
+	if err == nil {
 		err = r.resolveGroups(ctx, reader)
 	}
 	r.discardLargeTransaction()
@@ -149,6 +152,11 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 		}
 		if transaction.HasMore {
 			continue
+		}
+		if transaction.Statement != nil {
+			if err := r.invalidateSubstitutedParents(ctx, transaction.GTID); err != nil {
+				return err
+			}
 		}
 		if failpoint.Enabled {
 			r.triggerFailpoint(ctx, reader, transaction.GTID)
