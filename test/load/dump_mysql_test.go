@@ -86,7 +86,10 @@ func testMydumper(f *fixture) {
 	f.createDumpContent()
 	directory := f.t.TempDir()
 	f.execute("DROP TABLE `odd; 'name`")
+	// mydumper also completes its directory if the source ends a SELECT early.
+	f.execute("SET sql_log_bin = 0", "DELETE FROM unsorted WHERE id = 6000", "SET sql_log_bin = 1")
 	f.runProgram("mydumper", append(f.listConnectionArguments(), "--database="+f.database, "--outputdir="+directory, "--compress", "--triggers", "--routines")...)
+	f.execute("SET sql_log_bin = 0", "INSERT INTO unsorted VALUES (6000, 'not dumped')", "SET sql_log_bin = 1")
 	path := filepath.Join(directory, "metadata")
 	metadata, err := os.ReadFile(path)
 	require.NoError(f.t, err)

@@ -34,6 +34,9 @@ type Dump struct {
 	needsFooter                bool
 }
 
+// MayLackRows is true for mydumper, which completes its directory after it has failed to read a table.
+func (d *Dump) MayLackRows() bool { return !d.needsFooter }
+
 // Open reads the GTID set of the dump at path and checks that the dump was completed. The
 // truncation of a compressed file shows only in Read.
 func Open(ctx context.Context, path string) (*Dump, error) {

@@ -63,7 +63,7 @@ func (l *loader) loadDump(ctx context.Context, conn *source.Conn) error {
 		}
 		// A table without rows may have been dumped with --no-data. Copying it costs nothing if it is empty.
 		if record.CopiedRows > 0 && !lacksCascadeAncestor(state.Catalog, table) {
-			record.Copied = []scan.Range{{}}
+			record.Copied, record.NeedsRowCount = []scan.Range{{}}, content.MayLackRows()
 			transaction.Records = append(transaction.Records, record.encode(table))
 		}
 	}

@@ -202,6 +202,11 @@ func (l *loader) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
+	if currentStage == stageReconcile {
+		if err := l.discardIncompleteTables(ctx, snapshot, snapshotAge); err != nil {
+			return err
+		}
+	}
 	if currentStage != stageCopy {
 		if err := l.createSchema(ctx, conn, sourceConn, snapshot, currentStage); err != nil {
 			return err

@@ -51,6 +51,8 @@ type tableRecord struct {
 	Prefix *prefixRecord `json:"prefix,omitempty"`
 	// NeedsSingleSnapshot is set once the stream has failed to maintain a part of the table.
 	NeedsSingleSnapshot bool `json:"needs_single_snapshot,omitempty"`
+	// NeedsRowCount marks a table from a dump that may lack rows; see discardIncompleteTables.
+	NeedsRowCount bool `json:"needs_row_count,omitempty"`
 	// ExecutedAfterCopy is the source's GTID set after the last read of a copy without a snapshot.
 	ExecutedAfterCopy *gtid.Set `json:"executed_after_copy,omitempty"`
 
