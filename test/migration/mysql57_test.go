@@ -121,14 +121,9 @@ func TestMySQL57RenameWithCopyCausesNoExtraCascade(t *testing.T) {
 func TestMySQL57RefusesUnsupportedSources(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MySQL57, "--master-info-repository=FILE", "--sync-binlog=0")
 	k.requireRefusal("SET GLOBAL sync_binlog = 1", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
-	k.execute("SET GLOBAL sync_binlog = 1", "CREATE TABLE documents (id INT, body JSON)",
-		"INSERT INTO documents VALUES (1, CONCAT('[', REPEAT('1, ', 4096), '1]'))")
+	k.execute("SET GLOBAL sync_binlog = 1")
 	k.createLedger()
-	k.startMigration()
-	k.waitForFailure("more than 4096 values")
-	k.execute("ALTER TABLE documents MODIFY body LONGTEXT")
-	k.RunCLI("migrate", "resume")
-	k.RunCLI("migrate", "wait")
+	k.follow()
 	k.execute("CREATE TABLE notes (entry_id BIGINT PRIMARY KEY, FOREIGN KEY (entry_id) REFERENCES entries (id) ON DELETE CASCADE)")
 	k.requireCaughtUp()
 	k.requireRefusal("--exclude defect:lost-cascades", "migrate", "cutover", "--source-restarts-read-only")

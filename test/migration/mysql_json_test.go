@@ -26,3 +26,16 @@ func TestLargeDocumentsKeepTheirTypes(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeDocumentsWithoutKeyKeepTheirTypes(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		const large = "CAST(CONCAT('[', REPEAT('null,', 300000), 'null]') AS JSON)"
+		k.execute("CREATE TABLE documents (number INT, body JSON)", "INSERT INTO documents VALUES (1, '[1]'), (2, JSON_ARRAY(1.5, "+large+")), "+
+			"(3, JSON_ARRAY(1.5)), (4, JSON_ARRAY(1.5e0, "+large+"))")
+		k.follow()
+		// With statistics, the second read takes the types by their learned paths.
+		k.execute("ANALYZE TABLE documents")
+		k.RunCLI("migrate", "verify")
+		require.Equal(t, "INTEGER,DECIMAL,DECIMAL,DOUBLE", queryValue(t, k.connect(k.Leader()), "SELECT GROUP_CONCAT(JSON_TYPE(body->'$[0]') ORDER BY number) FROM documents"))
+	})
+}

@@ -41,8 +41,8 @@ type decoder struct {
 	buffer         []byte
 }
 
-// newDecoder returns a decoder of the columns at the given positions. The others stay NULL. Without samplers, every row is exact.
-func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, samplers samplersByColumn) *decoder {
+// newDecoder returns a decoder of the columns at the given positions. The others stay NULL. Without samplers, only a large document is inexact.
+func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
 	d := &decoder{table: table, columns: columns, dialect: dialect, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
 	expressions := make([]string, len(columns))
 	for i, position := range columns {
@@ -57,7 +57,7 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 		case kind == catalog.KindJSON && dialect == source.Transload:
 			expression, form = "TRANSLOAD_JSON_BINARY("+expression+")", formRaw
 		case kind == catalog.KindJSON:
-			cells := d.newJSONDecoder(position).formatCells(expression, dialect)
+			cells := d.newJSONDecoder(position).formatCells(expression, dialect, formatTypes)
 			expression, form, cellCount = strings.Join(cells, ", "), formTypedJSON, len(cells)
 		case kind.IsString() && kind != catalog.KindChar && kind != catalog.KindBinary:
 			form = formRaw
@@ -69,11 +69,11 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 }
 
 func (d *decoder) newJSONDecoder(position int) jsonDecoder {
-	return jsonDecoder{sampler: d.samplers[position], omitsLargeTypes: IsOrdered(d.table)}
+	return jsonDecoder{sampler: d.samplers[position]}
 }
 
 // newRowDecoder returns a decoder of whole rows. It does not select a virtual column without a stored value, whose expression may fail.
-func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers samplersByColumn) *decoder {
+func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
 	var columns []int
 	row := make(rowcodec.Row, len(table.Columns))
 	for position := range table.Columns {
@@ -83,7 +83,7 @@ func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers sample
 			row[position] = rowcodec.GetImplicitDefault(&table.Columns[position])
 		}
 	}
-	d := newDecoder(table, columns, dialect, samplers)
+	d := newDecoder(table, columns, dialect, samplers, formatTypes)
 	d.row = row
 	return d
 }

@@ -126,9 +126,11 @@ func (d *Digest) AddRow(row rowcodec.Row) {
 		}
 		var err error
 		isComplete := true
-		if column.Type.Kind == catalog.KindJSON && d.isOrdered && len(value) > maximumListedJSONBytes && !d.samplers[position].known.isUsed() {
-			err = errTooManyJSONValues
-		} else if column.Type.Kind == catalog.KindJSON {
+		if column.Type.Kind == catalog.KindJSON && len(value) > maximumListedJSONBytes && !d.samplers[position].known.isUsed() {
+			d.isInvalid, d.lacksPath = true, false
+			return
+		}
+		if column.Type.Kind == catalog.KindJSON {
 			encoded, isComplete, err = appendJSONEncoding(append(encoded, ','), value, d.samplers[position])
 		} else if d.isHashedAlone[position] || (d.rowCount == 0 && column.Type.Kind.IsString() && len(value) >= largeValueBytes) {
 			sum := sha256.Sum256(value)

@@ -36,23 +36,21 @@ const opaquePrefix = "base64:type"
 type jsonDecoder struct {
 	// sampler is nil if the documents are not sampled.
 	sampler *pathSampler
-	// omitsLargeTypes leaves the types of a large document to readDocumentTypes.
-	omitsLargeTypes bool
 }
 
+// typesFormatter returns SQL for the list of a document's types, or for tooManyValuesMarker, which leaves them to readDocumentTypes.
+type typesFormatter func(column string, dialect source.Dialect) string
+
 // formatCells returns the expressions that appendDocument reads.
-func (d jsonDecoder) formatCells(column string, dialect source.Dialect) []string {
-	storedSize, formatTypes := "JSON_STORAGE_SIZE("+column+")", formatJSONTypes
+func (d jsonDecoder) formatCells(column string, dialect source.Dialect, formatTypes typesFormatter) []string {
+	storedSize := "JSON_STORAGE_SIZE(" + column + ")"
 	if dialect == source.MySQL57 {
-		storedSize, formatTypes = "NULL", formatMySQL57JSONTypes
+		storedSize = "NULL"
 	}
 	if d.usesPaths() {
 		return append([]string{column, storedSize}, d.sampler.known.formatTypes(column)...)
 	}
-	if d.omitsLargeTypes {
-		return []string{column, storedSize, formatSmallJSONTypes(column, dialect)}
-	}
-	return []string{column, storedSize, formatTypes(column)}
+	return []string{column, storedSize, formatTypes(column, dialect)}
 }
 
 func (d jsonDecoder) usesPaths() bool { return d.sampler != nil && d.sampler.known.isUsed() }
@@ -67,7 +65,7 @@ func (d jsonDecoder) appendDocument(dst []byte, cells [][]byte) (document []byte
 			retype = func(node *binaryjson.Node, pathIndex int) {
 				isExact = isExact && types[pathIndex] != nil && retypeNode(node, string(types[pathIndex])) == nil
 			}
-		} else if d.omitsLargeTypes && string(types[0]) == tooManyValuesMarker {
+		} else if string(types[0]) == tooManyValuesMarker {
 			isExact = false
 		} else if err := applyListedTypes(root, types[0]); err != nil {
 			return err
@@ -93,9 +91,6 @@ func (d jsonDecoder) appendDocument(dst []byte, cells [][]byte) (document []byte
 func applyListedTypes(root *binaryjson.Node, types []byte) error {
 	if string(types) == "OBJECT" || string(types) == "ARRAY" {
 		return nil
-	}
-	if string(types) == tooManyValuesMarker {
-		return errTooManyJSONValues
 	}
 	nodes := listNodes(root)
 	for entry := range strings.SplitSeq("0:"+string(types), ",") {

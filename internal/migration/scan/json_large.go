@@ -12,8 +12,8 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// Listing the types of a document takes the source superlinear time in one function call, which ignores KILL. So in a table whose rows can
-// be selected by key, the types of a large document are read by their paths, in short queries.
+// Listing the types of a document takes the source superlinear time in one function call, which ignores KILL. So the types of
+// a large document are read by their paths, in short queries.
 const (
 	maximumListedJSONBytes = 512 << 10
 	// maximumListedMySQL57ValueCount is lower than maximumMySQL57JSONValueCount, which takes that version minutes.
@@ -21,23 +21,48 @@ const (
 	typeQueryBytes                 = 256 << 10
 )
 
-// formatSmallJSONTypes is formatJSONTypes with tooManyValuesMarker as the result for a large document.
-func formatSmallJSONTypes(column string, dialect source.Dialect) string {
-	isLarge, types := fmt.Sprintf("JSON_STORAGE_SIZE(%s) > %d", column, maximumListedJSONBytes), formatJSONTypes(column)
-	if dialect == source.MySQL57 {
-		// Counting the values is quadratic too, and each but the first follows a comma or starts a container.
-		isLarge = fmt.Sprintf("LENGTH(%[1]s) - LENGTH(REPLACE(REPLACE(REPLACE(%[1]s, ',', ''), '[', ''), '{', '')) > %d", column, maximumListedMySQL57ValueCount)
-		isLarge, types = fmt.Sprintf("LENGTH(%s) > %d OR %s", column, 64*maximumListedMySQL57ValueCount, isLarge), formatMySQL57JSONTypes(column)
-	}
-	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, types)
+// In a table that is not ordered, each of those queries skips all earlier rows. The limits are therefore higher, and
+// apply only up to maximumSkippedTableBytes. In a larger table, only maximumMySQL57JSONValueCount does.
+const (
+	maximumSkippedTableBytes          = 256 << 20
+	maximumUnorderedJSONBytes         = 1 << 20
+	maximumUnorderedValueCount        = 250_000
+	maximumUnorderedMySQL57ValueCount = 1024
+)
+
+// formatValueCountBound returns SQL for an upper bound on the number of values below the root. Each follows a comma or starts a container.
+func formatValueCountBound(column string) string {
+	return fmt.Sprintf("LENGTH(%[1]s) - LENGTH(REPLACE(REPLACE(REPLACE(%[1]s, ',', ''), '[', ''), '{', ''))", column)
 }
 
-// readDocumentTypes restores the types in the document at position of row, which was parsed from its text.
-func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, row rowcodec.Row, position int) error {
-	clauses, err := formatLookup(p.Table, []Bound{NewBound(p.Table, row)})
-	if err != nil {
-		return err
+// formatUnorderedJSONTypes is formatSmallJSONTypes with the limits of a table that is not ordered.
+func formatUnorderedJSONTypes(column string, dialect source.Dialect) string {
+	isLarge := fmt.Sprintf("JSON_STORAGE_SIZE(%s) > %d AND %s > %d", column, maximumUnorderedJSONBytes, formatValueCountBound(column), maximumUnorderedValueCount)
+	if dialect == source.MySQL57 {
+		isLarge = fmt.Sprintf("LENGTH(%s) > %d OR %s > %d", column, 256*maximumUnorderedMySQL57ValueCount, formatValueCountBound(column), maximumUnorderedMySQL57ValueCount)
 	}
+	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, dialect))
+}
+
+func formatAllJSONTypes(column string, dialect source.Dialect) string {
+	if dialect == source.MySQL57 {
+		return formatMySQL57JSONTypes(column)
+	}
+	return formatJSONTypes(column)
+}
+
+// formatSmallJSONTypes is formatJSONTypes with tooManyValuesMarker as the result for a large document.
+func formatSmallJSONTypes(column string, dialect source.Dialect) string {
+	isLarge := fmt.Sprintf("JSON_STORAGE_SIZE(%s) > %d", column, maximumListedJSONBytes)
+	if dialect == source.MySQL57 {
+		// Counting the values is quadratic too.
+		isLarge = fmt.Sprintf("LENGTH(%s) > %d OR %s > %d", column, 64*maximumListedMySQL57ValueCount, formatValueCountBound(column), maximumListedMySQL57ValueCount)
+	}
+	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, dialect))
+}
+
+// readDocumentTypes restores the types in the document at position of row, which was parsed from its text. clauses select that row.
+func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, clauses string, row rowcodec.Row, position int) error {
 	root, err := binaryjson.Decode(row[position])
 	if err != nil {
 		return err
@@ -50,7 +75,9 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, r
 			types = strings.Split(string(cells[0]), ",")[1:]
 			return nil
 		})
-		if err == nil && len(types) != len(nodes) {
+		if err == nil && types == nil && !IsOrdered(p.Table) {
+			err = errTruncatedScan
+		} else if err == nil && len(types) != len(nodes) {
 			err = fmt.Errorf("key %s of %s: %w", DescribeKey(p.Table, row), p.Table.QualifiedName(), errJSONTypes)
 		}
 		for i := 0; err == nil && i < len(nodes); i++ {
@@ -76,6 +103,23 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, r
 		row[position], err = binaryjson.Append(nil, &root)
 	}
 	return err
+}
+
+// readRowAtOffset returns the row that follows offset others in a scan of from, with the types of its large documents.
+func (p *RangeQuery) readRowAtOffset(ctx context.Context, conn *source.Conn, from string, offset int64) (row rowcodec.Row, err error) {
+	clauses, decoder := fmt.Sprintf("%s LIMIT 1 OFFSET %d", from, offset), newRowDecoder(p.Table, conn.Dialect(), nil, formatSmallJSONTypes)
+	err = p.visitRows(ctx, conn, p.newQuery(decoder.selectList+clauses), func(cells [][]byte) error {
+		decoded, err := decoder.decode(cells)
+		row = decoded.Clone()
+		return err
+	})
+	if err == nil && row == nil {
+		return nil, errTruncatedScan
+	}
+	for i := 0; err == nil && i < len(decoder.inexactColumns); i++ {
+		err = p.readDocumentTypes(ctx, conn, clauses, row, decoder.inexactColumns[i])
+	}
+	return row, err
 }
 
 // visitAmbiguousNodes passes each value under node that isTypeAmbiguous to visit, with SQL that selects it. node is at path in the SQL value document.

@@ -16,9 +16,6 @@ const (
 	tooManyValuesMarker = "TOO MANY VALUES"
 )
 
-var errTooManyJSONValues = fmt.Errorf("a JSON document has more than %d values, whose types MySQL 5.7 cannot list; "+
-	"give the table an integer primary key on the source, change the column to LONGTEXT, or upgrade it to MySQL 8", maximumMySQL57JSONValueCount)
-
 // formatMySQL57JSONTypes is formatJSONTypes for MySQL 5.7. It lists every value, because that version prints the DOUBLE 1.0 as 1.
 func formatMySQL57JSONTypes(column string) string {
 	const digitCount = 4

@@ -86,7 +86,7 @@ func (p *RangeQuery) visitRows(ctx context.Context, conn *source.Conn, query sou
 func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
 	table := p.Table
 	p.samplers = p.newSamplers()
-	decoder := newRowDecoder(table, conn.Dialect(), p.samplers)
+	decoder := newRowDecoder(table, conn.Dialect(), p.samplers, formatSmallJSONTypes)
 	wholeRange, err := formatClauses(table, p.Range, false)
 	indexRanges := []string{wholeRange}
 	if conn.Capabilities().MayEndScansEarly {

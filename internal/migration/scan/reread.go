@@ -47,7 +47,11 @@ func (p *RangeQuery) visitDeferredRows(ctx context.Context, conn *source.Conn, r
 				DescribeKey(p.Table, deferred.row), p.Table.QualifiedName())
 		}
 		for _, position := range deferred.largeColumns {
-			if err := p.readDocumentTypes(ctx, conn, deferred.row, position); err != nil {
+			clauses, err := formatLookup(p.Table, []Bound{NewBound(p.Table, deferred.row)})
+			if err != nil {
+				return err
+			}
+			if err := p.readDocumentTypes(ctx, conn, clauses, deferred.row, position); err != nil {
 				return err
 			}
 		}
@@ -67,7 +71,7 @@ func (p *RangeQuery) rereadRows(ctx context.Context, conn *source.Conn, batch []
 	if err != nil {
 		return err
 	}
-	decoder := newRowDecoder(p.Table, conn.Dialect(), nil)
+	decoder := newRowDecoder(p.Table, conn.Dialect(), nil, formatSmallJSONTypes)
 	var key []byte
 	return p.visitRows(ctx, conn, p.newQuery(decoder.selectList+clauses), func(cells [][]byte) error {
 		row, err := decoder.decode(cells)

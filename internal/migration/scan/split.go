@@ -135,7 +135,7 @@ func (p *RangeQuery) readBound(ctx context.Context, conn *source.Conn, r Range, 
 	for _, part := range table.Primary.Parts {
 		columns = append(columns, part.Column)
 	}
-	decoder := newDecoder(table, columns, conn.Dialect(), nil)
+	decoder := newDecoder(table, columns, conn.Dialect(), nil, formatAllJSONTypes)
 	clauses, err := formatClauses(table, r, isFromEnd)
 	if err != nil {
 		return nil, err

@@ -37,12 +37,19 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		p.readDuration += duration
 		return err
 	}
+	// offset counts the rows before the current one, and largeOffsets are those of the rows that a scan cannot complete.
+	var offset int64
+	var largeOffsets []int64
 	scanAllRows := func(selectList string, visitCells func(cells [][]byte) error) error {
 		text, initialRowCount := selectList+from, p.rowCount
 		if p.SkippedRowCount > 0 {
 			text += fmt.Sprintf(" LIMIT %d OFFSET %d", math.MaxInt64-p.SkippedRowCount, p.SkippedRowCount)
 		}
-		if err := scanTable(text, visitCells); err != nil {
+		offset = p.SkippedRowCount - 1
+		if err := scanTable(text, func(cells [][]byte) error {
+			offset++
+			return visitCells(cells)
+		}); err != nil {
 			return err
 		}
 		if isTruncated, err := p.isTruncated(ctx, conn, from, p.SkippedRowCount, p.rowCount-initialRowCount); err != nil || !isTruncated {
@@ -57,11 +64,27 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		}
 		return visit(key, row)
 	}
+	visitLargeRows := func() error {
+		for _, largeOffset := range largeOffsets {
+			row, err := p.readRowAtOffset(ctx, conn, from, largeOffset)
+			if err != nil {
+				return err
+			}
+			if err := visitRow(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 
+	formatTypes := formatUnorderedJSONTypes
+	if p.estimatedTableBytes > maximumSkippedTableBytes {
+		formatTypes = formatAllJSONTypes
+	}
 	var samplers samplersByColumn
 	var sizeExpression string
 	if conn.Dialect() == source.MySQL8 && p.SkippedRowCount == 0 && p.estimatedTableBytes >= minimumSampledTableBytes && slices.ContainsFunc(table.Columns, isJSON) {
-		sampler := newRowDecoder(table, conn.Dialect(), p.newSamplers())
+		sampler := newRowDecoder(table, conn.Dialect(), p.newSamplers(), formatTypes)
 		err := scanTable(fmt.Sprint(sampler.selectList, from, " LIMIT ", sampleRowCount), func(cells [][]byte) error {
 			_, err := sampler.decode(cells)
 			return err
@@ -75,7 +98,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 			sizeExpression += " + IFNULL(JSON_STORAGE_SIZE(" + formatColumn(&table.Columns[position]) + "), 0)"
 		}
 	}
-	decoder, inexactSizes := newRowDecoder(table, conn.Dialect(), samplers), map[string]bool{}
+	decoder, inexactSizes := newRowDecoder(table, conn.Dialect(), samplers, formatTypes), map[string]bool{}
 	selectList, cellCount := decoder.selectList, 0
 	if samplers != nil {
 		selectList += "," + sizeExpression
@@ -85,30 +108,40 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		if err == nil && decoder.isExact {
 			return visitRow(row)
 		}
-		if cellCount = len(cells); len(inexactSizes) < maximumSizeCount {
+		if cellCount = len(cells); samplers == nil {
+			largeOffsets = append(largeOffsets, offset)
+		} else if len(inexactSizes) < maximumSizeCount {
 			inexactSizes[string(cells[cellCount-1])] = true
 		}
 		return err
 	})
-	if err != nil || len(inexactSizes) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(inexactSizes) == 0 {
+		return visitLargeRows()
 	}
 
 	if len(inexactSizes) < maximumSizeCount {
 		from += " WHERE" + sizeExpression + " IN (" + strings.Join(slices.Collect(maps.Keys(inexactSizes)), ", ") + ")"
 	}
-	exactDecoder := newRowDecoder(table, conn.Dialect(), nil)
-	return scanAllRows(selectList+", "+exactDecoder.selectList, func(cells [][]byte) error {
+	exactDecoder := newRowDecoder(table, conn.Dialect(), nil, formatTypes)
+	err = scanAllRows(selectList+", "+exactDecoder.selectList, func(cells [][]byte) error {
 		// The paths have not changed, so the same rows are exact as in the first scan.
 		if _, err := decoder.decode(cells); err != nil || decoder.isExact {
 			return err
 		}
 		row, err := exactDecoder.decode(cells[cellCount:])
-		if err != nil {
+		if err != nil || !exactDecoder.isExact {
+			largeOffsets = append(largeOffsets, offset)
 			return err
 		}
 		return visitRow(row)
 	})
+	if err != nil {
+		return err
+	}
+	return visitLargeRows()
 }
 
 // throttleLargeTable is called during a read. Smaller range queries are throttled afterward, when they hold no metadata lock.
