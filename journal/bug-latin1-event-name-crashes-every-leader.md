@@ -6,8 +6,8 @@ Found by an independent model's test (`latin1_event_name_crashes_every_leader.py
 
 **Cause.** The name in the event's definition is decoded wrongly, so the lookup by its real name gave nil.
 
-**Fix.** The cutover fails with the remedy. The decoding is still wrong: see `latin1_programs_get_other_name_and_definer.py` in test/repro/open.
+**Fix.** The cutover fails with the remedy. [A later fix](bug-latin1-programs-get-other-name-and-definer.md) corrected the decoding.
 
 **Test.** The script, now in test/repro/regression.
 
-**Cost.** Such an event must be created again before the cutover.
+**Cost.** None.

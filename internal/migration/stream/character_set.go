@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 func isUnsupportedCollation(id uint16) bool { return id != 0 && !catalog.Collation(id).IsSupported() }
@@ -54,9 +55,39 @@ func (f *Follower) readCollationName(ctx context.Context, id uint16) (string, er
 	return row[0], nil
 }
 
+// convertMixedText returns statement in UTF-8 if the source has printed a part of it in another character set than the client's.
+func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.Statement) (*binlog.Statement, error) {
+	collation := catalog.Collation(statement.ClientCollation)
+	if f.options.replay != nil || collation == 0 || collation == catalog.CollationBinary || (collation.IsSupported() && strings.HasPrefix(collation.CharsetName(), "utf8")) {
+		return statement, nil
+	}
+	mode := lexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
+	mode.IsShiftJIS = collation.IsSupported() && slices.Contains([]string{"sjis", "cp932"}, collation.CharsetName())
+	parts := source.SplitLoggedText(statement.SQL, mode)
+	if !slices.ContainsFunc(parts, func(part source.TextPart) bool { return part.IsUTF8 && !sqlvalue.IsASCII(part.Text) }) {
+		return statement, nil
+	}
+	converted := *statement
+	converted.SQL, converted.ClientCollation = "", uint16(catalog.CollationDefault)
+	for _, part := range parts {
+		if !part.IsUTF8 && !sqlvalue.IsASCII(part.Text) {
+			var err error
+			if part.Text, err = f.decodeText(ctx, &binlog.Statement{SQL: part.Text, ClientCollation: statement.ClientCollation}); err != nil {
+				return nil, err
+			}
+		}
+		converted.SQL += part.Text
+	}
+	return &converted, nil
+}
+
 // convertCharacterSets returns statement as a utf8mb4 session would have sent it, if the cluster lacks a collation of its session.
 // If only the names in the result are exact, it returns the result and an error.
 func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.Statement) (*binlog.Statement, error) {
+	statement, err := f.convertMixedText(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
 	if !isUnsupportedCollation(statement.ClientCollation) && !isUnsupportedCollation(statement.ConnectionCollation) {
 		return statement, nil
 	}
