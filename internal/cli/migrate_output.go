@@ -47,6 +47,9 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	} else if status.Stream != nil {
 		printField("Stream", progress.DescribeStream(status.Stream))
 	}
+	if status.Stream != nil && len(status.Stream.BlockingConnectionIDs) > 0 {
+		printField("Stream waits for", fmt.Sprintf("LOCK TABLES or FLUSH TABLES WITH READ LOCK of connections %v", status.Stream.BlockingConnectionIDs))
+	}
 	if status.ReverseStream != nil {
 		printField("Reverse stream", describeReverseStream(*status.ReverseStream))
 		if status.ReverseStream.IsRelaxed {

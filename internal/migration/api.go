@@ -229,6 +229,8 @@ type StreamStatus struct {
 	// PurgeMarginSeconds is the time until the source may purge the oldest unapplied transaction.
 	// It is nil if the source never purges by age.
 	PurgeMarginSeconds *float64 `json:"purge_margin_seconds,omitempty"`
+	// BlockingConnectionIDs are the holders of the table or global read lock for which the stream waits.
+	BlockingConnectionIDs []uint64 `json:"blocking_connection_ids,omitempty"`
 }
 
 // ReverseStreamStatus is the state of the old source's replication from the cluster.

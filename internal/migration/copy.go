@@ -69,6 +69,7 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 		Source: current.Source, Selection: current.Selection, Evaluator: t.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
 		MemoryBudget: t.manager.config.MemoryBudget, Progress: &t.streamProgress, Logger: t.logger, Received: &source.TransactionCache{},
 		UnmigratedPrograms: &stream.UnmigratedPrograms{},
+		Locks:              t.manager.config.Engine.GetTransactionManager(),
 	}
 	t.getLoadStatus(t.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(t.machine.State())

@@ -98,6 +98,8 @@ type lockScope struct {
 	predecessor, future *commit.Future
 	// isGlobalReader is true while the scope is a part of table.globalReadLockCount.
 	isGlobalReader bool
+	// isRevoked is set before the stream of a migration writes despite the scope's locks.
+	isRevoked atomic.Bool
 }
 
 func (l *lock) findHolder(scope *lockScope) int {
@@ -193,15 +195,21 @@ func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeo
 		s.table.mutex.Unlock()
 		return grant{}, ErrLockNotAvailable
 	}
-	l := s.table.locks[string(key)]
-	if l == nil {
-		l = &lock{key: string(key), history: s.table.getReleaseHistory(key)}
-		s.table.locks[l.key] = l
-	}
+	l := s.table.getLock(key)
 	for _, h := range spilledHolders {
 		l.addSpilledHolder(h.scope, h.modes)
 	}
 	return s.acquireAndUnlock(ctx, l, mode, timeout)
+}
+
+// getLock adds the lock of key if there is none. The caller holds the mutex, and adds a holder or waiter.
+func (t *lockTable) getLock(key []byte) *lock {
+	l := t.locks[string(key)]
+	if l == nil {
+		l = &lock{key: string(key), history: t.getReleaseHistory(key)}
+		t.locks[l.key] = l
+	}
+	return l
 }
 
 // acquireAndUnlock is entered with the table's mutex held, and returns without it.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -32,9 +33,12 @@ type Session struct {
 	// lockedTables are the arguments of LockTables, which were granted in tablePeriod.
 	lockedTables []TableLock
 	tablePeriod  *commit.GatePeriod
-	namedLocks   map[string]*namedLock
-	temporary    temporaryTables
-	hasLostLocks bool
+	// followingTables is the result of listFollowingTables at that time. The catalog of checkedCatalogVersion has the same rows for them.
+	followingTables       []*catalog.Table
+	checkedCatalogVersion uint64
+	namedLocks            map[string]*namedLock
+	temporary             temporaryTables
+	hasLostLocks          bool
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
@@ -82,7 +86,7 @@ func (s *Session) HasLocks() bool {
 }
 
 // Err returns ErrSessionLocksLost if the session held locks when the leader changed, or table locks when the writes of
-// their database moved. The session is unusable from then on.
+// their database moved, or if a migration has written despite its locks. The session is unusable from then on.
 func (s *Session) Err() error {
 	if s.hasLostLocks {
 		return ErrSessionLocksLost
@@ -91,7 +95,7 @@ func (s *Session) Err() error {
 		s.named = nil
 	}
 	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
-		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable()) {
+		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable() || s.hasLostLocksToMigration()) {
 			s.Close()
 			s.hasLostLocks = true
 			return ErrSessionLocksLost
@@ -197,9 +201,16 @@ func appendTableLockKey(dst []byte, database, name string) []byte {
 	return append(append(append(append(dst, tableLockPrefix...), database...), 0), name...)
 }
 
+// sortTableLocks returns a copy in the fixed order that prevents deadlocks between two sessions that lock several tables.
+func sortTableLocks(tables []TableLock) []TableLock {
+	return slices.SortedFunc(slices.Values(tables), func(a, b TableLock) int {
+		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
+	})
+}
+
 // acquireScope takes the global lock in globalMode, unless that is 0, and the given tables. It
 // returns once every transaction that held a conflicting lock is applied.
-func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables []TableLock, timeout time.Duration) (*lockScope, error) {
+func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables []TableLock, excludesStream bool, timeout time.Duration) (*lockScope, error) {
 	scope, err := s.newScope()
 	if err == nil && globalMode == modeIntentExclusive && s.global != nil {
 		err = ErrGlobalReadLock
@@ -216,16 +227,16 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 	if globalMode != 0 {
 		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
 	}
-	// A fixed order prevents deadlocks between two such statements.
-	tables = slices.SortedFunc(slices.Values(tables), func(a, b TableLock) int {
-		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
-	})
+	tables = sortTableLocks(tables)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		mode := modeShared
 		if tables[i].Exclusive {
 			mode = modeExclusive
 		}
 		_, err = scope.acquire(ctx, appendTableLockKey(nil, tables[i].Database, tables[i].Name), mode, timeout)
+	}
+	if err == nil && excludesStream {
+		err = scope.excludeStream(ctx, tables, timeout)
 	}
 	if err == nil {
 		err = scope.table.epoch.Barrier(ctx)
@@ -240,7 +251,7 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 // LockForSchemaChange waits for the transactions that wrote or locked tables and for the global read
 // lock, and excludes both until release. tables may be empty.
 func (s *Session) LockForSchemaChange(ctx context.Context, tables []TableLock, timeout time.Duration) (release func(), err error) {
-	scope, err := s.acquireScope(ctx, modeIntentExclusive, tables, timeout)
+	scope, err := s.acquireScope(ctx, modeIntentExclusive, tables, false, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -254,19 +265,20 @@ func (s *Session) LockTables(ctx context.Context, tables []TableLock, timeout ti
 	if slices.ContainsFunc(tables, func(table TableLock) bool { return table.Exclusive }) {
 		globalMode = modeIntentExclusive
 	}
-	if s.tables, err = s.acquireScope(ctx, globalMode, tables, timeout); err == nil {
+	if s.tables, err = s.acquireScope(ctx, globalMode, tables, true, timeout); err == nil {
 		s.lockedTables, s.tablePeriod = slices.Clone(tables), s.tables.table.epoch.GatePeriod()
+		s.followingTables = s.listFollowingTables()
 	}
 	return err
 }
 
 // AcquireGlobalReadLock is FLUSH TABLES WITH READ LOCK. From its return until UnlockTables, no
-// client transaction is pending or commits.
+// transaction of a client or of the stream is pending or commits.
 func (s *Session) AcquireGlobalReadLock(ctx context.Context, timeout time.Duration) (err error) {
 	if err := s.Err(); err != nil || s.global != nil {
 		return err
 	}
-	s.global, err = s.acquireScope(ctx, modeShared, nil, timeout)
+	s.global, err = s.acquireScope(ctx, modeShared, nil, true, timeout)
 	return err
 }
 

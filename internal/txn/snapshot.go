@@ -42,7 +42,9 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	} else {
 		t.snapshot, err = t.manager.pipeline.ReadView(ctx)
 	}
-	t.statement.hasFreshSnapshot = err == nil
+	if t.statement.hasFreshSnapshot = err == nil; t.options.Session.hasLostLocksToMigration() {
+		return nil, t.handleError(ErrSessionLocksLost)
+	}
 	return t.snapshot, ConvertError(err)
 }
 

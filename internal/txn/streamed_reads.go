@@ -12,7 +12,7 @@ import (
 	"github.com/transload/transload/internal/store/storage"
 )
 
-// The stream of a migration does not wait for locks. In a database that follows its source, shared locks are therefore optimistic: each
+// The stream of a migration does not wait for row locks. In a database that follows its source, shared locks are therefore optimistic: each
 // statement reads a current view, after it has checked that the transaction's earlier locking reads would return the same rows there.
 
 var errLockedRowChanged = sqlerror.New(sqlerror.Deadlock, "The source of the migration changed a row that the transaction had locked, and the transaction was rolled back; try restarting transaction")
@@ -103,6 +103,9 @@ func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table
 		}
 		t.streamed.closeView()
 		t.streamed.view, t.statement.hasStreamedView = view, true
+		if t.options.Session.hasLostLocksToMigration() {
+			return nil, ErrSessionLocksLost
+		}
 	}
 	return t.streamed.view.Reader, checkView(t.streamed.view, true, table, index)
 }

@@ -54,7 +54,7 @@ func (t *Transaction) passGate(ctx context.Context, table *catalog.Table, mode L
 
 // checkAuthority fails if the stream of a migration may have written under one of the transaction's locks.
 func (t *Transaction) checkAuthority() (err error) {
-	if session := t.options.Session; session.tables != nil && session.hasMovedTable() {
+	if session := t.options.Session; session.tables != nil && session.hasMovedTable() || session.hasLostLocksToMigration() {
 		return commit.ErrAuthorityChanged
 	}
 	for i := 0; i < len(t.tables) && err == nil; i++ {

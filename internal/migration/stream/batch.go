@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -32,9 +33,10 @@ type batch struct {
 	sequence         uint64
 	gtids            gtid.Set
 	transactionCount int
-	commitTime       time.Time
-	changes          []logentry.RowChange
-	records          []logentry.RecordWrite
+	// firstCommitTime and commitTime are those of the first and the last transaction.
+	firstCommitTime, commitTime time.Time
+	changes                     []logentry.RowChange
+	records                     []logentry.RecordWrite
 	// size counts the memory of changes and records, and binlogSize the bytes read from the source.
 	size, binlogSize int
 	// indexKeys are the keys that the batch added to pendingRows.entries.
@@ -49,7 +51,7 @@ type batch struct {
 func (b *batch) addTransaction(transaction *binlog.Transaction, records []logentry.RecordWrite) {
 	b.gtids.Add(transaction.GTID)
 	b.transactionCount++
-	b.commitTime = transaction.CommitTime
+	b.firstCommitTime, b.commitTime = cmp.Or(b.firstCommitTime, transaction.CommitTime), transaction.CommitTime
 	b.binlogSize += max(int(transaction.Length), transaction.Size)
 	for _, record := range records {
 		b.records = append(b.records, record)
@@ -98,7 +100,7 @@ func (r *resolver) submitOpenBatch(ctx context.Context) error {
 	go func() {
 		defer close(open.done)
 		var future *commit.Future
-		if future, open.err = submitBatch(ctx, r.epoch, schema, known, open, previous, transaction); open.err == nil {
+		if future, open.err = r.submitBatch(ctx, schema, known, open, previous, transaction); open.err == nil {
 			open.err = future.Wait(ctx)
 		}
 	}()
@@ -108,7 +110,7 @@ func (r *resolver) submitOpenBatch(ctx context.Context) error {
 }
 
 // submitBatch prepares a closed batch in parallel with others, and submits it after previous, which may be nil.
-func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catalog, known *knownRows, closed, previous *batch,
+func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, known *knownRows, closed, previous *batch,
 	transaction *logentry.Transaction) (*commit.Future, error) {
 	defer close(closed.submitted)
 	if previous != nil {
@@ -121,15 +123,20 @@ func submitBatch(ctx context.Context, epoch *commit.Epoch, schema *catalog.Catal
 		transaction.Rows = slices.DeleteFunc(slices.Clone(closed.changes), isVoid)
 	}
 	if closed.size >= minFileBatchSize && len(transaction.Rows) > 0 {
-		if err := moveRowsToFiles(ctx, epoch, schema, transaction, closed.size, earlierLastKeys); err != nil {
+		if err := moveRowsToFiles(ctx, f.epoch, schema, transaction, closed.size, earlierLastKeys); err != nil {
 			return nil, err
 		}
-		defer epoch.DiscardFiles(transaction.Files...)
+		defer f.epoch.DiscardFiles(transaction.Files...)
 	}
 	if previous != nil {
 		<-previous.submitted
 	}
-	return epoch.Submit(ctx, transaction)
+	release, err := f.lockTables(ctx, closed.firstCommitTime, collectTableIDs(closed.changes), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return f.epoch.Submit(ctx, transaction)
 }
 
 // retireOldestBatch waits for the oldest batch in flight. A failed one stays, so that drain fails too.

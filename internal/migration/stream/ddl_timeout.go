@@ -28,14 +28,10 @@ var errBuildTimeout = sqlerror.NewUnsupported("DDL whose rows take so long that 
 func (r *resolver) runBuild(ctx context.Context, transaction *binlog.Transaction, build func(context.Context) error) error {
 	buildContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func(startTime time.Time) {
-		for poll.Sleep(buildContext, buildCheckInterval) == nil {
-			// The build continues while the source does not answer.
-			if r.waitForBuildTimeout(buildContext, transaction.CommitTime, startTime) == nil {
-				cancel(errBuildTimeout)
-			}
-		}
-	}(time.Now())
+	go func() {
+		r.waitForLagLimit(buildContext, transaction.CommitTime, maxGuaranteedBuildDuration)
+		cancel(errBuildTimeout)
+	}()
 	if err := build(buildContext); err == nil || !errors.Is(context.Cause(buildContext), errBuildTimeout) {
 		return err
 	}
@@ -48,7 +44,17 @@ func (r *resolver) runBuild(ctx context.Context, transaction *binlog.Transaction
 	return errBuildTimeout
 }
 
-func (f *Follower) waitForBuildTimeout(ctx context.Context, commitTime, startTime time.Time) error {
+// waitForLagLimit returns when ctx has ended, or the stream can no longer wait at the transaction of commitTime.
+// It waits while the source does not answer.
+func (f *Follower) waitForLagLimit(ctx context.Context, commitTime time.Time, guaranteedDuration time.Duration) {
+	for startTime := time.Now(); poll.Sleep(ctx, buildCheckInterval) == nil; {
+		if f.waitForBuildTimeout(ctx, commitTime, startTime, guaranteedDuration) == nil {
+			return
+		}
+	}
+}
+
+func (f *Follower) waitForBuildTimeout(ctx context.Context, commitTime, startTime time.Time, guaranteedDuration time.Duration) error {
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return err
@@ -65,7 +71,7 @@ func (f *Follower) waitForBuildTimeout(ctx context.Context, commitTime, startTim
 		if err != nil {
 			return err
 		}
-		if duration := time.Since(startTime); duration > lagLimit || (isLagging[0] == "1" && duration > min(retention/8, maxGuaranteedBuildDuration)) {
+		if duration := time.Since(startTime); duration > lagLimit || (isLagging[0] == "1" && duration > min(retention/8, guaranteedDuration)) {
 			return nil
 		}
 		if err := poll.Sleep(ctx, buildCheckInterval); err != nil {

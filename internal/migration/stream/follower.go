@@ -24,6 +24,7 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/txn"
 )
 
 const (
@@ -48,6 +49,8 @@ type Options struct {
 	MemoryBudget int64
 	Progress     *Progress
 	Logger       *slog.Logger
+	// Locks is nil if the cluster has no clients.
+	Locks *txn.Manager
 	// Received, if set, may have the next transactions.
 	Received *source.TransactionCache
 	// UnmigratedPrograms may be nil if Selection omits nothing.

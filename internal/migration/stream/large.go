@@ -88,6 +88,11 @@ func (r *resolver) commitLargeTransaction(ctx context.Context, last *binlog.Tran
 		return err
 	}
 	defer r.epoch.DiscardFiles(files...)
+	release, err := r.lockTables(ctx, last.CommitTime, r.large.rows.tableIDs, r.large.change)
+	if err != nil {
+		return err
+	}
+	defer release()
 	r.rows.spool.commitTransaction(last.GTID)
 	return r.commitAlone(ctx, last, append(records, r.rows.cascadeRecords...), func(transaction *logentry.Transaction) error {
 		transaction.Catalog, transaction.Files = r.large.change, files

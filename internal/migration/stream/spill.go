@@ -10,13 +10,14 @@ import (
 // spilledRows is the writeSet of a large transaction: a temporary database with its rows and index
 // entries. An empty value is a delete, because no row or index entry has one.
 type spilledRows struct {
-	db      *storage.Scratch
-	indexes commit.RowResolver
+	db       *storage.Scratch
+	indexes  commit.RowResolver
+	tableIDs tableIDSet
 }
 
 func openSpilledRows(directory string, memoryBudget int64) (*spilledRows, error) {
 	db, err := storage.OpenScratch(directory, memoryBudget)
-	return &spilledRows{db: db}, err
+	return &spilledRows{db: db, tableIDs: tableIDSet{}}, err
 }
 
 // close discards the data, so errors do not matter.
@@ -36,6 +37,7 @@ type markerWriter struct{ *storage.Scratch }
 func (w markerWriter) Delete(key []byte) error { return w.Set(key, nil) }
 
 func (s *spilledRows) put(table *catalog.Table, key, before, after []byte) error {
+	s.tableIDs[table.ID] = true
 	if err := s.db.Set(key, after); err != nil {
 		return err
 	}

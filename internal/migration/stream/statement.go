@@ -158,7 +158,7 @@ func (r *resolver) resolveOptimize(ctx context.Context, transaction *binlog.Tran
 	}
 	return r.commitAlone(ctx, transaction, nil, func(committed *logentry.Transaction) error {
 		committed.Catalog = change
-		return r.epoch.Commit(ctx, committed)
+		return r.commitUnderLock(ctx, committed)
 	})
 }
 
@@ -174,7 +174,7 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		}
 		if errorNumber := transaction.Statement.ErrorNumber; errorNumber != 0 {
 			r.options.Logger.Warn("account statement is left to the cutover", "gtid", transaction.GTID.String(), "source_error", errorNumber)
-			return r.epoch.Commit(ctx, committed)
+			return r.commitUnderLock(ctx, committed)
 		}
 		text, err := r.escapeGrantedDatabase(ctx, session, text)
 		if err != nil {
@@ -190,7 +190,7 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		} else if err := set.AddToTransaction(committed, previous); err != nil {
 			return err
 		}
-		return r.epoch.Commit(ctx, committed)
+		return r.commitUnderLock(ctx, committed)
 	})
 }
 
@@ -289,7 +289,15 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		return err
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
+	releaseLock := func() {}
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
+		// Clients may lock the tables during the build, which changes nothing that they see.
+		releaseLock()
+		release, err := r.lockTables(ctx, transaction.CommitTime, nil, transaction.Catalog)
+		if err != nil {
+			return err
+		}
+		releaseLock = release
 		var access *accounts.Access
 		if r.options.replay != nil {
 			access = &accounts.Access{}
@@ -298,6 +306,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	}
 	build := func(ctx context.Context) error {
 		_, err := schemachange.Execute(ctx, r.epoch, request)
+		releaseLock()
 		return err
 	}
 	execute := func(base *logentry.Transaction) error {

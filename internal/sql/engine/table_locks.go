@@ -233,3 +233,6 @@ func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *dd
 	}
 	return err
 }
+
+// GetTransactionManager returns the manager of the sessions' locks.
+func (e *Engine) GetTransactionManager() *txn.Manager { return e.config.Transactions }
