@@ -105,7 +105,7 @@ func (t *term) countDirectClients(ctx context.Context, current record) (map[stri
 		return nil, err
 	}
 	defer conn.Close()
-	clients, err := newSourceServer(conn).listClients(ctx, current.Source.User, func() (responses map[string]proxy.Response) {
+	clients, err := listDirectClients(ctx, newSourceServer(conn), current.Source.User, func() (responses map[string]proxy.Response) {
 		if current.Proxy != nil {
 			responses, _ = t.manager.config.CallProxies(ctx, proxy.Request{})
 		}
@@ -113,9 +113,18 @@ func (t *term) countDirectClients(ctx context.Context, current record) (map[stri
 	})
 	counts := map[string]int{}
 	for _, client := range clients {
-		if client.node == "" {
-			counts[client.user+"@"+client.host]++
-		}
+		counts[client.user+"@"+client.host]++
 	}
 	return counts, err
+}
+
+// listDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends
+// while it is read appears without the attributes that identify the migration or the proxy, and is absent from the next.
+func listDirectClients(ctx context.Context, server sourceServer, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error) {
+	earlier, err := server.listClients(ctx, ownUser, getResponses)
+	if err != nil {
+		return nil, err
+	}
+	clients, err := server.listClients(ctx, ownUser, getResponses)
+	return slices.DeleteFunc(clients, func(client sourceClient) bool { return client.node != "" || !slices.Contains(earlier, client) }), err
 }
