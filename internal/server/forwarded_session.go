@@ -100,6 +100,7 @@ func (f *forwardedSession) serveRequest() error {
 		f.stateVersion = engine.StateVersion()
 	}
 	engine.SetCounters(received.counters)
+	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	reply, err := f.execute(&received)
 	if err != nil {
 		if f.link.ctx.Err() != nil || f.session.server.ctx.Err() != nil {
@@ -108,6 +109,7 @@ func (f *forwardedSession) serveRequest() error {
 		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
 	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks(), hasTemporaryTables: engine.HasTemporaryTables()}
+	reply.hasKeptReadOnlyTransaction = readOnlyTransaction != nil && engine.GetReadOnlyTransaction() == readOnlyTransaction
 	reply.counters, reply.snapshot = engine.Counters(), engine.ShareSnapshot()
 	if version := engine.StateVersion(); version != f.stateVersion {
 		if reply.state, err = engine.ExportState(); err != nil {

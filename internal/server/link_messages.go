@@ -92,6 +92,8 @@ func decodeRequest(body []byte) (r request, err error) {
 // remoteState is what a session on the leader holds that its exported state cannot carry.
 type remoteState struct {
 	isPinned, inTransaction, holdsLocks, hasTemporaryTables bool
+	// hasKeptReadOnlyTransaction means that the READ ONLY transaction from before the last request is still open.
+	hasKeptReadOnlyTransaction bool
 }
 
 // description is the outcome of preparing a statement.
@@ -136,7 +138,7 @@ func (r *response) append(buffer []byte) []byte {
 	if r.history != nil {
 		buffer = wire.AppendString(buffer, r.history)
 	}
-	if buffer = appendFlags(buffer, r.hasTemporaryTables, r.description != nil); r.description != nil {
+	if buffer = appendFlags(buffer, r.hasTemporaryTables, r.description != nil, r.hasKeptReadOnlyTransaction); r.description != nil {
 		buffer = appendFields(appendBinding(buffer, r.description.binding), r.description.fields)
 	}
 	return buffer
@@ -164,7 +166,7 @@ func decodeResponse(body []byte) (r response, err error) {
 	}
 	var hasDescription bool
 	decoder = wire.NewDecoder(extension)
-	if readFlags(&decoder, &r.hasTemporaryTables, &hasDescription); hasDescription {
+	if readFlags(&decoder, &r.hasTemporaryTables, &hasDescription, &r.hasKeptReadOnlyTransaction); hasDescription {
 		r.description = &description{binding: readBinding(&decoder), fields: readFields(&decoder)}
 	}
 	return r, decoder.Err()

@@ -22,21 +22,18 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 		return result, false, err
 	}
 	needsForwarding := c.session.needsLeader(parsed) && !c.server.isLeader()
-	commits, isChained := needsForwarding, false
+	commits, isProcedure := needsForwarding, false
 	if needsForwarding && parsed.engine != nil {
-		commits, isChained = session.StartsWithCommit(ctx, parsed.engine)
+		commits, isProcedure = session.StartsWithCommit(ctx, parsed.engine)
 	}
-	if isChained {
-		session.InheritCharacteristics()
-		defer session.AbandonDeferredBegin() // The procedure may not reach its BEGIN.
-	}
-	if commits {
+	// A procedure may fail before its commit, so the transaction stays open until the leader has run it.
+	if commits && !isProcedure {
 		// The implicit commit frees the statement to go to the leader.
 		session.Rollback()
 		return c.route(ctx, parsed)
 	}
 	transaction := session.GetReadOnlyTransaction()
-	if !needsForwarding || transaction.HasSnapshot() {
+	if !needsForwarding || transaction.HasSnapshot() && !commits {
 		result, err = c.session.execute(ctx, parsed, &c.encoder)
 		if needsForwarding && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
 			err = engine.ErrProcedureNeedsLeader
@@ -53,7 +50,7 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 			return result, false, err
 		}
 	}
-	if result, err = c.forward(ctx, parsed); !c.hasRemoteTransaction() {
+	if result, err = c.forward(ctx, parsed); !c.hasRemoteTransaction() || commits && !c.remote.hasKeptReadOnlyTransaction {
 		session.Rollback()
 	}
 	return result, true, err

@@ -20,7 +20,7 @@ func (s *Server) recordLogin(account *accounts.Account, isAuthenticated, isCurre
 		return nil
 	}
 	usage, report := &s.config.Accounts.Usage, newUsageReport(usageLogins, account)
-	if newest := s.reportUsage(report).FailedLogins; isCurrent || newest.Count > usage.GetFailedLogins(account.Name).Count {
+	if newest := s.reportUsage(report).FailedLogins; isCurrent || newest.GetCount() > usage.GetFailedLogins(account.Name).GetCount() {
 		usage.MergeFailedLogins(account.Name, newest)
 	}
 	err := usage.RecordLogin(account, isAuthenticated, isCurrent, time.Now())

@@ -113,9 +113,7 @@ func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
 	for range members {
 		outcome := <-outcomes
 		total.Refusal, total.ConnectionCount = cmp.Or(total.Refusal, outcome.Refusal), total.ConnectionCount+outcome.ConnectionCount
-		if outcome.FailedLogins.Version > total.FailedLogins.Version {
-			total.FailedLogins = outcome.FailedLogins
-		}
+		total.FailedLogins = total.FailedLogins.Merge(outcome.FailedLogins)
 	}
 	return total
 }

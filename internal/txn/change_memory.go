@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -16,6 +17,8 @@ const (
 	// maxPrivateSize is the most that a transaction may hold without drawing from the shared budget, so that large
 	// transactions cannot push small ones to disk.
 	maxPrivateSize = 2 << 20
+	// Beyond uncountedPrivateSize each, those parts together may take privateBudgetFactor times the shared budget.
+	uncountedPrivateSize, privateBudgetFactor = 32 << 10, 8
 	// A temporary database draws preferredSpillMemory from the shared budget if it can, and else has minimumSpillMemory.
 	preferredSpillMemory = 16 << 20
 	minimumSpillMemory   = maxPrivateSize
@@ -27,8 +30,8 @@ const (
 
 // changeMemory is the memory that the uncommitted changes of a node's transactions share.
 type changeMemory struct {
-	budget int64
-	used   atomic.Int64
+	budget            int64
+	used, privateUsed atomic.Int64
 	// reloads is held while a transaction on disk is read back for a log entry.
 	reloads *semaphore.Weighted
 }
@@ -36,9 +39,32 @@ type changeMemory struct {
 // getSizeLimit bounds one transaction in memory or in a log entry.
 func (m *changeMemory) getSizeLimit() int64 { return min(m.budget/4, maxEntrySize) }
 
+func (c *changeSet) getMemorySize() int64 { return int64(c.size + c.count*changeMemoryOverhead) }
+
+// reservePrivate counts the part of changes that no move to disk would free, until the transaction ends.
+func (m *changeMemory) reservePrivate(changes *changeSet) error {
+	missing := min(changes.getMemorySize(), maxPrivateSize) - uncountedPrivateSize - changes.privateMemory
+	if missing <= 0 {
+		return nil
+	}
+	if limit := privateBudgetFactor * max(m.budget, preferredSpillMemory); m.privateUsed.Add(missing) > limit {
+		m.privateUsed.Add(-missing)
+		return sqlerror.New(3170, "Memory capacity of %d bytes for the open transactions of this node exceeded. Retry later, or raise the node's memory budget", limit)
+	}
+	changes.privateMemory += missing
+	return nil
+}
+
+func (m *changeMemory) releasePrivate(changes *changeSet) {
+	if changes.privateMemory != 0 {
+		m.privateUsed.Add(-changes.privateMemory)
+		changes.privateMemory = 0
+	}
+}
+
 // reserve reports whether changes may stay in memory.
 func (m *changeMemory) reserve(changes *changeSet) bool {
-	size, sizeLimit := int64(changes.size+changes.count*changeMemoryOverhead), m.getSizeLimit()
+	size, sizeLimit := changes.getMemorySize(), m.getSizeLimit()
 	missing := size - min(sizeLimit, maxPrivateSize) - changes.reservedMemory
 	if missing <= 0 {
 		return true
@@ -66,6 +92,9 @@ func (m *changeMemory) release(changes *changeSet) {
 
 // spillIfLarge moves the changes to disk once they may not stay in memory, and returns the error of their store.
 func (t *Transaction) spillIfLarge() error {
+	if err := t.manager.memory.reservePrivate(&t.changes); err != nil {
+		return err
+	}
 	memory, isInMemory := t.changes.store.(*memoryChanges)
 	if !isInMemory {
 		// The commit checks for growth. This keeps the temporary storage from filling the disk.

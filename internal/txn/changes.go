@@ -62,8 +62,8 @@ type changeSet struct {
 	store       changeStore
 	indexes     []tableIndex
 	count, size int
-	// reservedMemory is what the changes have drawn from the node's changeMemory.
-	reservedMemory int64
+	// reservedMemory and privateMemory are the changes' parts of changeMemory.used and privateUsed.
+	reservedMemory, privateMemory int64
 }
 
 type tableIndex struct {

@@ -48,12 +48,19 @@ func (t *TemporaryTable) addSize(difference int64) (total int64) {
 	return t.manager.temporarySize.Add(difference)
 }
 
-// getSize assumes that an index entry is as long as two primary keys.
+// getSize returns the memory of a row and its index entries.
 func (t *TemporaryTable) getSize(key, encoded []byte) int64 {
 	if encoded == nil {
 		return 0
 	}
-	return int64(len(key) + len(encoded) + temporaryEntryOverhead + len(t.definition.Indexes)*(2*len(key)+temporaryEntryOverhead))
+	size := len(key) + len(encoded) + temporaryEntryOverhead
+	for _, index := range t.definition.Indexes {
+		if index.Kind != catalog.IndexRowHash {
+			entryKey, entryValue := tableIndex{t.definition, index}.encodeEntry(key, encoded)
+			size += len(entryKey) + len(entryValue) + temporaryEntryOverhead
+		}
+	}
+	return int64(size)
 }
 
 // VisitRows calls visit with each encoded row, in the order of the primary key.

@@ -316,6 +316,7 @@ func (t *Transaction) finish(reason error) {
 	if t.changes.store != nil {
 		t.changes.store.close()
 		t.manager.memory.release(&t.changes)
+		t.manager.memory.releasePrivate(&t.changes)
 	}
 	t.changes, t.tables, t.savepoints = changeSet{}, nil, nil
 	t.options.Session.unregisterTransaction(t)

@@ -175,3 +175,15 @@ func TestOnlyASystemUserAdministersAnAccountNamedRoot(t *testing.T) {
 		require.EqualValues(t, sqlerror.SpecificAccessDenied, getErrorNumber(err), text)
 	}
 }
+
+func TestCreateUserPermitsRevokeAllOnEveryLevel(t *testing.T) {
+	set := newTestSet(t, "CREATE USER manager, u", "GRANT CREATE USER ON *.* TO manager", "GRANT SELECT ON *.* TO u")
+	manager, user := Name{User: "manager", Host: "%"}, Name{User: "u", Host: "%"}
+	_, _, err := execute(set, user, "REVOKE ALL ON *.* FROM manager")
+	require.Error(t, err)
+	_, _, err = execute(set, manager, "REVOKE ALL ON *.* FROM root")
+	require.ErrorContains(t, err, "SYSTEM_USER")
+	set, _, err = execute(set, manager, "REVOKE ALL ON *.* FROM u")
+	require.NoError(t, err)
+	require.Error(t, set.GetAccess(user).CheckGlobal(Select))
+}

@@ -20,6 +20,9 @@ func (p *parser) parseRevoke() {
 			if level := clause.object.Level; !ifExists && (level == ProcedureLevel || level == FunctionLevel) && !strings.Contains(e.loggedText, "/*") {
 				e.rewriteLoggedText(clauseOffset, clauseOffset, "/*!80030 IF EXISTS */ ")
 			}
+			if clause.all && clause.object.Level == GlobalLevel && e.actor.CheckGlobal(CreateUser) == nil {
+				return nil
+			}
 			return e.checkGrantor(clause)
 		}
 		revoke = func(e *editor, account *Account) error { return account.revoke(clause, ifExists || e.replicated) }

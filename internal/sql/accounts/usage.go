@@ -1,6 +1,9 @@
 package accounts
 
 import (
+	"cmp"
+	"crypto/rand"
+	"maps"
 	"strconv"
 	"sync"
 	"time"
@@ -61,18 +64,55 @@ func (a *Account) raiseGenerations(earlierLockout Lockout, earlierLimits HourlyL
 // Usage counts the failed logins, connections and statements of accounts that one node knows of. As in MySQL, a restart resets it.
 // The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// id distinguishes this process from all others, once it has recorded a login.
+	id           string
 	failedLogins map[Name]FailedLogins
 	hourlyCounts map[Name]*hourlyCounts
 }
 
 // FailedLogins counts consecutive failures. It is valid while the account has Lockout.
 type FailedLogins struct {
-	Lockout  Lockout   `json:"lockout"`
-	Count    int       `json:"count"`
-	LockedAt time.Time `json:"locked_at"`
-	// Version increases with each login on a current node, and so orders the copies of different nodes.
+	Lockout Lockout `json:"lockout"`
+	// Counts has the failures by the Usage.id that recorded them, so that simultaneous ones add up. Copies share it, so it is immutable.
+	Counts   map[string]int `json:"counts"`
+	LockedAt time.Time      `json:"locked_at"`
+	// Version increases with each reset of Counts on a current node, and so orders the copies of different nodes.
 	Version int `json:"version"`
+	// localDelta is the effect of the logins on this node while it was not current. No other node learns of them.
+	localDelta int
+}
+
+// GetCount returns the number of failures.
+func (f FailedLogins) GetCount() int {
+	total := f.localDelta
+	for _, count := range f.Counts {
+		total += count
+	}
+	return total
+}
+
+// Merge returns the newer of two copies, or the failures of both if they have the same version.
+func (f FailedLogins) Merge(other FailedLogins) FailedLogins {
+	order := cmp.Or(cmp.Compare(other.Version, f.Version), cmp.Compare(other.Lockout.Generation, f.Lockout.Generation))
+	if order > 0 {
+		return other
+	}
+	for id, count := range other.Counts {
+		if order == 0 && count > f.Counts[id] {
+			f = f.withCount(id, count, other.LockedAt)
+		}
+	}
+	return f
+}
+
+func (f FailedLogins) withCount(id string, count int, failedAt time.Time) FailedLogins {
+	counts := map[string]int{}
+	maps.Copy(counts, f.Counts)
+	if counts[id], f.Counts = count, counts; failedAt.After(f.LockedAt) {
+		f.LockedAt = failedAt
+	}
+	return f
 }
 
 // hourlyCounts is valid for an hour, while the account has limits.
@@ -92,19 +132,22 @@ func (u *Usage) RecordLogin(account *Account, isAuthenticated, isCurrent bool, n
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	failed := u.failedLogins[account.Name]
-	isLocked := failed.Count >= lockout.AttemptCount
-	if failed.Lockout != lockout || isLocked && lockout.Days != unboundedLockDays && now.Sub(failed.LockedAt) >= time.Duration(lockout.Days)*day {
-		failed.Lockout, failed.Count, isLocked = lockout, 0, false
+	u.id = cmp.Or(u.id, rand.Text())
+	isLocked := failed.GetCount() >= lockout.AttemptCount
+	isExpired := failed.Lockout != lockout || isLocked && lockout.Days != unboundedLockDays && now.Sub(failed.LockedAt) >= time.Duration(lockout.Days)*day
+	isReset := isExpired || isAuthenticated && !isLocked
+	if isReset && isCurrent {
+		failed = FailedLogins{Lockout: lockout, Version: failed.Version + 1}
+	} else if isReset {
+		failed.Lockout, failed.localDelta = lockout, failed.localDelta-failed.GetCount()
 	}
-	if !isLocked && isAuthenticated {
-		failed.Count = 0
-	} else if !isLocked {
-		failed.Count, failed.LockedAt = failed.Count+1, now
+	isCounted := !isAuthenticated && (isExpired || !isLocked)
+	if isCounted && isCurrent {
+		failed = failed.withCount(u.id, failed.Counts[u.id]+1, now)
+	} else if isCounted {
+		failed.localDelta, failed.LockedAt = failed.localDelta+1, now
 	}
-	if isCurrent {
-		failed.Version++
-	}
-	if u.storeFailedLogins(account.Name, failed); failed.Count < lockout.AttemptCount {
+	if u.storeFailedLogins(account.Name, failed); failed.GetCount() < lockout.AttemptCount {
 		return nil
 	}
 	total, remaining := "unlimited", "unlimited"
@@ -129,13 +172,11 @@ func (u *Usage) GetFailedLogins(name Name) FailedLogins {
 	return u.failedLogins[name]
 }
 
-// MergeFailedLogins adopts the copy of another node if that is newer.
+// MergeFailedLogins merges the copy of another node into this node's.
 func (u *Usage) MergeFailedLogins(name Name, other FailedLogins) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if other.Version > u.failedLogins[name].Version {
-		u.storeFailedLogins(name, other)
-	}
+	u.storeFailedLogins(name, u.failedLogins[name].Merge(other))
 }
 
 // RecordConnection counts a connection, or returns an error if MAX_CONNECTIONS_PER_HOUR is reached.

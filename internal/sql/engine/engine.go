@@ -60,6 +60,8 @@ type Engine struct {
 	plans          plancache.Plans[planKey, *queryPlan]
 	planBuildCount atomic.Int64
 	handles        handleMemory
+	// userVariableSize is the sum of Session.userVariableSize, in bytes.
+	userVariableSize atomic.Int64
 }
 
 // New returns the engine of a node.

@@ -43,16 +43,17 @@ type Session struct {
 	// roles is nil until SET ROLE.
 	roles *[]accounts.Name
 	// variables holds the session variables that differ from the built-in defaults, and settings what is derived from them.
-	variables     map[string]any
-	settings      settings
-	userVariables map[string]sqlvalue.Value
-	variableTypes variableTypes
-	undo          sessionUndo
-	prepared      map[string]*Statement
-	counters      Counters
-	diagnostics   diagnostics
-	stateVersion  uint64
-	unconfirmed   *unconfirmedDefaults
+	variables        map[string]any
+	settings         settings
+	userVariables    map[string]sqlvalue.Value
+	userVariableSize int64
+	variableTypes    variableTypes
+	undo             sessionUndo
+	prepared         map[string]*Statement
+	counters         Counters
+	diagnostics      diagnostics
+	stateVersion     uint64
+	unconfirmed      *unconfirmedDefaults
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool
 	// hasCommitted is true once the client's statement has committed a change.
@@ -102,6 +103,7 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 func (s *Session) Close() {
 	s.rollback()
 	s.locks.Close()
+	s.setUserVariableSize(0)
 	for name := range s.prepared {
 		s.removePrepared(name)
 	}

@@ -7,19 +7,16 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 const (
 	sessionStateVersion = 1
-	// maxUserVariableBytes bounds the user variables of a session, and maxPreparedStatements its PREPARE statements.
-	maxUserVariableBytes  = 64 << 20
+	// maxPreparedStatements bounds the PREPARE statements of a session.
 	maxPreparedStatements = 1024
 )
 
@@ -125,6 +122,7 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 	}
 	s.refreshSettings()
 	clear(s.userVariables)
+	defer s.recountUserVariables() // The other node has admitted them.
 	for name, exported := range state.UserVariables {
 		if s.userVariables[name], err = expression.NewUserVariable(ctx, wire.NewValue(exported.Type, exported.Text), exported.Collation); err != nil {
 			return err
@@ -160,39 +158,6 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 		s.SetRoles(*state.Roles)
 	}
 	s.database, s.diagnostics, s.next = state.Database, state.Diagnostics, state.Next
-	s.stateVersion++
-	return nil
-}
-
-// GetUserVariable implements expression.Session.
-func (s *Session) GetUserVariable(name string) sqlvalue.Value {
-	if variable, isSet := s.userVariables[name]; isSet {
-		return variable
-	}
-	return nullValue
-}
-
-// SetUserVariable implements expression.Session. As in MySQL, the variable holds an integer, DECIMAL, DOUBLE or string.
-func (s *Session) SetUserVariable(ctx *expression.Context, name string, value sqlvalue.Value) error {
-	parameter, err := expression.ToParameter(ctx, value.Datum, value.Type)
-	if err != nil {
-		return err
-	}
-	variable, err := expression.NewUserVariable(ctx, parameter, expression.GetUserVariableCollation(value.Type))
-	if err != nil {
-		return err
-	}
-	size := len(parameter.Text)
-	for otherName, other := range s.userVariables {
-		if otherName != name {
-			size += len(otherName) + expression.EstimateRowSize(expression.Row{other.Datum})
-		}
-	}
-	if size > maxUserVariableBytes {
-		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
-	}
-	s.undo.saveUserVariable(name, s.userVariables[name])
-	s.userVariables[name] = variable
 	s.stateVersion++
 	return nil
 }

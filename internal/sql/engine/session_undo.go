@@ -63,6 +63,7 @@ func (s *Session) endUndo(ctx context.Context, err error) {
 			delete(s.userVariables, name)
 		}
 	}
+	s.recountUserVariables()
 	for name, previous := range undo.systemVariables {
 		if delete(s.variables, name); previous != nil {
 			s.variables[name] = *previous

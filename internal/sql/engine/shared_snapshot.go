@@ -54,8 +54,8 @@ func (s *Session) isReadOnlyHere() bool {
 }
 
 // StartsWithCommit reports whether the statement ends the open transaction before it does anything else.
-// isChained is true for a procedure that does so with BEGIN, whose transaction inherits the characteristics.
-func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) (commits, isChained bool) {
+// isProcedure is true for a procedure that does so, unless its arguments or declarations fail.
+func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) (commits, isProcedure bool) {
 	statement = s.resolveExecute(statement)
 	call, isCall := statement.command.(*ast.ProcedureCall)
 	if _, isSet := statement.command.(*ast.Set); !isCall {
@@ -73,17 +73,11 @@ func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) (c
 	case *ast.Begin:
 		return true, true
 	case *ast.EndTransaction:
-		return !first.Chain, false
+		return !first.Chain, true
 	case *ast.DDL:
-		return !first.IsTemporary, false
+		return !first.IsTemporary, true
 	}
 	return false, false
-}
-
-// InheritCharacteristics gives the next transaction the characteristics of the open one.
-func (s *Session) InheritCharacteristics() {
-	s.next = s.getChainedCharacteristics()
-	s.stateVersion++
 }
 
 // findFirstCommand skips the declarations of a program that use no table. It returns nil if nothing else follows.

@@ -1,12 +1,4 @@
-"""SEC-3; docs/security.md: failed logins "count over all nodes that reach each other within 1 s".
-
-Trigger: an account has FAILED_LOGIN_ATTEMPTS 3. Three logins with a wrong password arrive at the same time, one at each node. No fault.
-Expected: the account is blocked (3955).
-Actual: the next login succeeds for most of ten accounts.
-Control: the three logins run one after the other.
-Cause: since 90e2cc3, recordLogin (server/resource_limits.go) reads the newest count, adds one and sends it with Version+1. Concurrent
-writers produce equal versions, which MergeFailedLogins ignores, so their failures count once. (443ddc7 counted per node.)
-"""
+"""Failed logins that arrive at several nodes at the same time all count."""
 import threading
 
 import pymysql
