@@ -1,11 +1,21 @@
-# A rollback to MySQL 5.7 times out on a busy disk
+# A rollback to a slow source never completed
 
-Open. Found by `TestMySQL57TakeoverAndRollbackUnderFaults`, which failed in two of four runs of the suite beside other disk load. An independent model's history check met it too.
+**Found by** `TestMySQL57TakeoverAndRollbackUnderFaults`, which failed in two of four runs of the suite beside other disk load. An independent model's history check met it with MySQL 8.4 too.
 
-**Symptom.** The rollback does not complete within the test's timeout. The cluster stays writable.
+**Symptom.** Each `migrate rollback` timed out, and the cluster stayed writable.
 
-**Cause.** Inferred from the logs, not measured: since [the fix for a power loss](bug-relaxed-source-loses-rows-at-power-loss.md), the leader no longer relaxes a 5.7 source. It then applies more slowly than the clients write.
+**Cause.** Since [the fix for a power loss](bug-relaxed-source-loses-rows-at-power-loss.md), MySQL 5.7 syncs twice for each transaction, on one thread. On a saturated disk it applied 20 to 90 transactions
+per second while the clients committed 175, so the lag grew from 6,000 to 32,000 during the repeated commands. The test failed in four of four such runs. Nothing tied the clients' rate to the source's.
 
-**Tried.** A rollback now freezes writes if the lag would drain within three quarters of `--timeout`. The test failed once more after that. It is unchanged.
+**Fix.** While a rollback waits:
 
-**Not tried.** Slowing the cluster's writes while a rollback waits, and parallel apply on 5.7, whose group commit would share the syncs.
+- The leader limits client commits to a fifth of the source's rate, unless the lag is low, would end by itself within half of `--timeout`, or the source applies nothing. The limit also covers the comparisons before the freeze.
+- MySQL 5.7 gets 32 workers, which share their syncs. On the same disk it then applied 130 to 230 transactions per second instead of 20 to 35. After a restart of such a source the leader
+  creates the channel anew, since 5.7 recovers workers from a relay log that it does not sync.
+
+**Tried.** Freezing writes when the lag would drain within three quarters of `--timeout` did nothing for a larger lag, and is removed. The limit alone would need over four minutes for the measured backlog (extrapolated).
+Workers from the cutover on would expose 5.7's parallel applier to every fault, for a rollback that may never come.
+
+**Test.** `TestRollbackThrottlesWritesForASourceThatCannotKeepUp`, `TestMySQL57AppliesInParallelForARollback`, `TestComputeCommitLimit`, and the unchanged fault test.
+
+**Cost.** During the command, commits can take seconds, also if it then times out. A 5.7 source still falls behind until a rollback is requested.

@@ -8,7 +8,7 @@
 
 **Fix.** It now relaxes only `sync_binlog` and the commit order. MySQL 8 keeps GTIDs in InnoDB too, so rows and GTIDs are lost or kept together. MySQL 5.7 does not, and is no longer relaxed. A leader also undoes the redo setting of an earlier release.
 
-**A bug that this caused.** On an overloaded host, `TestMySQL57TakeoverAndRollbackUnderFaults` timed out in its rollback. The leader's log suggests that the unrelaxed source fell further and further behind, while the rollback waited for a low lag. A rollback now freezes writes if the lag does not shrink but would end within the timeout without them; see `TestRollbackFreezesWritesForASourceThatCannotKeepUp`. That freeze can last many seconds.
+**A bug that this caused.** On an overloaded host, `TestMySQL57TakeoverAndRollbackUnderFaults` timed out in its rollback. See [bug-mysql57-rollback-times-out.md](bug-mysql57-rollback-times-out.md).
 
 **Test.** `test/repro/regression/relaxed_source_loses_rows_at_power_loss.py`, `TestLaggingSourceIsRelaxedUntilRollbackOrFinish`, `TestLaggingMySQL57StaysDurable`. No real power loss was run.
 

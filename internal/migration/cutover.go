@@ -180,7 +180,7 @@ func (t *term) waitForLowLag(ctx context.Context) error {
 // runCutoverAttempt completes the attempt, or aborts it after a failure or its timeout.
 func (t *term) runCutoverAttempt(ctx context.Context, current record) error {
 	var freezeStart time.Time
-	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.completeCutover(ctx, current, &freezeStart) })
+	err := t.runAttempt(ctx, current.Attempt, func(ctx context.Context) error { return t.completeCutover(ctx, current, &freezeStart) })
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
@@ -199,10 +199,13 @@ func resolveTimeout(requested time.Duration) (time.Duration, error) {
 }
 
 // runAttempt retries run after transient errors until the attempt's timeout.
-func runAttempt(ctx context.Context, running *attempt, run func(context.Context) error) error {
+func (t *term) runAttempt(ctx context.Context, running *attempt, run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, running.getRemainingTime(), fmt.Errorf("timeout of %s expired", running.Timeout))
 	defer cancel()
-	return retry(ctx, stream.IsTransient, run)
+	return retry(ctx, func(err error) bool {
+		t.logger.Warn("a step of the attempt has failed", "error", err)
+		return stream.IsTransient(err)
+	}, run)
 }
 
 func describeError(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }

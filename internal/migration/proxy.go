@@ -191,7 +191,7 @@ func (t *term) waitForLowReverseLag(ctx context.Context, current record) {
 		start, required := time.Now(), catalog.QuoteString(t.machine.State().ExecutedGTIDSet().String())
 		err = conn.Execute(ctx, fmt.Sprintf("DO WAIT_FOR_EXECUTED_GTID_SET(%s, %.0f)", required, preferenceTime.Seconds()))
 		lag, isGrowing = time.Since(start), time.Since(start) > max(lag, preferredLag)
-		if lag > preferredReverseLag && time.Since(firstStart) > preferredLag && current.canRelaxSource() && !t.needsLowerReverseLag.Swap(true) {
+		if lag > preferredReverseLag && time.Since(firstStart) > preferredLag && current.canRelaxSource() && !current.SourceIsMySQL57 && !t.needsLowerReverseLag.Swap(true) {
 			for lag, isGrowing = preferenceTime, false; err == nil && !t.reverseStatus.Load().IsRelaxed; {
 				err = poll.Sleep(ctx, minimumRetryDelay)
 			}

@@ -41,6 +41,14 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 	if err != nil {
 		return err
 	}
+	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
+	last, err := readRecord(t.machine.State())
+	if err == nil && last.getOriginalValues()[workerCountVariable] != "" && last.Reverse.ServerStart != start {
+		err = channel{session.Conn, reverseChannel}.remove(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		reverse := current.Reverse
 		if reverse == nil || reverse.ServerStart == start {
@@ -104,7 +112,7 @@ func (t *term) confirmReverseStreamEnd(ctx context.Context, session controlSessi
 	}
 	// A write to such a table records the GTID, and the applier may fail only afterward.
 	if slices.ContainsFunc(state.Catalog.AllTables(), func(table *catalog.Table) bool { return !table.HasTransactionalEngine() }) {
-		if err := t.restartApplier(ctx, channel{session.Conn, reverseChannel}); err != nil {
+		if err := ignoreMissingChannel(t.restartApplier(ctx, channel{session.Conn, reverseChannel})); err != nil {
 			return err
 		}
 	}

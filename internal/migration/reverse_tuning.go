@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
@@ -25,7 +27,8 @@ import (
 //   - The original values are committed before the first change, and restored and synced before the source is unfenced.
 //   - No change is persisted, so a restart undoes them all.
 //   - The redo log, which has the rows and their GTIDs, is synced as before. So a power loss costs only transactions that
-//     the source then requests again. MySQL 5.7 has its GTIDs only in the binlog, and is not relaxed.
+//     the source then requests again. MySQL 5.7 has its GTIDs only in the binlog, and keeps all syncs. While a rollback
+//     waits for it, parallel workers share them.
 
 const (
 	// maxReverseLag is the number of transactions above which a rollback does not begin, and the source is relaxed.
@@ -41,6 +44,9 @@ const (
 	// redoSyncVariable is 1 if the rows of a transaction are durable before its GTID is.
 	redoSyncVariable   = "innodb_flush_log_at_trx_commit"
 	binlogSyncVariable = "sync_binlog"
+	// These two are tuned only on MySQL 5.7. Like commitOrderVariable, they concern only the applier.
+	workerCountVariable  = "slave_parallel_workers"
+	parallelTypeVariable = "slave_parallel_type"
 )
 
 // getRelaxedSettings returns the global variables of originalValues with the values for a source that lags.
@@ -53,6 +59,9 @@ func getRelaxedSettings(conn *source.Conn, originalValues map[string]string) map
 	if _, exists := settings[commitOrderVariable]; exists {
 		settings[commitOrderVariable] = "0"
 	}
+	if settings[workerCountVariable] == "0" {
+		settings[workerCountVariable], settings[parallelTypeVariable] = "32", "LOGICAL_CLOCK"
+	}
 	return settings
 }
 
@@ -60,6 +69,8 @@ func readTunedSettings(ctx context.Context, conn *source.Conn) (values map[strin
 	names := []string{binlogSyncVariable, redoSyncVariable}
 	if conn.VersionNumber() >= firstVersionWithCommitOrder {
 		names = append(names, commitOrderVariable)
+	} else if conn.Dialect() == source.MySQL57 {
+		names = append(names, workerCountVariable, parallelTypeVariable)
 	}
 	values = map[string]string{}
 	for _, name := range names {
@@ -81,7 +92,7 @@ type reverseTuning struct {
 }
 
 func (r *record) canRelaxSource() bool {
-	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal && (!r.SourceIsMySQL57 || r.isSourceRelaxed())
+	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
 }
 
 func (r *record) getOriginalValues() map[string]string {
@@ -114,7 +125,11 @@ func computeAccountsDigest(state *statemachine.State, writes ...logentry.RecordW
 func formatSetGlobal(values map[string]string) string {
 	var assignments []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		assignments = append(assignments, "GLOBAL "+name+" = "+values[name])
+		value := values[name]
+		if _, err := strconv.Atoi(value); err != nil {
+			value = catalog.QuoteString(value)
+		}
+		assignments = append(assignments, "GLOBAL "+name+" = "+value)
 	}
 	return "SET " + strings.Join(assignments, ", ")
 }
@@ -147,11 +162,13 @@ func (t *term) updateReverseStream(expected record, modify func(*reverseStream, 
 	})
 }
 
-// restoreDurability returns once a relaxed source has originalValues, except for commitOrderVariable, and has synced
+// restoreDurability returns once a relaxed source has originalValues, except for those of its applier, and has synced
 // its redo log. Its next commit syncs the binlog.
 func (s controlSession) restoreDurability(ctx context.Context, originalValues map[string]string) error {
 	values := maps.Clone(originalValues)
-	delete(values, commitOrderVariable)
+	for _, name := range []string{commitOrderVariable, workerCountVariable, parallelTypeVariable} {
+		delete(values, name)
+	}
 	return s.applySettings(ctx, values)
 }
 
@@ -189,7 +206,7 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, statu
 	if err != nil || !current.canRelaxSource() || !status.Running {
 		return err
 	}
-	if status.LagTransactions > maxReverseLag || r.term.needsLowerReverseLag.Load() || current.isSourceRelaxed() && !r.isRelaxed {
+	if r.needsFasterApply(current, status) || current.isSourceRelaxed() && !r.isRelaxed {
 		r.lastLagTime = time.Now()
 	}
 	if shouldRelax := time.Since(r.lastLagTime) < relaxedPeriod; shouldRelax == r.isRelaxed {
@@ -212,6 +229,15 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, statu
 	r.isRelaxed = !r.isRelaxed
 	r.term.logger.Info("the old source's settings have changed", "is_relaxed", r.isRelaxed, "lag_transactions", status.LagTransactions)
 	return nil
+}
+
+func (r *reverseTuner) needsFasterApply(current record, status *ReverseStreamStatus) bool {
+	isLagging := status.LagTransactions > maxReverseLag
+	if current.SourceIsMySQL57 {
+		// A leader of an earlier release would restore parallelTypeVariable while the applier runs, which MySQL refuses.
+		return isLagging && r.term.rollbackWaiterCount.Load() > 0 && r.term.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
+	}
+	return isLagging || r.term.needsLowerReverseLag.Load()
 }
 
 func detectCommits(ctx context.Context, conn *source.Conn) (bool, error) {

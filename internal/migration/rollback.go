@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
@@ -55,23 +54,21 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attempt
 	}
 	t.rollbackWaiterCount.Add(1)
 	defer t.rollbackWaiterCount.Add(-1)
-	isLagging, err := t.waitForReverseStream(ctx, checked, timeout)
+	throttle := t.startCommitThrottle(ctx, checked.Source, timeout)
+	defer throttle.stop()
+	err = t.waitForReverseStream(ctx, checked, timeout, throttle)
 	if errors.Is(err, errSuperseded) {
 		return nil // A concurrent request began an attempt, and this one joins it.
-	} else if err != nil {
-		return fmt.Errorf("cannot roll back: %w", err)
-	}
-	if isLagging {
-		err = t.refuseDifferences(checked)
-	} else {
+	} else if err == nil {
 		err = t.checkTablesBeforeFreeze(ctx, checked, timeout)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
-	if checked.Proxy != nil && !isLagging {
+	if checked.Proxy != nil {
 		t.waitForLowReverseLag(ctx, checked)
 	}
+	throttle.stop() // The drain waits for commits.
 	t.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1})
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		return beginRollbackAttempt(current, transaction, checked.AttemptNumber, timeout, t.epoch.State().Gate.Mode)
@@ -80,63 +77,30 @@ func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attempt
 
 // waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.
 // It measures the stream once more, so that the comparison after a recent restart or error of the source precedes the freeze.
-// isLagging reports a source that can catch up only in the freeze.
-func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration) (isLagging bool, err error) {
+func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration, throttle *commitThrottle) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
 	ctx, cancelOnAttempt := cancelWhen(ctx, errSuperseded, func() bool { return t.hasAttemptAfter(checked) })
 	defer cancelOnAttempt()
-	var first reverseSample
-	err = poll.WaitUntil(ctx, func() error {
-		if status := t.reverseStatus.Load(); status == nil || !status.Running {
-			return checkReverseStatus(status)
+	err := poll.WaitUntil(ctx, func() error {
+		if err := checkReverseStatus(t.reverseStatus.Load()); err != nil {
+			return err
 		}
-		var latest reverseSample
 		var measurementError error
 		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
-			latest = reverseSample{time: time.Now(), committedCount: t.machine.State().ExecutedGTIDSet().Count()}
 			_, measurementError = t.measureReverseStream(sessionContext, session)
 			return measurementError
 		})
-		status := t.reverseStatus.Load()
-		if err = cmp.Or(measurementError, err); err == nil && status.Running {
-			latest.lagCount = status.LagTransactions
-			first = cmp.Or(first, latest)
-			if isLagging = latest.needsFreezeToCatchUp(first, timeout) && !t.hasPendingScan(checked); isLagging {
-				return nil
-			}
-		}
-		return cmp.Or(checkReverseStatus(status), err)
+		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, err)
 	})
+	// On a slow source, even maxReverseLag would make a long freeze.
+	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {
+		_ = poll.Sleep(ctx, minimumRetryDelay)
+	}
 	if t.hasAttemptAfter(checked) {
-		return false, errSuperseded
+		return errSuperseded
 	}
-	return isLagging, err
-}
-
-// reverseSample counts the cluster's transactions at one time, and those of them that the source lacked.
-type reverseSample struct {
-	time                     time.Time
-	committedCount, lagCount uint64
-}
-
-// needsFreezeToCatchUp reports whether, at the rates since first, the lag would stay too high for timeout
-// while writes continue, but end well within timeout without them.
-func (s reverseSample) needsFreezeToCatchUp(first reverseSample, timeout time.Duration) bool {
-	const minimumObservationSeconds, usableShare = 2, 0.75
-	seconds, lag := s.time.Sub(first.time).Seconds(), float64(s.lagCount)
-	if s.lagCount <= maxReverseLag || seconds < minimumObservationSeconds {
-		return false
-	}
-	gainRate := (float64(first.lagCount) - lag) / seconds
-	applyRate := gainRate + float64(s.committedCount-first.committedCount)/seconds
-	return lag-gainRate*(timeout.Seconds()-seconds) > maxReverseLag && lag < applyRate*timeout.Seconds()*usableShare
-}
-
-// hasPendingScan reports whether rows must be compared before a freeze.
-func (t *term) hasPendingScan(current record) bool {
-	summary, err := summarizeChecks(t.machine.State(), &current)
-	return err != nil || slices.ContainsFunc(summary.pending, func(check tableCheck) bool { return check.includesRows && !check.needsFreeze() })
+	return err
 }
 
 // hasAttemptAfter reports whether an attempt has begun since the record was checked.
@@ -152,14 +116,14 @@ func checkReverseStatus(status *ReverseStreamStatus) error {
 	case !status.Running:
 		return errors.New("the reverse stream is not running: " + status.Error)
 	case status.LagTransactions > maxReverseLag:
-		return fmt.Errorf("the source is %d transactions behind the cluster", status.LagTransactions)
+		return fmt.Errorf("the source is %d transactions behind the cluster; repeat the command with a longer --timeout", status.LagTransactions)
 	default:
 		return nil
 	}
 }
 
 func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
-	err := runAttempt(ctx, current.Attempt, func(ctx context.Context) error {
+	err := t.runAttempt(ctx, current.Attempt, func(ctx context.Context) error {
 		if err := t.drainReverseStream(ctx, current); err != nil {
 			return err
 		}

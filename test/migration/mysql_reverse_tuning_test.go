@@ -87,8 +87,32 @@ func TestLaggingMySQL57StaysDurable(t *testing.T) {
 	k.requireSameData()
 }
 
-func TestRollbackFreezesWritesForASourceThatCannotKeepUp(t *testing.T) {
+func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
+	const query = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@slave_parallel_workers, @@slave_parallel_type)"
+	k, server := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k.follow()
+	for _, crashesSource := range []bool{false, true} {
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only", "--timeout", "2m")
+		k.makeSourceLag()
+		waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "2m")
+		k.waitForCondition(k.source, "@@slave_parallel_workers > 0")
+		require.Equal(t, "1,1", queryValue(t, k.source, syncSettingsQuery))
+		if crashesSource {
+			server.AddOptions("--super-read-only=ON")
+			server.Kill()
+			require.NoError(t, server.Restart(t.Context()))
+		}
+		k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
+		output, err := waitForRollback()
+		require.NoError(t, err, output)
+		require.Equal(t, "1,1,0,DATABASE", queryValue(t, k.source, query))
+		k.requireSameData()
+	}
+}
+
+func TestRollbackThrottlesWritesForASourceThatCannotKeepUp(t *testing.T) {
 	k, _ := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k.execute("SET GLOBAL slave_parallel_workers = 1") // The leader keeps this value.
 	k.follow()
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 	k.makeSourceLag()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/latency"
 	"github.com/transload/transload/internal/catalog"
@@ -36,6 +37,7 @@ type Epoch struct {
 	// wakeProposer has capacity 1.
 	wakeProposer   chan struct{}
 	commitDuration latency.Estimate
+	clientLimiter  atomic.Pointer[rate.Limiter]
 
 	// lastCommitted is written before the future's waiters are told of its commit.
 	lastCommitted atomic.Pointer[Future]
@@ -101,6 +103,9 @@ func (e *Epoch) Commit(ctx context.Context, t *logentry.Transaction) error {
 // Submit does not modify t. It retains Catalog, and until the Future is done also the byte slices
 // of Rows and Writes, except for OriginUpstream.
 func (e *Epoch) Submit(ctx context.Context, t *logentry.Transaction) (*Future, error) {
+	if err := e.waitForClientLimiter(ctx, t); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotCommitted, err)
+	}
 	if err := e.admitTransaction(ctx, t); err != nil {
 		return nil, err
 	}
