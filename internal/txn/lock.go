@@ -100,6 +100,8 @@ type lockScope struct {
 	isGlobalReader bool
 	// isRevoked is set before the stream of a migration writes despite the scope's locks.
 	isRevoked atomic.Bool
+	// period is that in which LockTables has granted the scope, or nil.
+	period atomic.Pointer[commit.GatePeriod]
 }
 
 func (l *lock) findHolder(scope *lockScope) int {

@@ -30,9 +30,8 @@ type Session struct {
 	id      uint64
 	// named, tables and global are nil until they are first used in an epoch.
 	named, tables, global *lockScope
-	// lockedTables are the arguments of LockTables, which were granted in tablePeriod.
+	// lockedTables are the arguments of LockTables.
 	lockedTables []TableLock
-	tablePeriod  *commit.GatePeriod
 	// followingTables is the result of listFollowingTables at that time. The catalog of checkedCatalogVersion has the same rows for them.
 	followingTables       []*catalog.Table
 	checkedCatalogVersion uint64
@@ -105,8 +104,9 @@ func (s *Session) Err() error {
 }
 
 func (s *Session) hasMovedTable() bool {
-	return s.tablePeriod != s.tables.table.epoch.GatePeriod() &&
-		slices.ContainsFunc(s.lockedTables, func(table TableLock) bool { return s.tablePeriod.CheckAuthority(table.Database) != nil })
+	period := s.tables.period.Load()
+	return period != s.tables.table.epoch.GatePeriod() &&
+		slices.ContainsFunc(s.lockedTables, func(table TableLock) bool { return period.CheckAuthority(table.Database) != nil })
 }
 
 func (s *Session) newScope() (*lockScope, error) {
@@ -266,7 +266,8 @@ func (s *Session) LockTables(ctx context.Context, tables []TableLock, timeout ti
 		globalMode = modeIntentExclusive
 	}
 	if s.tables, err = s.acquireScope(ctx, globalMode, tables, true, timeout); err == nil {
-		s.lockedTables, s.tablePeriod = slices.Clone(tables), s.tables.table.epoch.GatePeriod()
+		s.tables.period.Store(s.tables.table.epoch.GatePeriod())
+		s.lockedTables = slices.Clone(tables)
 		s.followingTables = s.listFollowingTables()
 	}
 	return err

@@ -44,6 +44,7 @@ func (m *Manager) LockForStream(ctx context.Context, tables []TableLock, waitFor
 	tables = append([]TableLock{{}}, sortTableLocks(tables)...)
 	for i, timeout := 0, time.Duration(0); i < len(tables); {
 		key := tables[i].getStreamKey()
+		scope.revokeMovedHolders(key, tables[i].Database)
 		switch _, err := scope.acquire(waitContext, key, modeIntentExclusive, timeout); {
 		case err == nil:
 			i++
@@ -68,14 +69,31 @@ func (m *Manager) LockForStream(ctx context.Context, tables []TableLock, waitFor
 	return scope.release, nil
 }
 
-// revokeHolders grants a stream key to s at once. Each holder keeps a mode without conflicts, because only its session may release a scope.
+// revoke leaves h with a mode that conflicts with no request, because only its session may release a scope.
+func (h *holder) revoke() {
+	h.modes = modeIntentShared
+	h.scope.isRevoked.Store(true)
+}
+
+// revokeMovedHolders revokes the locks that a cutover or rollback has ended, which an idle session has not noticed yet.
+func (s *lockScope) revokeMovedHolders(key []byte, database string) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	l := s.table.locks[string(key)]
+	for i := 0; l != nil && i < len(l.holders); i++ {
+		if period := l.holders[i].scope.period.Load(); period != nil && period.CheckAuthority(database) != nil {
+			l.holders[i].revoke()
+		}
+	}
+}
+
+// revokeHolders grants a stream key to s at once.
 func (s *lockScope) revokeHolders(key []byte) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	l := s.table.getLock(key)
 	for i := range l.holders {
-		l.holders[i].modes = modeIntentShared
-		l.holders[i].scope.isRevoked.Store(true)
+		l.holders[i].revoke()
 	}
 	l.addHolder(s, modeIntentExclusive)
 }
