@@ -38,12 +38,15 @@ type Executor interface {
 
 // Run schedules the events in each term of leadership, until ctx ends or pipeline closes.
 func Run(ctx context.Context, pipeline *commit.Pipeline, executor Executor, logger *slog.Logger) {
+	// A worker that is slow to notice its cancellation delays no later term. Its hook refuses every commit there.
+	var group sync.WaitGroup
+	defer group.Wait()
 	for ctx.Err() == nil {
 		epoch, err := pipeline.WaitForEpoch(ctx)
 		if err != nil {
 			return
 		}
-		s := scheduler{epoch: epoch, executor: executor, logger: logger, workers: map[uint32][]worker{}}
+		s := scheduler{epoch: epoch, executor: executor, logger: logger, workers: map[uint32][]worker{}, group: &group}
 		s.runTerm(ctx)
 	}
 }
@@ -58,7 +61,7 @@ type scheduler struct {
 	schema  *catalog.Catalog
 	events  map[uint32]*catalog.Object
 	workers map[uint32][]worker
-	group   sync.WaitGroup
+	group   *sync.WaitGroup
 }
 
 // worker is a goroutine that executes runs of one event in order, or completes the event. Its context ends when it does.
@@ -70,7 +73,6 @@ type worker struct {
 }
 
 func (s *scheduler) runTerm(ctx context.Context) {
-	defer s.group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.epoch.Context(), cancel)()

@@ -1,15 +1,21 @@
 package events
 
 import (
+	"context"
 	"log/slog"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 type fixedSetting struct {
@@ -74,4 +80,54 @@ func TestDispatch(t *testing.T) {
 			require.Equal(t, c.expectedCursor, progress.Cursor)
 		})
 	}
+}
+
+// blockingExecutor sends the hook of each run to hooks, and ignores the cancellation of the run until released is closed.
+type blockingExecutor struct {
+	fixedSetting
+	hooks    chan txn.CommitHook
+	released <-chan struct{}
+}
+
+func (e blockingExecutor) RunEvent(_ context.Context, _ *catalog.Object, hook txn.CommitHook) error {
+	select {
+	case e.hooks <- hook:
+	case <-e.released:
+	}
+	<-e.released
+	return nil
+}
+
+func TestRunThatIgnoresItsCancellationDoesNotBlockTheNextTerm(t *testing.T) {
+	node := committest.Start(t)
+	event := &catalog.Object{Kind: catalog.ObjectEvent, Database: "d", Name: "e", Schedule: &catalog.Schedule{
+		ID: 7, TimeZone: "SYSTEM", Start: time.Now().Unix(), Interval: catalog.Interval{Unit: "SECOND", Count: 1}, Status: catalog.EventEnabled,
+	}}
+	epoch := node.WaitForEpoch(t)
+	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Catalog: &catalog.Change{
+		BaseVersion: epoch.State().Catalog.Version, PutDatabases: []*catalog.Database{{Name: "d"}}, PutObjects: []*catalog.Object{event},
+	}}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	executor := blockingExecutor{fixedSetting{isOn: true}, make(chan txn.CommitHook), ctx.Done()}
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { Run(ctx, node.Pipeline, executor, slog.New(slog.DiscardHandler)) })
+	waitForRun := func(epoch *commit.Epoch) txn.CommitHook {
+		for {
+			select {
+			case hook := <-executor.hooks:
+				if _, err := hook(epoch); err == nil {
+					return hook
+				}
+			case <-ctx.Done():
+				t.Fatal("no run has started in the current term")
+			}
+		}
+	}
+	earlierHook := waitForRun(epoch)
+	epoch = node.ChangeLeader(t)
+	waitForRun(epoch)
+	_, err := earlierHook(epoch)
+	require.ErrorIs(t, err, txn.ErrLeaderChanged)
 }
