@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/transport/eventloop"
 )
@@ -24,7 +25,8 @@ const (
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
-	// maximumHandshakeCount bounds the connections that are not yet authenticated.
+	// maximumHandshakeCount bounds the connections that are not yet authenticated. It is further limited to a
+	// 16th of RLIMIT_NOFILE, so that they cannot take the descriptors that storage needs.
 	maximumHandshakeCount = 1024
 )
 
@@ -117,7 +119,7 @@ func (t *Transport) Serve() {
 	if t.listener == nil {
 		return
 	}
-	handshakes := make(chan struct{}, maximumHandshakeCount)
+	handshakes := make(chan struct{}, min(maximumHandshakeCount, diskfile.GetOpenFileLimit()/16))
 	t.group.Go(func() {
 		for t.ctx.Err() == nil {
 			connection, err := t.listener.Accept()
