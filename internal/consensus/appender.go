@@ -13,8 +13,12 @@ import (
 // maximumGroupSize is the entry data after which a group of appends is written.
 const maximumGroupSize = 16 << 20
 
+// maximumQueueLength is far above what Raft's flow control admits. A leader exceeds it by repeating its append at
+// each heartbeat for as long as the disk is stalled.
+const maximumQueueLength = 8 * maximumInflightCount
+
 // appender writes Raft's storage messages in groups, with one sync for each, and
-// then delivers their responses. Raft's flow control bounds its queue.
+// then delivers their responses.
 type appender struct {
 	replica *replica
 	wake    chan struct{}
@@ -44,10 +48,12 @@ func (a *appender) enqueue(message *raftpb.Message) {
 	notify(a.wake)
 }
 
-func (a *appender) isBusy() bool {
+func (a *appender) isBusy() bool { return a.getQueueLength() > 0 }
+
+func (a *appender) getQueueLength() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return len(a.queue) > 0
+	return len(a.queue)
 }
 
 // advanceQueue removes the first writtenCount messages and returns the rest.

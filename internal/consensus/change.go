@@ -243,7 +243,7 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 		existing.Learner = false
 		return configuration.WithMember(existing), nil
 	case operationUpdate:
-		member.Learner = existing.Learner
+		member.Learner, member.Incarnation = existing.Learner, max(member.Incarnation, existing.Incarnation)
 		return configuration.WithMember(member), nil
 	case operationRemove:
 		next := configuration.WithoutMember(member.ID)

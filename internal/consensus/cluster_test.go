@@ -92,7 +92,7 @@ func newTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *
 		created := &testNode{cluster: cluster, disk: vfs.NewCrashableMem(), config: Config{
 			Directory: testDirectory, PeerAddress: address, SQLAddress: fmt.Sprintf("sql%d", index), InitialPeers: addresses,
 			DialAddresses: map[string]string{}, Secret: "secret", WitnessDirectory: filepath.Join(t.TempDir(), "witness"),
-			ElectionTimeout: testElectionTimeout, segmentSize: 32 << 10,
+			ElectionTimeout: testElectionTimeout, segmentSize: 32 << 10, persistentDirectory: filepath.Join(t.TempDir(), "persistent"),
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", index),
 		}}
 		for _, target := range addresses {
@@ -192,6 +192,15 @@ func (n *testNode) removeWitness() {
 	require.NoError(n.cluster.t, os.RemoveAll(n.config.WitnessDirectory))
 }
 
+// replaceMachine gives a stopped node new directories outside its disk. The returned function restores the previous ones.
+func (n *testNode) replaceMachine() (restore func()) {
+	previous, directory := n.config, n.cluster.t.TempDir()
+	n.config.WitnessDirectory, n.config.persistentDirectory = filepath.Join(directory, "witness"), filepath.Join(directory, "persistent")
+	return func() {
+		n.config.WitnessDirectory, n.config.persistentDirectory = previous.WitnessDirectory, previous.persistentDirectory
+	}
+}
+
 func (n *testNode) copyDisk() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (n *testNode) wipe() {
@@ -252,6 +261,23 @@ func (c *testCluster) waitForLeader(nodes ...*testNode) (leader *testNode, term 
 		return leader != nil
 	})
 	return leader, term
+}
+
+// callLeader returns the first result of call other than ErrNotLeader. It allows that error only from a node that has
+// lost the leadership of term, as it may whenever threads get no CPU time for an election timeout.
+func (c *testCluster) callLeader(call func(leader *testNode, term uint64) error) error {
+	c.t.Helper()
+	for {
+		require.NoError(c.t, c.ctx.Err())
+		leader, term := c.waitForLeader(c.nodes...)
+		if err := call(leader, term); !errors.Is(err, ErrNotLeader) {
+			return err
+		}
+		c.waitUntil("the node that returned ErrNotLeader does not lead", func() bool {
+			current := leader.node().views.load()
+			return current.term != term || current.role != RoleLeader
+		})
+	}
 }
 
 func (c *testCluster) newValue() string {

@@ -117,6 +117,8 @@ type Config struct {
 
 	// segmentSize is the size of a log segment. Tests reduce it.
 	segmentSize int64
+	// persistentDirectory is outside Directory, and survives a reboot. Tests replace it.
+	persistentDirectory string
 }
 
 const (
@@ -139,6 +141,7 @@ func resolveConfig(config Config) (Config, error) {
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, defaultElectionTimeout)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	config.WitnessDirectory = cmp.Or(config.WitnessDirectory, witness.DefaultDirectory())
+	config.persistentDirectory = cmp.Or(config.persistentDirectory, witness.DefaultPersistentDirectory())
 	config.segmentSize = cmp.Or(config.segmentSize, defaultSegmentSize)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.FS == nil {

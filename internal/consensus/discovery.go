@@ -3,13 +3,11 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
-	"github.com/transload/transload/internal/consensus/witness"
 )
 
 // An empty or old directory does not name the members that were added later. Those keep dialing this node, so it
@@ -70,22 +68,25 @@ func (n *Node) isDiscoveryComplete() bool {
 	return n.config.PeerAddress == "" || time.Since(n.listenTime) >= discoveryPeriod.scale(n.config.ElectionTimeout)
 }
 
-func (s *store) getVoterList() witness.VoterList {
-	return witness.NewVoterList(s.settings.WitnessDirectory, append([]string{s.settings.Directory, s.settings.PeerAddress}, s.settings.InitialPeers...)...)
-}
-
-// recordAddedVoters lists the voters that are no initial peers outside the data directory. Should that be lost, the node
-// forms no cluster until they have answered.
-func (n *Node) recordAddedVoters(configuration *membership.Configuration) {
-	var addresses []string
-	for _, member := range configuration.ListPeers(n.identity.ID) {
-		if !member.Learner && !slices.Contains(n.config.InitialPeers, member.PeerAddress) {
-			addresses = append(addresses, member.PeerAddress)
+// checkOnlyVoterWitness discards a witness that the peers contradict. Any other voter is refused by them before it can
+// complete a quorum, but the only voter would lead at once.
+func (n *Node) checkOnlyVoterWitness() error {
+	for !n.isDiscoveryComplete() {
+		n.setWaitingFor("%v", errDiscoveryIncomplete)
+		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/10); err != nil {
+			return err
 		}
 	}
-	if err := n.getVoterList().WriteAddresses(addresses); err != nil {
-		n.logger.Warn("cannot list the voters in the witness directory", "error", err)
+	own := n.identity.Configuration
+	result := n.queryPeers(n.ctx, n.identity.ID, own)
+	appended, err := n.findAppendedConfiguration(own)
+	if err := errors.Join(err, result.checkNotForeign(own)); err != nil {
+		return err
 	}
+	if incarnation := result.findOwnIncarnation(); incarnation > n.identity.Incarnation || result.findNewestConfiguration(appended) != appended {
+		return n.discardWitness(incarnation)
+	}
+	return nil
 }
 
 // monitorUnexpectedPeers also runs while there is a leader, which may be one of an outdated configuration.

@@ -1,28 +1,37 @@
 package consensus
 
 import (
-	"path/filepath"
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/testenv/proxy"
 )
+
+func withLoneFounder(node *testNode) {
+	node.config.InitialPeers, node.config.ElectionTimeout = node.config.InitialPeers[:1], defaultElectionTimeout
+}
+
+func (c *testCluster) addOthers(founder *testNode) {
+	for _, node := range c.listOthers(founder) {
+		require.NoError(c.t, founder.retryAfterTimeout((*Node).AddMember, node.config.PeerAddress))
+	}
+	c.requireConverged(c.nodes...)
+}
 
 // startGrownCluster returns a cluster of three that its first node founded alone, and a copy of that node's disk from then.
 func startGrownCluster(t *testing.T) (cluster *testCluster, founder *testNode, oldDisk *vfs.MemFS) {
-	cluster = newTestCluster(t, 3, func(node *testNode) {
-		node.config.InitialPeers, node.config.ElectionTimeout = node.config.InitialPeers[:1], defaultElectionTimeout
-	})
+	cluster = newTestCluster(t, 3, withLoneFounder)
 	founder = cluster.nodes[0]
 	cluster.startNodes(cluster.nodes...)
 	cluster.writeValues(2, 0)
 	oldDisk = founder.copyDisk()
-	for _, node := range cluster.nodes[1:] {
-		require.NoError(t, founder.node().AddMember(cluster.ctx, node.config.PeerAddress))
-	}
-	cluster.requireConverged(cluster.nodes...)
+	cluster.addOthers(founder)
+	cluster.waitUntil("the membership is stored outside the disk", func() bool { return len(founder.node().listPreviousVoters()) == 2 })
 	founder.kill()
 	return cluster, founder, oldDisk
 }
@@ -52,7 +61,7 @@ func TestFounderThatLedInAPartitionStopsAndNeverRejoinsWithItsData(t *testing.T)
 			if founder.disk = oldDisk; isEmpty {
 				founder.wipe()
 			}
-			founder.removeWitness()
+			founder.replaceMachine()
 			cluster.setPartition(founder)
 			cluster.startNodes(founder)
 			founder.waitForRole(RoleLeader)
@@ -92,8 +101,7 @@ func TestWitnessOfAPreviousMachineIsDiscarded(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	holder, moved, uninformed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 	moved.kill()
-	oldDisk, oldDirectory := moved.copyDisk(), moved.config.WitnessDirectory
-	moved.config.WitnessDirectory = filepath.Join(t.TempDir(), "witness")
+	oldDisk, restoreMachine := moved.copyDisk(), moved.replaceMachine()
 	cluster.startNodes(moved)
 	cluster.requireConverged(cluster.nodes...)
 	cluster.waitUntil("the incarnation is stored", func() bool { return uninformed.node().peerIncarnations.getIncarnation(moved.node().Self().ID) > 0 })
@@ -101,7 +109,8 @@ func TestWitnessOfAPreviousMachineIsDiscarded(t *testing.T) {
 	cluster.writeValues(2, 0)
 	holder.kill()
 	moved.kill()
-	moved.disk, moved.config.WitnessDirectory = oldDisk, oldDirectory
+	moved.disk = oldDisk
+	restoreMachine()
 	cluster.startNodes(moved, uninformed)
 	cluster.requireNoLeader()
 	moved.waitForReason("old copy")
@@ -142,7 +151,7 @@ func TestAdditionToAnotherClusterDoesNotStopANode(t *testing.T) {
 	for _, node := range cluster.nodes {
 		node.waitForRole(RoleLeader)
 	}
-	require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, cluster.nodes[1].config.PeerAddress))
+	require.NoError(t, cluster.nodes[0].retryAfterTimeout((*Node).AddMember, cluster.nodes[1].config.PeerAddress))
 	cluster.requireStable("both clusters run", func() bool {
 		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.node().Status().Role != RoleLeader })
 	})
@@ -157,11 +166,11 @@ func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
 			cluster.startNodes(voters...)
 			cluster.requireConverged(voters...)
 			if isRemoval {
-				require.NoError(t, voters[0].node().RemoveMember(cluster.ctx, voters[1].config.PeerAddress))
+				require.NoError(t, voters[0].retryAfterTimeout((*Node).RemoveMember, voters[1].config.PeerAddress))
 				voters = voters[:1]
 			} else {
 				for _, added := range cluster.nodes[2:] {
-					require.NoError(t, voters[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+					require.NoError(t, voters[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
 				}
 			}
 			for _, node := range cluster.nodes {
@@ -185,12 +194,76 @@ func TestOnlyVoterFollowsNoOtherLeader(t *testing.T) {
 	require.Equal(t, term, resultingTerm)
 }
 
-func TestWipedFounderWaitsInAPartitionUnlessItHasRebooted(t *testing.T) {
-	cluster, founder, _ := startGrownCluster(t)
-	founder.wipe()
-	cluster.setPartition(founder)
+func TestFounderWithAnOutdatedDiskWaitsInAPartition(t *testing.T) {
+	t.Parallel()
+	const emptyReason, oldReason = "before its data directory was emptied", "old copy"
+	for name, test := range map[string]struct {
+		prepare        func(founder *testNode)
+		expectedReason string
+	}{
+		"empty":              {(*testNode).wipe, emptyReason},
+		"empty and rebooted": {func(founder *testNode) { founder.wipe(); founder.removeWitness() }, emptyReason},
+		"old":                {func(*testNode) {}, oldReason},
+		"old and rebooted":   {(*testNode).removeWitness, oldReason},
+		"old, on a new machine with all initial peers": {func(founder *testNode) {
+			founder.replaceMachine()
+			founder.config.InitialPeers = slices.Collect(maps.Keys(founder.config.DialAddresses))
+		}, "every initial peer to answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, founder, oldDisk := startGrownCluster(t)
+			founder.disk = oldDisk
+			test.prepare(founder)
+			cluster.setPartition(founder)
+			cluster.startNodes(founder)
+			founder.waitForReason(test.expectedReason)
+			founder.waitForReason(cluster.nodes[1].config.PeerAddress)
+			cluster.waitUntil("the discovery is complete", founder.node().isDiscoveryComplete)
+			cluster.requireStable("the founder takes no part", func() bool { return founder.node().replica.Load() == nil })
+			cluster.setPartition()
+			cluster.requireConverged(cluster.nodes...)
+		})
+	}
+}
+
+func TestOnlyVoterWithTheWitnessOfAPreviousMachineDoesNotLead(t *testing.T) {
+	cluster := newTestCluster(t, 3, withLoneFounder)
+	founder := cluster.nodes[0]
+	cluster.startNodes(cluster.nodes...)
+	cluster.writeValues(1, 0)
+	founder.kill()
+	oldDisk, restoreMachine := founder.copyDisk(), founder.replaceMachine()
 	cluster.startNodes(founder)
-	founder.waitForReason("before its data directory was emptied")
+	cluster.addOthers(founder)
+	founder.kill()
+	founder.disk = oldDisk
+	restoreMachine()
+	cluster.startNodes(founder)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestPeerThatNeverReachedTheNewMachineRefusesThePreviousOne(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	holder, moved, uninformed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	moved.kill()
+	oldDisk, restoreMachine := moved.copyDisk(), moved.replaceMachine()
+	moved.proxies[2].SetCondition(proxy.FromTarget, proxy.Condition{Blocked: true})
+	cluster.startNodes(moved)
+	cluster.waitUntil("the leader has committed the barrier", func() bool {
+		_ = holder.node().TransferLeadership(cluster.ctx, holder.config.PeerAddress) // The next call retries.
+		running := moved.node().replica.Load()
+		return running != nil && running.voteFloor.Load() == nil
+	})
+	uninformed.kill()
+	cluster.writeValues(2, 0)
+	holder.kill()
+	moved.kill()
+	moved.disk = oldDisk
+	restoreMachine()
 	cluster.setPartition()
+	cluster.startNodes(moved, uninformed)
+	cluster.requireNoLeader()
+	moved.waitForReason("old copy")
+	cluster.startNodes(holder)
 	cluster.requireConverged(cluster.nodes...)
 }

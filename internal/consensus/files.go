@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/bulk"
@@ -34,7 +33,7 @@ func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) 
 			missing = append(missing, file)
 		}
 	}
-	hasWaitedForReports := time.Since(r.startTime) > 2*node.config.ElectionTimeout
+	hasWaitedForReports := node.reports.tickCount.Load() > reportTickCount
 	peers := node.listReachablePeers()
 	hasAllReports := hasWaitedForReports || len(peers) == len(node.Members())-1
 	var first *bulk.Download

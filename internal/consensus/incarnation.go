@@ -16,7 +16,8 @@ import (
 
 // A witness covers only what a member did on its own machine. A copy of the directory that starts elsewhere has no
 // witness, and therefore takes a higher incarnation number. Its peers store that number, and refuse the Raft links of
-// a lower one, which then discards its witness.
+// a lower one, which then discards its witness. If a voter does not answer the copy, the number goes into the log as well.
+// Each quorum with an earlier copy then has a member with that entry, who votes for no log without it.
 
 const (
 	incarnationsName          = "incarnations"
@@ -99,4 +100,39 @@ func (s peerStatusSet) findOwnIncarnation() (incarnation uint64) {
 func (s *store) beginIncarnation(previous uint64) error {
 	s.identity.WitnessToken, s.identity.Incarnation = rand.Uint64(), max(previous+1, uint64(time.Now().UnixMilli()))
 	return s.writeIdentity()
+}
+
+// discardWitness makes the node verify its directory, in an incarnation above superseding and its own.
+func (n *Node) discardWitness(superseding uint64) error {
+	n.logger.Warn("discarding the witness", "cause", errStaleWitness)
+	n.isCurrent = false
+	defer n.publishIdentity()
+	return errors.Join(n.witness.Remove(), n.beginIncarnation(max(superseding, n.identity.Incarnation)))
+}
+
+// findPeerIncarnation returns the highest incarnation of the member id that has connected or that the log records.
+// An uncommitted entry counts, since this node may win an election with it.
+func (n *Node) findPeerIncarnation(id uint64) uint64 {
+	var recorded Member
+	if committed := n.views.load().configuration; committed != nil {
+		// The applier reports an entry that cannot be decoded.
+		if appended, err := n.findAppendedConfiguration(committed); err == nil {
+			recorded, _ = appended.FindByID(id)
+		}
+	}
+	return max(recorded.Incarnation, n.peerIncarnations.getIncarnation(id))
+}
+
+// replicateIncarnation has leader commit this node's incarnation, for the members that this node cannot reach.
+func (n *Node) replicateIncarnation(ctx context.Context, leader description) error {
+	if recorded, _ := n.identity.Configuration.FindByID(n.identity.ID); recorded.Incarnation >= n.identity.Incarnation {
+		return nil
+	}
+	self := n.Self()
+	self.Incarnation = n.identity.Incarnation
+	response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{operationUpdate, self})
+	if err == nil && response.Refusal != "" {
+		return errors.New(response.Refusal)
+	}
+	return err
 }

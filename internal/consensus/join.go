@@ -80,7 +80,7 @@ func (n *Node) bootstrapCluster(self Member, result peerStatusSet) *membership.C
 		n.setWaitingFor("%v", errDiscoveryIncomplete)
 		return nil
 	}
-	for _, address := range n.getVoterList().ReadAddresses() {
+	for _, address := range n.listPreviousVoters() {
 		if _, hasAnswered := result.descriptions[address]; !hasAnswered && !n.config.TrustDisk {
 			n.setWaitingFor("the voters that this node knew before its data directory was emptied%s; to form a new cluster instead, start it once with --trust-disk",
 				result.formatFailures())

@@ -97,6 +97,9 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		r.responseTicks[message.GetFrom()] = r.tickCount
 	case raftpb.MsgApp:
+		if r.appender.getQueueLength() >= maximumQueueLength {
+			return
+		}
 		isFromLeader = message.GetTerm() >= r.status.GetTerm()
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if floor := r.voteFloor.Load(); floor != nil && (entryID{message.GetIndex(), message.GetLogTerm()}).isOlderThan(*floor) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,6 +47,32 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
+// retryAfterTimeout repeats a change that has failed only after peerCallTimeout, which a stall of the process causes.
+// An earlier error is returned, unless it shows that an attempt with an unknown outcome has succeeded.
+func (n *testNode) retryAfterTimeout(change func(*Node, context.Context, string) error, address string) error {
+	for isOutcomeUnknown := false; ; {
+		startTime := time.Now()
+		err := change(n.node().Node, n.cluster.ctx, address)
+		switch {
+		case err == nil, isOutcomeUnknown && (strings.Contains(err.Error(), "already a member") || strings.Contains(err.Error(), "no member has")):
+			return nil
+		case time.Since(startTime) < peerCallTimeout.scale(n.config.ElectionTimeout), n.cluster.ctx.Err() != nil:
+			return err
+		}
+		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, ErrOutcomeUnknown)
+	}
+}
+
+func (n *testNode) waitForPromotion() {
+	n.cluster.t.Helper()
+	n.cluster.waitUntil("every running node knows the voter", func() bool {
+		return !slices.ContainsFunc(n.cluster.nodes, func(other *testNode) bool {
+			configuration := other.node().views.load().configuration
+			return configuration == nil || !configuration.IsVoter(n.node().Self().ID)
+		})
+	})
+}
+
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	cluster := newTestCluster(t, 4, withShortRetention, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:3] })
 	initialNodes, added := cluster.nodes[:3], cluster.nodes[3]
@@ -54,23 +81,23 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	added.waitForReason("add " + added.config.PeerAddress + " as a member")
 
 	stopWriters := cluster.startWriters(2, 100)
-	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
-	added.waitForRole(RoleFollower)
-	require.ErrorContains(t, initialNodes[1].node().AddMember(cluster.ctx, initialNodes[0].config.PeerAddress), "already a member")
+	require.NoError(t, initialNodes[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
+	added.waitForPromotion()
+	require.ErrorContains(t, initialNodes[1].retryAfterTimeout((*Node).AddMember, initialNodes[0].config.PeerAddress), "already a member")
 
-	require.NoError(t, initialNodes[1].node().TransferLeadership(cluster.ctx, added.config.SQLAddress))
-	require.NoError(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress))
+	require.NoError(t, initialNodes[1].retryAfterTimeout((*Node).TransferLeadership, added.config.SQLAddress))
+	require.NoError(t, initialNodes[2].retryAfterTimeout((*Node).RemoveMember, added.config.PeerAddress))
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
 	require.Len(t, initialNodes[2].node().Members(), 3)
 	added.kill()
 	cluster.startNodes(added)
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
-	require.ErrorContains(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress), "no member has the address")
+	require.ErrorContains(t, initialNodes[2].retryAfterTimeout((*Node).RemoveMember, added.config.PeerAddress), "no member has the address")
 
 	added.kill()
-	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+	require.NoError(t, initialNodes[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
 	cluster.startNodes(added)
-	added.waitForRole(RoleFollower)
+	added.waitForPromotion()
 	stopWriters()
 	cluster.requireConverged(cluster.nodes...)
 }
@@ -80,7 +107,7 @@ func TestLoneMemberGrowsIntoACluster(t *testing.T) {
 	cluster.startNodes(cluster.nodes...)
 	cluster.writeValues(5, 0)
 	for _, node := range cluster.nodes[1:] {
-		require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, node.config.PeerAddress))
+		require.NoError(t, cluster.nodes[0].retryAfterTimeout((*Node).AddMember, node.config.PeerAddress))
 	}
 	cluster.requireConverged(cluster.nodes...)
 	cluster.nodes[0].kill()
@@ -99,9 +126,9 @@ func TestRemovalThatLeavesNoQuorumIsRefused(t *testing.T) {
 			})
 		})
 	}
-	require.ErrorContains(t, leader.node().RemoveMember(cluster.ctx, alive.config.PeerAddress), "no quorum")
-	require.ErrorContains(t, leader.node().TransferLeadership(cluster.ctx, dead.config.PeerAddress), "not a reachable voter")
-	require.NoError(t, leader.node().RemoveMember(cluster.ctx, dead.config.PeerAddress))
+	require.ErrorContains(t, leader.retryAfterTimeout((*Node).RemoveMember, alive.config.PeerAddress), "no quorum")
+	require.ErrorContains(t, leader.retryAfterTimeout((*Node).TransferLeadership, dead.config.PeerAddress), "not a reachable voter")
+	require.NoError(t, leader.retryAfterTimeout((*Node).RemoveMember, dead.config.PeerAddress))
 	cluster.requireConverged(leader, alive)
 }
 

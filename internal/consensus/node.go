@@ -103,6 +103,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node.transport.Handle(describeService, node.storeIncarnationBefore(transport.NewCallHandler(node.describeSelf)))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
+	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
 	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))
 	node.files.Register(node.transport)
@@ -260,7 +261,7 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 		return fmt.Errorf("cluster id %q differs from this node's %q", hello.ClusterID, current.clusterID())
 	case hello.To != 0 && hello.To != current.id:
 		return fmt.Errorf("member id %d differs from this node's %d", hello.To, current.id)
-	case hello.To != 0 && hello.Incarnation < n.peerIncarnations.getIncarnation(hello.From):
+	case hello.To != 0 && hello.Incarnation < n.findPeerIncarnation(hello.From):
 		return fmt.Errorf("member %d has run with a later incarnation than %d", hello.From, hello.Incarnation)
 	}
 	return nil

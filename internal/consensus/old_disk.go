@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,8 @@ const barrierService = "barrier"
 type pollResult struct {
 	highestTerm uint64
 	newestEntry entryID
+	// learnerAddress is not empty if only learners have newestEntry.
+	learnerAddress string
 	// leader is the leader of highestTerm, if hasLeader.
 	leader    description
 	hasLeader bool
@@ -74,7 +77,10 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 			reportedLeaderID = described.LeaderID
 		}
 		if polled.newestEntry.isOlderThan(described.LastEntry) {
-			polled.newestEntry = described.LastEntry
+			polled.newestEntry, polled.learnerAddress = described.LastEntry, member.PeerAddress
+		}
+		if polled.newestEntry == described.LastEntry && !member.Learner {
+			polled.learnerAddress = ""
 		}
 	}
 	polled.leader, polled.hasLeader = result.findLeader(configuration.ClusterID)
@@ -113,13 +119,19 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		if err == nil && !polled.hasLeader && !result.isDiscoveryComplete {
 			err = errDiscoveryIncomplete
 		}
+		if err == nil && n.hasSilentFuturePeer(result) {
+			err = errors.New("every initial peer to answer")
+		}
 		if err != nil && polled.hasLeader {
 			if barrier, barrierErr := n.requestBarrier(polled.leader); barrierErr == nil {
 				polled.newestEntry, err = barrier, nil
 			}
 		}
 		if err == nil {
-			return n.acceptPoll(polled)
+			var voteFloor *entryID
+			if voteFloor, err = n.acceptPoll(polled); !errors.Is(err, errEntriesUnavailable) {
+				return voteFloor, err
+			}
 		}
 		n.setWaitingFor("%v, since this node cannot rule out that its data directory is an old copy%s; %s", err, result.formatFailures(), overrideHint)
 		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/5); err != nil {
@@ -128,9 +140,23 @@ func (n *Node) verifyDisk() (*entryID, error) {
 	}
 }
 
+// hasSilentFuturePeer reports whether the only voter has no answer from an initial peer that has never been a member.
+// Its settings are then newer than its directory, and that peer may be a voter by now.
+func (n *Node) hasSilentFuturePeer(result peerStatusSet) bool {
+	own := n.identity.Configuration
+	return own.IsOnlyVoter(n.identity.ID) && len(own.RemovedIDs) == 0 && slices.ContainsFunc(n.config.InitialPeers, func(address string) bool {
+		_, isMember := own.FindByAddress(address)
+		_, hasAnswered := result.descriptions[address]
+		return !isMember && !hasAnswered && address != n.config.PeerAddress
+	})
+}
+
 func (n *Node) requestBarrier(leader description) (entryID, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
+	if err := n.replicateIncarnation(ctx, leader); err != nil {
+		return entryID{}, err
+	}
 	return transport.Call[entryID](ctx, n.dialService, leader.Member.PeerAddress, barrierService, leader.Term)
 }
 
@@ -160,6 +186,11 @@ func (n *Node) acceptPoll(polled pollResult) (*entryID, error) {
 	}
 	if err := n.raiseTerm(term, n.identity.ID); err != nil {
 		return nil, err
+	}
+	if !polled.hasLeader && polled.learnerAddress != "" {
+		if err := n.copyEntries(polled.learnerAddress, polled.newestEntry); err != nil {
+			return nil, err
+		}
 	}
 	if n.loadLastEntry().isOlderThan(polled.newestEntry) {
 		return &polled.newestEntry, nil

@@ -35,13 +35,13 @@ type description struct {
 	Acknowledged entryID `json:"acknowledged"`
 	// HasPendingChange is true if the log holds a newer configuration with other voters than Configuration.
 	HasPendingChange bool `json:"has_pending_change"`
-	// AskerIncarnation is the highest incarnation with which the asker's member id has connected.
+	// AskerIncarnation is the highest known incarnation of the asker's member id.
 	AskerIncarnation uint64 `json:"asker_incarnation,omitempty"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
 	current := n.views.load()
-	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.peerIncarnations.getIncarnation(askerID)}
+	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.findPeerIncarnation(askerID)}
 	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
@@ -90,7 +90,7 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 			addresses = append(addresses, member.PeerAddress)
 		}
 	} else {
-		addresses = append(addresses, n.getVoterList().ReadAddresses()...)
+		addresses = append(addresses, n.listPreviousVoters()...)
 	}
 	result := n.queryAddresses(ctx, id, addresses)
 	result.isDiscoveryComplete = isDiscoveryComplete

@@ -134,7 +134,7 @@ func (n *Node) serveLink(_ context.Context, hello transport.Hello, stream net.Co
 	}
 	defer transport.CloseWhenDone(running.ctx, stream)()
 	running.countIncomingLinks(hello.From, 1)
-	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello.From, hello.FromAddress)
+	err := running.receiveFrames(bufio.NewReaderSize(stream, linkReadBufferSize), hello)
 	n.logger.Debug("peer link ended", "peer", hello.FromAddress, "service", hello.Service, "error", err)
 	running.countIncomingLinks(hello.From, -1)
 }
@@ -150,8 +150,9 @@ func (r *replica) countIncomingLinks(from uint64, delta int) {
 	})
 }
 
-func (r *replica) receiveFrames(reader io.Reader, from uint64, fromAddress string) error {
+func (r *replica) receiveFrames(reader io.Reader, hello transport.Hello) error {
 	var buffer []byte
+	from := hello.From
 	for {
 		encoded, err := transport.ReadFrame(reader, buffer, maximumFrameSize)
 		if err != nil {
@@ -163,6 +164,8 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64, fromAddress strin
 		}
 		buffer = encoded
 		switch {
+		case incoming.message.GetType() == raftpb.MsgVoteResp && hello.Incarnation < r.node.findPeerIncarnation(from):
+			return errStaleWitness // The entry that shows it has arrived after the handshake.
 		case incoming.message != nil:
 			buffer = nil // The message aliases it.
 			select {
@@ -171,7 +174,7 @@ func (r *replica) receiveFrames(reader io.Reader, from uint64, fromAddress strin
 				return r.ctx.Err()
 			}
 		case incoming.control.kind == frameReport:
-			r.node.recordIfUnknown(from, fromAddress)
+			r.node.recordIfUnknown(from, hello.FromAddress)
 			r.node.reports.record(from, incoming.control.report)
 		case incoming.control.kind == frameStepDown:
 			_ = r.runInLoop(r.ctx, func() { // The next read fails if the replica has ended.

@@ -44,11 +44,11 @@ func hasOtherInitialPeer(config Config) bool {
 
 // maintainIdentity stores each configuration that the replica adopts.
 func (r *replica) maintainIdentity() error {
-	for recordedVersion := uint64(0); ; {
+	for recordedVersion, recordTime := uint64(0), (time.Time{}); ; {
 		current := r.node.views.load()
-		if current.configuration.Version != recordedVersion {
-			recordedVersion = current.configuration.Version
-			r.node.recordAddedVoters(current.configuration)
+		if current.configuration.Version != recordedVersion || time.Since(recordTime) > membershipRefreshInterval {
+			recordedVersion, recordTime = current.configuration.Version, time.Now()
+			r.node.writeExternalMembership(current.configuration)
 		}
 		if err := r.node.refreshIdentity(current.configuration); err != nil {
 			return err

@@ -42,15 +42,18 @@ func TestFileCorruptedBeforeApplyIsDownloadedAgain(t *testing.T) {
 
 func TestFileCorruptedAfterItsImportIsNotReplicated(t *testing.T) {
 	cluster := startTestCluster(t, 3, func(node *testNode) { node.config.ElectionTimeout *= 3 })
-	leader, term := cluster.waitForLeader(cluster.nodes...)
-	var corruption sync.Once
-	leader.setInjector(func(operation errorfs.Op) (err error) {
-		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "/files/") && !strings.Contains(operation.Path, "scratch") {
-			corruption.Do(func() { err = overwriteFirstByte(leader.disk, operation.Path) })
-		}
+	err := cluster.callLeader(func(leader *testNode, term uint64) error {
+		var corruption sync.Once
+		defer leader.injector.Store(nil)
+		leader.setInjector(func(operation errorfs.Op) (err error) {
+			if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "/files/") && !strings.Contains(operation.Path, "scratch") {
+				corruption.Do(func() { err = overwriteFirstByte(leader.disk, operation.Path) })
+			}
+			return err
+		})
+		_, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
 		return err
 	})
-	_, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
 	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 }
 
@@ -64,15 +67,21 @@ func TestFileThatFailsValidationIsDownloadedAgain(t *testing.T) {
 			return errors.Join(diskfile.ErrCorrupt, overwriteFirstByte(filesystem, path))
 		}
 	})
-	leader, term := cluster.waitForLeader(cluster.nodes...)
-	file, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
-	require.NoError(t, err)
-	intactCount := 0
-	for _, node := range cluster.nodes {
-		if node.node().files.Verify(file, diskfile.SkipThrottling) == nil {
-			intactCount++
+	var intactCount int
+	require.NoError(t, cluster.callLeader(func(leader *testNode, term uint64) error {
+		file, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
+		if intactCount = 0; err != nil {
+			return err
 		}
-	}
+		for _, node := range cluster.nodes {
+			if node.node().files.Verify(file, diskfile.SkipThrottling) == nil {
+				intactCount++
+			}
+		}
+		// A later leader deletes the file, so the count is valid only if term continues.
+		_, err = leader.node().Propose(cluster.ctx, term, nil, nil)
+		return err
+	}))
 	require.GreaterOrEqual(t, intactCount, 2)
 }
 

@@ -6,7 +6,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,7 +41,6 @@ type replica struct {
 	ctx        context.Context
 	stop       context.CancelCauseFunc
 	workers    sync.WaitGroup
-	startTime  time.Time
 
 	inbox chan *raftpb.Message
 	tasks chan func()
@@ -87,7 +85,7 @@ func (n *Node) loadLastEntry() entryID {
 // why it ended. voteFloor is nil if the disk is known to be current.
 func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running := &replica{
-		node: n, id: n.identity.ID, startTime: time.Now(), inbox: make(chan *raftpb.Message, inboxCapacity), tasks: make(chan func()),
+		node: n, id: n.identity.ID, inbox: make(chan *raftpb.Message, inboxCapacity), tasks: make(chan func()),
 		wakeApplier: make(chan struct{}, 1), wakeFetcher: make(chan struct{}, 1),
 	}
 	running.ctx, running.stop = context.WithCancelCause(n.ctx)
@@ -96,6 +94,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.configuration, running.incomingLinkCounts = n.identity.Configuration, map[uint64]int{}
 	running.responseTicks = map[uint64]uint64{}
 	running.appender = newAppender(running)
+	n.reports.resetTicks()
 
 	running.startWorker(running.appender.writeAppends)
 	running.startWorker(running.applyEntries)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/diskspace"
@@ -28,6 +29,8 @@ type report struct {
 	// acceptsCodedEntries is true if the member's release knows codedEntryType.
 	acceptsCodedEntries bool
 	receiveTime         time.Time
+	// expiryTick is a value of reportTable.tickCount.
+	expiryTick uint64
 }
 
 func (n *Node) buildReport() report {
@@ -45,7 +48,17 @@ func (n *Node) buildReport() report {
 	return built
 }
 
+// reportTimeout is how long a report shows that its sender is reachable.
+const (
+	reportTimeout   relativeDuration = 2
+	reportTickCount                  = uint64(reportTimeout * electionTickCount)
+)
+
 type reportTable struct {
+	// tickCount counts the ticks of the running replica. A report expires only when its timeout has passed in ticks
+	// too, since a paused process misses both ticks and reports.
+	tickCount atomic.Uint64
+
 	mutex   sync.Mutex
 	reports map[uint64]report
 }
@@ -56,8 +69,19 @@ func (t *reportTable) record(id uint64, received report) {
 	if t.reports == nil {
 		t.reports = map[uint64]report{}
 	}
-	received.receiveTime = time.Now()
+	received.receiveTime, received.expiryTick = time.Now(), t.tickCount.Load()+reportTickCount
 	t.reports[id] = received
+}
+
+// resetTicks prepares for a new replica. Earlier reports expire by time alone.
+func (t *reportTable) resetTicks() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tickCount.Store(0)
+	for id, last := range t.reports {
+		last.expiryTick = 0
+		t.reports[id] = last
+	}
 }
 
 func (t *reportTable) remove(id uint64) {
@@ -72,7 +96,7 @@ func (n *Node) loadReport(id uint64) (last report, reachable bool) {
 	n.reports.mutex.Lock()
 	defer n.reports.mutex.Unlock()
 	last = n.reports.reports[id]
-	return last, time.Since(last.receiveTime) < 2*n.config.ElectionTimeout
+	return last, time.Since(last.receiveTime) < reportTimeout.scale(n.config.ElectionTimeout) || n.reports.tickCount.Load() < last.expiryTick && n.replica.Load() != nil
 }
 
 // getEntryFormatVersion returns the newest format that member can apply, or zero if that is unknown.

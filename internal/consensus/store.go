@@ -208,14 +208,14 @@ func (s *store) checkWitness() error {
 	case verdict == witness.Behind:
 		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
 		s.identity.HasLostEntries = true
-		if len(s.getVoterList().ReadAddresses()) > 0 {
-			s.identity.HasLedUnverified = false // The history that this copy is a prefix of went on to add voters.
-		}
+		s.adoptExternalMembership()
 	case verdict == witness.Current:
 		s.isCurrent = !s.identity.HasLostEntries
 	case s.settings.TrustDisk && !s.identity.HasLostEntries:
 		s.settings.Logger.Warn("trusting the data directory without evidence that it is current; do not keep this override for later starts")
 		s.isCurrent = true
+	default:
+		s.adoptExternalMembership()
 	}
 	if verdict == witness.Current {
 		return nil

@@ -26,9 +26,7 @@ func (n *Node) superviseReplicas() error {
 			n.identity.HasLostEntries, n.isCurrent = true, false
 			err = n.writeIdentity()
 		case errors.Is(err, errStaleWitness):
-			n.logger.Warn("discarding the witness", "cause", err)
-			n.isCurrent = false
-			err = errors.Join(n.witness.Remove(), n.beginIncarnation(ended.supersedingIncarnation))
+			err = n.discardWitness(ended.supersedingIncarnation)
 		case errors.Is(err, ErrForeignDirectory) && ended != nil && n.identity.Configuration.IsOnlyVoter(n.identity.ID):
 			// Without a witness, the next start queries the peers before it leads.
 			n.identity.HasLedUnverified = true
@@ -49,6 +47,11 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 		}
 	}
 	n.publishIdentity()
+	if n.isCurrent && !n.config.TrustDisk && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
+		if err := n.checkOnlyVoterWitness(); err != nil {
+			return nil, err
+		}
+	}
 	isUnverified := !n.isCurrent || n.config.TrustDisk
 	if !n.isCurrent {
 		if voteFloor, err = n.verifyDisk(); err != nil || voteFloor != nil {

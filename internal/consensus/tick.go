@@ -64,7 +64,7 @@ type timers struct {
 }
 
 func (r *replica) handleTick() {
-	r.tickCount++
+	r.tickCount = r.node.reports.tickCount.Add(1)
 	if r.backlogTickCount++; r.node.appliedIndex.Load() >= r.backlogIndex {
 		r.backlogTickCount, r.backlogIndex = 0, r.committedIndex
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -250,22 +251,33 @@ func TestLoneNodeKeepsItsCorruptState(t *testing.T) {
 
 func TestCorruptTemporaryFileRollsTheTransactionBack(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, 3, "--memory=256MiB")
+	cluster, failpointDirectory := clustertest.New(t, 3, "--memory=256MiB"), t.TempDir()
+	for _, node := range cluster.Nodes {
+		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+failpointDirectory)
+	}
+	cluster.StartNodes()
 	leader := cluster.Leader()
 	createPayloadTable(t, leader)
 	expected, pool := readPayloadDigest(t, leader), clustertest.Connect(t, leader.Endpoint, "")
 	const statement = "UPDATE d.t SET payload = REPEAT(payload, 40)"
-	requireRollback := func(executor sqlclient.Executor, statement, pattern string) {
-		result := make(chan error, 1)
+	// Each failpoint lies between the last write of a file and its first read.
+	requireRollback := func(executor sqlclient.Executor, statement, failpointName, pattern string) {
+		path, result := filepath.Join(failpointDirectory, failpointName), make(chan error, 1)
+		require.NoError(t, os.WriteFile(path, []byte(failpoint.WaitAction), 0o600))
 		go func() { result <- sqlclient.Execute(t.Context(), executor, statement) }()
-		for len(result) == 0 && flipByte(leader, pattern, 1000) != nil {
-			time.Sleep(100 * time.Microsecond)
-		}
+		clustertest.WaitUntil(t, func() error {
+			if len(result) > 0 {
+				t.Fatalf("the statement ended before failpoint %s: %v", failpointName, <-result)
+			}
+			_, err := os.Stat(path + failpoint.WaitingSuffix)
+			return err
+		})
+		require.NoError(t, errors.Join(flipByte(cluster.Leader(), pattern, 1000), os.Remove(path+failpoint.WaitingSuffix)))
 		err := <-result
 		require.EqualValues(t, sqlerror.Deadlock, sqlclient.GetErrorNumber(err), "%s: %v", pattern, err)
 	}
-	requireRollback(pool, statement, "raft/files/scratch/*")
-	requireRollback(pool, statement, "raft/files/scratch/sort-*/*.sst")
+	requireRollback(pool, statement, "files-before-replication", "raft/files/scratch/*")
+	requireRollback(pool, statement, "sort-before-merge", "raft/files/scratch/sort-*/*.sst")
 	require.Equal(t, expected, readPayloadDigest(t, leader))
 	clustertest.Execute(t, pool, statement)
 	expected = readPayloadDigest(t, leader)
@@ -273,7 +285,7 @@ func TestCorruptTemporaryFileRollsTheTransactionBack(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	clustertest.Execute(t, connection, "BEGIN", "DELETE FROM d.t WHERE id = 1")
-	requireRollback(connection, "SELECT id, payload, REVERSE(payload) FROM d.t ORDER BY CRC32(id)", "spill/sort-*/*.sst")
+	requireRollback(connection, "SELECT id, payload, REVERSE(payload) FROM d.t ORDER BY CRC32(id)", "sort-before-merge", "spill/sort-*/*.sst")
 	clustertest.Execute(t, connection, "COMMIT")
 	require.Equal(t, expected, readPayloadDigest(t, leader))
 	cluster.RunCLI("member", "check")

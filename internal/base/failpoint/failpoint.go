@@ -18,6 +18,13 @@ const DirectoryVariable = "TRANSLOAD_FAILPOINT_DIRECTORY"
 // StopAction, as the content of a failpoint's file, selects SIGSTOP instead of SIGKILL.
 const StopAction = "stop"
 
+// WaitAction, as the content of a failpoint's file, blocks only the calling goroutine. The file gets the suffix WaitingSuffix,
+// and the goroutine continues once the test has removed it.
+const (
+	WaitAction    = "wait"
+	WaitingSuffix = ".waiting"
+)
+
 var directory = os.Getenv(DirectoryVariable)
 
 // IsArmed reports whether Trigger(name) would fire.
@@ -29,13 +36,19 @@ func IsArmed(name string) bool {
 	return err == nil
 }
 
-// Trigger sends SIGKILL or SIGSTOP to this process if the failpoint is armed.
+// Trigger sends SIGKILL or SIGSTOP to this process, or waits, if the failpoint is armed.
 func Trigger(name string) {
 	if !IsArmed(name) {
 		return
 	}
 	path := filepath.Join(directory, name)
 	action, _ := os.ReadFile(path)
+	if string(action) == WaitAction {
+		for isWaiting := os.Rename(path, path+WaitingSuffix) == nil; isWaiting; isWaiting = IsArmed(name + WaitingSuffix) {
+			time.Sleep(time.Millisecond)
+		}
+		return
+	}
 	if os.Remove(path) != nil {
 		return
 	}

@@ -28,6 +28,8 @@ type Member struct {
 	Learner bool `json:"learner"`
 	// EntryFormatVersion is the newest format of an entry that the member is known to apply, or zero if none was recorded.
 	EntryFormatVersion uint64 `json:"entry_format_version,omitempty"`
+	// Incarnation is that of the member's last start without a witness in which it did not reach every voter, or zero.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 // HasJoined is false for an address that was added and whose node has not asked for admission yet.

@@ -2,37 +2,68 @@ package witness
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/consensus/membership"
 )
 
-// VoterList is a file with the peer addresses of a node's last known voters. Unlike a Witness, it is found by the node's
+// DefaultPersistentDirectory returns a directory for the current user that survives a reboot.
+func DefaultPersistentDirectory() string { return fmt.Sprintf("/var/tmp/transload-%d", os.Getuid()) }
+
+// Membership is a committed configuration, and the incarnation of the node that had adopted it.
+type Membership struct {
+	Configuration *membership.Configuration `json:"configuration"`
+	Incarnation   uint64                    `json:"incarnation"`
+}
+
+// MembershipFile stores a Membership in each of several directories. Unlike a Witness, it is found by the node's
 // settings alone, so it outlasts the loss of the data directory.
-type VoterList struct{ path string }
-
-// NewVoterList returns the list of the node with settings, without touching its file.
-func NewVoterList(directory string, settings ...string) VoterList {
-	return VoterList{filepath.Join(directory, fmt.Sprintf("voters-%x", sha256.Sum256([]byte(strings.Join(settings, "\n")))))}
+type MembershipFile struct {
+	directories []string
+	name        string
 }
 
-// WriteAddresses replaces the list.
-func (l VoterList) WriteAddresses(addresses []string) error {
-	if len(addresses) == 0 {
-		return os.RemoveAll(l.path)
-	}
-	if err := createPrivateDirectory(filepath.Dir(l.path)); err != nil {
-		return err
-	}
-	return os.WriteFile(l.path, []byte(strings.Join(addresses, "\n")), 0o600)
+// NewMembershipFile returns the file of the node with settings, without touching it.
+func NewMembershipFile(directories []string, settings ...string) MembershipFile {
+	return MembershipFile{directories, fmt.Sprintf("membership-%x", sha256.Sum256([]byte(strings.Join(settings, "\n"))))}
 }
 
-// ReadAddresses returns nil if there is no list that only the current user could have written.
-func (l VoterList) ReadAddresses() []string {
-	content, err := os.ReadFile(l.path)
-	if err != nil || checkPrivateDirectory(filepath.Dir(l.path)) != nil {
-		return nil
+// Write replaces the file in every directory in which that is possible.
+func (f MembershipFile) Write(content Membership) (err error) {
+	for _, directory := range f.directories {
+		writeErr := createPrivateDirectory(directory)
+		if writeErr == nil {
+			writeErr = diskfile.WriteJSON(vfs.Default, filepath.Join(directory, f.name), formatVersion, content)
+		}
+		err = errors.Join(err, writeErr)
 	}
-	return strings.Fields(string(content))
+	return err
+}
+
+// Remove deletes the file from every directory.
+func (f MembershipFile) Remove() (err error) {
+	for _, directory := range f.directories {
+		err = errors.Join(err, removeIfVisible(filepath.Join(directory, f.name)))
+	}
+	return err
+}
+
+// Read returns the first intact copy that only the current user could have written, or the zero value.
+func (f MembershipFile) Read() Membership {
+	for _, directory := range f.directories {
+		if checkPrivateDirectory(directory) != nil {
+			continue
+		}
+		if content, err := diskfile.ReadJSON[Membership](vfs.Default, filepath.Join(directory, f.name), formatVersion); err == nil {
+			return content
+		}
+	}
+	return Membership{}
 }

@@ -106,10 +106,15 @@ func (w *Witness) Record(sequence uint64) error {
 // Remove deletes the file, so that a later Check returns Unknown.
 func (w *Witness) Remove() error {
 	w.Close()
-	if _, err := os.Lstat(w.path); err != nil {
-		return nil // Check cannot read it either.
+	return removeIfVisible(w.path)
+}
+
+// removeIfVisible ignores a path that cannot be inspected, since it cannot be read either.
+func removeIfVisible(path string) error {
+	if _, err := os.Lstat(path); err != nil {
+		return nil
 	}
-	if err := os.Remove(w.path); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
@@ -113,6 +114,7 @@ func (e *Epoch) replicateOutput(ctx context.Context, admit admitFunc, output *st
 	if err != nil {
 		return nil, err
 	}
+	failpoint.Trigger("files-before-replication")
 	files := make([]logentry.FileReference, len(tables))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(4)

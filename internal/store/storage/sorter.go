@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/failpoint"
 )
 
 // The first byte of a value in a sorter. A merge of sstables would hide real tombstones.
@@ -241,6 +243,7 @@ func MergeSorterRange(ctx context.Context, output Writer, lower, upper []byte, s
 		}
 		runs = append(runs, sorter.runs...)
 	}
+	failpoint.Trigger("sort-before-merge")
 	return visitRuns(runs, lower, upper, newMergeVisitor(ctx, output))
 }
 

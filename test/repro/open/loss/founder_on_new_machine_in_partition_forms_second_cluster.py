@@ -1,12 +1,14 @@
 """P7: a node with an empty disk catches up before it answers.
 
-Trigger: a cluster grows from one node to three. The first node loses its disk, reboots, and starts with the same flags while it is cut off.
-Control: it does not reboot.
+Trigger: a cluster grows from one node to three. The first node's machine is replaced, and the new one starts with the same flags while it is cut off.
+Control: the machine only loses its data directory and reboots.
 Actual: it forms a second cluster and acknowledges writes, until the partition ends and it stops.
-Cause: its inputs equal those of a first start; see journal/bug-wiped-founder-forms-second-cluster.md.
+Cause: its inputs equal those of a first start; see journal/bug-rebooted-wiped-founder-in-partition-forms-second-cluster.md.
 """
+import os
 import shutil
 import time
+from pathlib import Path
 
 from harness import IS_CONTROL, WITNESS_DIRECTORY, Cluster, expect, run_scenario, wait_until
 
@@ -27,9 +29,11 @@ def scenario() -> None:
 
     wiped = founder
     wiped.kill()
+    persistent_path = Path(f"/var/tmp/transload-{os.getuid()}") / next((WITNESS_DIRECTORY / str(wiped.port)).glob("membership-*")).stem
     shutil.rmtree(wiped.data_directory)
+    shutil.rmtree(WITNESS_DIRECTORY / str(wiped.port))
     if not IS_CONTROL:
-        shutil.rmtree(WITNESS_DIRECTORY / str(wiped.port))
+        persistent_path.unlink()
     cluster.isolate(wiped)
     wiped.start()
     time.sleep(5)
