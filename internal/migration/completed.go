@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -127,22 +128,33 @@ func (t *term) detectSourceWrites(ctx context.Context, session controlSession, e
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	executed, err := session.ReadExecutedGTIDSet(ctx)
-	if err != nil || executed.Subtract(t.machine.State().ExecutedGTIDSet()).IsEmpty() {
+	if err != nil {
 		return err
 	}
-	// The reverse stream can deliver a committed transaction before the state of this node shows it.
-	if err := t.epoch.Barrier(ctx); err != nil {
+	sourceOnly, err := t.subtractCommittedGTIDs(ctx, executed)
+	if sourceOnly == "" {
 		return err
 	}
-	sourceOnly := executed.Subtract(t.machine.State().ExecutedGTIDSet()).String()
 	return t.advancePhase(expected, func(current *record, _ *logentry.Transaction) error {
-		if sourceOnly == "" || sourceOnly == current.SourceOnlyGTIDSet {
+		if sourceOnly == current.SourceOnlyGTIDSet {
 			return errNoChange
 		}
 		t.logger.Error("the old source has committed transactions after the cutover, which the cluster lacks", "gtid_set", sourceOnly)
 		current.SourceOnlyGTIDSet = sourceOnly
 		return nil
 	})
+}
+
+// subtractCommittedGTIDs returns the text of the GTIDs of executed that the cluster has not committed.
+func (t *term) subtractCommittedGTIDs(ctx context.Context, executed gtid.Set) (string, error) {
+	if executed.Subtract(t.machine.State().ExecutedGTIDSet()).IsEmpty() {
+		return "", nil
+	}
+	// The reverse stream can deliver a committed transaction before the state of this node shows it.
+	if err := t.epoch.Barrier(ctx); err != nil {
+		return "", err
+	}
+	return executed.Subtract(t.machine.State().ExecutedGTIDSet()).String(), nil
 }
 
 func (t *term) recordCutoverResult(expected record, reverseError error) error {

@@ -1,0 +1,32 @@
+package migration
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/commit/committest"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+func TestCommittedTransactionIsNoSourceWriteBeforeItsApply(t *testing.T) {
+	node := committest.Start(t)
+	current := &term{epoch: node.WaitForEpoch(t), machine: node.Machine}
+	committed, foreign := gtid.NewSet(gtid.GTID{Number: 1}), gtid.NewSet(gtid.GTID{Number: 2})
+	require.NoError(t, current.epoch.Commit(t.Context(), &logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}}))
+	node.Log.SetPaused(true)
+	_, err := current.epoch.Submit(t.Context(), &logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: committed})
+	require.NoError(t, err)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	actual, err := current.subtractCommittedGTIDs(cancelled, committed)
+	require.Error(t, err)
+	require.Empty(t, actual)
+
+	node.Log.SetPaused(false)
+	actual, err = current.subtractCommittedGTIDs(t.Context(), committed.Union(foreign))
+	require.NoError(t, err)
+	require.Equal(t, foreign.String(), actual)
+}
