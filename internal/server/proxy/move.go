@@ -212,6 +212,9 @@ func (s *Session) exportState() error {
 	maps.DeleteFunc(s.tracked.systemVariables, func(name string, _ struct{}) bool {
 		return !isTransferableVariable(name) || slices.Contains(parsingVariables, name)
 	})
+	if s.tracked.hasDatabaseCollation {
+		s.tracked.systemVariables.add("collation_database")
+	}
 	s.namedStatements[s.side] = slices.Collect(maps.Keys(inventory.NamedStatements))
 	s.exported, err = readSnapshot(ctx, s.getBackend(s.side), snapshotRequest{
 		systemVariables: slices.Sorted(maps.Keys(s.tracked.systemVariables)), userVariables: slices.Sorted(maps.Keys(s.tracked.userVariables)),

@@ -110,10 +110,14 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		assignments = append(assignments, expressions[index]+" = "+value)
 		index++
 	}
+	var statements snapshot
 	for ; index < len(row); index += columnsPerUserVariable {
+		if unchecked := formatInvalidTextAssignment(expressions[index], string(row[index+1]), string(row[index+2])); unchecked != nil {
+			statements = append(statements, unchecked...)
+			continue
+		}
 		assignments = append(assignments, expressions[index]+" = "+formatUserValue(row[index], row[index+1], string(row[index+2]), columns[index]))
 	}
-	var statements snapshot
 	if !sqlvalue.IsASCII(string(database) + string(role)) {
 		statements = append(statements, "SET character_set_client = utf8mb4")
 	}
@@ -153,6 +157,19 @@ func formatPrepare(name, text, sqlMode string) []string {
 		return []string{prefix + literal}
 	}
 	return []string{"SET " + variable + " = " + literal, prefix + variable, "SET " + variable + " = NULL"}
+}
+
+// formatInvalidTextAssignment returns nil unless content is invalid in the UTF-8 character set of collation. Only a plain literal in
+// the connection's character set carries such bytes unchecked. In UTF-8, no invalid sequence can hide the quote that follows it.
+func formatInvalidTextAssignment(variable, content, collation string) []string {
+	characterSet, _, _ := strings.Cut(collation, "_")
+	if !strings.HasPrefix(characterSet, "utf8") || utf8.ValidString(content) && (characterSet == "utf8mb4" || !hasSupplementaryCharacter(content)) {
+		return nil
+	}
+	return []string{
+		fmt.Sprintf("SET character_set_client = %s, collation_connection = %s, sql_mode = NO_BACKSLASH_ESCAPES", characterSet, catalog.QuoteIdentifier(collation)),
+		"SET " + variable + " = " + quoteString(content, lexer.Mode{NoBackslashEscapes: true}),
+	}
 }
 
 func hasSupplementaryCharacter(text string) bool {

@@ -1,6 +1,9 @@
 package proxy
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 type nameSet map[string]struct{}
 
@@ -22,6 +25,8 @@ type trackedState struct {
 	hasEarlySavepoint bool
 	// hasRandomSeed says that rand_seed1 or rand_seed2 was set. Neither can be read back.
 	hasRandomSeed bool
+	// hasDatabaseCollation says that the client has assigned character_set_database or collation_database, which otherwise follow USE.
+	hasDatabaseCollation bool
 	// mayHaveDroppedTables says that CALL or EXECUTE has run since the last of temporaryTables was created.
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.
@@ -48,6 +53,7 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 	t.hasNamedStatements = t.hasNamedStatements || found.preparesByName
 	t.hasStaleNamedStatements = t.hasStaleNamedStatements || t.hasNamedStatements && found.changesParsing
 	t.hasRandomSeed = t.hasRandomSeed || found.setsRandomSeed
+	t.hasDatabaseCollation = t.hasDatabaseCollation || slices.Contains(found.systemVariables, "character_set_database") || slices.Contains(found.systemVariables, "collation_database")
 	t.hasEarlySavepoint = found.savepoint.applyTo(t.hasEarlySavepoint)
 	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.callsProcedure || found.executesByName
 	t.hasLostFoundRows = t.hasLostFoundRows && !found.hasSelect && !found.callsProcedure && !found.executesByName

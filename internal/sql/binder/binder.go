@@ -97,6 +97,8 @@ type Column struct {
 	// SourceName is the name of the column in Table, and SourceView is Table if that is a view.
 	SourceName string
 	SourceView *catalog.Object
+	// IsReadFromTable says that MySQL sends the value straight from a stored or temporary table.
+	IsReadFromTable bool
 
 	// hasOwnName is true if Name is an alias or the name of a column, and false if it is the text of an expression.
 	hasOwnName bool

@@ -242,6 +242,7 @@ func (b *block) describeItems() []Column {
 			result.Type, result.IsNullable = selected.value.Type(), !isConstant || constant.Value.IsNull()
 		}
 		result.Name = selected.name
+		result.IsReadFromTable = selected.column != nil && selected.column.merge == notMerged || b.isDistinct || len(b.windowCalls) > 0
 		result.hasOwnName = selected.hasAlias || selected.column != nil && (selected.column.hasOwnName || isValidColumnName(selected.name))
 		switch {
 		case !b.isMergeable:

@@ -32,7 +32,8 @@ func (b *binder) combineRelations(operator plan.SetOperator, isDistinct bool, le
 	for i := range columns {
 		first, second := &left.columns[i], &right.columns[i]
 		columns[i] = Column{
-			Name: first.Name, hasOwnName: first.hasOwnName, Type: b.mergeColumnTypes(first.Type, second.Type),
+			IsReadFromTable: true,
+			Name:            first.Name, hasOwnName: first.hasOwnName, Type: b.mergeColumnTypes(first.Type, second.Type),
 			IsNullable: first.IsNullable || second.IsNullable, isNotNullDate: first.isNotNullDate && second.isNotNullDate,
 		}
 	}

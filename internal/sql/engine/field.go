@@ -39,6 +39,9 @@ func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Fi
 		collation := choose(resultCollation == catalog.CollationBinary, t.Collation, resultCollation)
 		field.Charset, field.ColumnLength = uint32(collation), uint32(min(t.Length*collation.MaxBytesPerCharacter(), math.MaxUint32))
 	}
+	if t.Kind == catalog.KindJSON && !column.IsReadFromTable { // MySQL reports only a stored document as binary.
+		field.Charset = uint32(choose(resultCollation == catalog.CollationBinary, catalog.CollationUTF8MB4Binary, resultCollation))
+	}
 	if t.IsColumn && t.Class() >= sqlvalue.ClassString && !t.Kind.IsTemporal() {
 		field.Decimals = 0
 	}
