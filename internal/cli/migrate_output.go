@@ -75,6 +75,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 		printField("Invalid table", fmt.Sprintf("%s.%s (%s): %s", table.Database, table.Name, table.State, table.Cause))
 	}
 	printField("Repair with", status.RecopyCommand)
+	printField("Waiting for", status.WaitingFor)
 	printField("Retrying after", status.RetryError)
 	printField("Last attempt", status.CutoverFailure)
 	printField("Stopped", status.Failure)

@@ -166,6 +166,8 @@ type Status struct {
 
 	// RecopyCount is the number of recopies that this leader has completed.
 	RecopyCount uint64 `json:"recopy_count,omitempty"`
+	// WaitingFor names a query that the source, or the replica of a load, has not answered for seconds.
+	WaitingFor string `json:"waiting_for,omitempty"`
 	// RetryError is the last error of an operation that the leader is retrying.
 	RetryError    string               `json:"retry_error,omitempty"`
 	Load          *LoadStatus          `json:"load,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/migration/rehearsal"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -223,6 +224,9 @@ func (t *term) waitForAttemptEnd(ctx context.Context) (current record, err error
 func (t *term) addMeasurements(status *Status, current *record, state *statemachine.State) {
 	if status.RecopyCount = t.recopyCount.Load(); current.Phase == PhaseLoading || status.IsRecopying {
 		status.Load = t.getLoadStatus(state)
+	}
+	if status.WaitingFor = source.DescribeLongestWait(current.Source); status.WaitingFor == "" && current.Replica != nil {
+		status.WaitingFor = source.DescribeLongestWait(*current.Replica)
 	}
 	measurement := t.streamProgress.Measure()
 	if monitor := t.lagMonitor.Load(); monitor != nil && current.isMigrating() {

@@ -114,6 +114,9 @@ type Conn struct {
 	compressedTwin *Conn
 	// isReceivingRows is set from the first row of Snapshot.Read to its end.
 	isReceivingRows, isAwaitingBytes atomic.Bool
+	// lastQuery is the last one sent, and lastReadTime is the start of the last read of the socket, in Unix nanoseconds.
+	lastQuery    atomic.Pointer[string]
+	lastReadTime atomic.Int64
 }
 
 // Connect opens a session with the settings that exact reading needs.
@@ -221,6 +224,7 @@ func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][
 
 func (c *Conn) sendQuery(query string) error {
 	c.usage.queryCount.Add(1)
+	c.lastQuery.Store(&query)
 	c.client.ResetSequence()
 	return c.client.WritePacket(append([]byte{0, 0, 0, 0, mysql.COM_QUERY}, query...))
 }

@@ -30,6 +30,7 @@ type observedSocket struct {
 }
 
 func (s observedSocket) Read(buffer []byte) (int, error) {
+	s.conn.lastReadTime.Store(time.Now().UnixNano())
 	s.conn.isAwaitingBytes.Store(true)
 	defer s.conn.isAwaitingBytes.Store(false)
 	return s.socket.Read(buffer)

@@ -1,8 +1,12 @@
 package source
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // usage is what this process has sent to one source and measured of it. It outlasts snapshots, and
@@ -25,4 +29,24 @@ var usageByAddress sync.Map
 func getUsage(config Config) *usage {
 	stored, _ := usageByAddress.LoadOrStore(config.Address, &usage{throttle: newHealthThrottle()})
 	return stored.(*usage)
+}
+
+// minimumReportedWait exceeds the time limit of every ordinary query.
+const minimumReportedWait = 5 * time.Second
+
+// DescribeLongestWait names the query of this process to which the server has sent nothing for longest, or returns "".
+// Such a query has no timeout, because a repetition would wait for the same lock, or repeat the same work.
+func DescribeLongestWait(config Config) (description string) {
+	const maximumQueryLength = 2000
+	longest := minimumReportedWait
+	getUsage(config).sessionIDs.Range(func(id, value any) bool {
+		if conn := value.(*Conn); conn.isAwaitingBytes.Load() {
+			if duration := time.Since(time.Unix(0, conn.lastReadTime.Load())); duration > longest {
+				longest, description = duration, fmt.Sprintf("a reply from %s for %s, in its session %s: %s", config.Address, duration.Truncate(time.Second), id,
+					lexer.Redact(*conn.lastQuery.Load(), lexer.Mode{}, maximumQueryLength))
+			}
+		}
+		return true
+	})
+	return description
 }
