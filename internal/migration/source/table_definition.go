@@ -89,3 +89,22 @@ func (c *Conn) ReadStorageOptions(ctx context.Context, name ddl.Name) (engine st
 	}
 	return rows[0][0], DeclaresEncryption(rows[0][1]), err
 }
+
+// ListEncryptedTables returns the encrypted ones of candidates, or of all tables if that is empty.
+func (c *Conn) ListEncryptedTables(ctx context.Context, candidates []ddl.Name) (names []ddl.Name, err error) {
+	query := "SELECT TABLE_SCHEMA, TABLE_NAME, CREATE_OPTIONS FROM information_schema.TABLES WHERE CREATE_OPTIONS LIKE '%ENCRYPTION%'"
+	var pairs []string
+	for _, name := range candidates {
+		pairs = append(pairs, "("+catalog.QuoteString(name.Database)+", "+catalog.QuoteString(name.Name)+")")
+	}
+	if len(pairs) > 0 {
+		query += " AND (TABLE_SCHEMA, TABLE_NAME) IN (" + strings.Join(pairs, ", ") + ")"
+	}
+	rows, err := c.Query(ctx, query)
+	for _, row := range rows {
+		if DeclaresEncryption(row[2]) {
+			names = append(names, ddl.Name{Database: row[0], Name: row[1]})
+		}
+	}
+	return names, err
+}

@@ -157,6 +157,9 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 			if err := r.invalidateSubstitutedParents(ctx, transaction.GTID); err != nil {
 				return err
 			}
+			if err := r.invalidateEncryptedTables(ctx, transaction.GTID, transaction.classified); err != nil {
+				return err
+			}
 		}
 		if failpoint.Enabled {
 			r.triggerFailpoint(ctx, reader, transaction.GTID)
