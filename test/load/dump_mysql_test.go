@@ -82,6 +82,22 @@ func testMysqldump(f *fixture) {
 	require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: f.writeMysqldump("--set-gtid-purged=OFF", f.database)}), dump.ErrNoGTIDSet)
 }
 
+func testDumpWithTrailingComments(f *fixture) {
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 1)",
+		"CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.n = 1 -- it's initial", "CREATE PROCEDURE p() SELECT 1 # constant")
+	f.load(load.Options{DumpPath: f.writeMysqldump("--routines", f.database)})
+	f.requireEqual()
+}
+
+func testDumpBeforeAChangeOfTheDatabase(f *fixture) {
+	f.execute("ALTER DATABASE COLLATE utf8mb4_bin", "CREATE TABLE t (id INT PRIMARY KEY)")
+	path := f.writeMysqldump(f.database)
+	f.execute("CREATE TABLE tokens (token VARCHAR(9) PRIMARY KEY)", "INSERT INTO tokens VALUES ('a'), ('A')", "ALTER DATABASE COLLATE utf8mb4_0900_ai_ci")
+	f.load(load.Options{DumpPath: path})
+	require.Empty(f.t, f.node.Machine.State().Catalog.ListRecopiedTables())
+	f.requireEqual()
+}
+
 func testMydumper(f *fixture) {
 	f.createDumpContent()
 	directory := f.t.TempDir()

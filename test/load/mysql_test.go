@@ -79,6 +79,8 @@ func TestInProcess(t *testing.T) {
 		{"OnlyDifferingRangesAreTransferred", testOnlyDifferingRangesAreTransferred},
 		{"RowUnderAWrongKeyIsReported", testRowUnderAWrongKeyIsReported},
 		{"Mysqldump", testMysqldump},
+		{"DumpWithTrailingComments", testDumpWithTrailingComments},
+		{"DumpBeforeAChangeOfTheDatabase", testDumpBeforeAChangeOfTheDatabase},
 		{"Mydumper", testMydumper},
 		{"PreflightNamesEachProblem", testPreflightNamesEachProblem},
 	} {

@@ -37,7 +37,9 @@ var (
 	gtidPurgedPattern     = regexp.MustCompile(`(?is)^(?:/\*\s*)?SET\s+@@GLOBAL\.GTID_PURGED\s*=\s*(?:/\*!\d+\s*'\+'\s*\*/)?\s*'\+?([^']*)'`)
 	headerDatabasePattern = regexp.MustCompile(`^-- Host: .*\sDatabase: (.*?)\s*$`)
 	assignmentPattern     = regexp.MustCompile(`(?i)(?:^SET|,)\s*(?:SESSION\s+|@@SESSION\.|@@)?(NAMES|sql_mode|time_zone)(?:\s*=\s*|\s+)('[^']*'|[@\w]+)`)
-	ignoredPattern        = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ANALYZE\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
+	// commentedEndPattern matches the end of a version comment that mysqldump may have appended to a line comment.
+	commentedEndPattern = regexp.MustCompile(`((?:--|#).*)\*/$`)
+	ignoredPattern      = regexp.MustCompile(`(?i)^(?:(?:UN)?LOCK\s+TABLES?|COMMIT|BEGIN|START\s|STOP\s|CHANGE\s|FLUSH\s|ANALYZE\s|ALTER\s+TABLE\s.*\s(?:DIS|EN)ABLE\s+KEYS\s*$)`)
 )
 
 // script interprets one SQL file of a dump.
@@ -174,7 +176,7 @@ func (s *script) interpretStatement(ctx context.Context, handler Handler, text s
 			return err
 		}
 		statement := s.session
-		statement.SQL = text
+		statement.SQL = commentedEndPattern.ReplaceAllString(text, "$1\n*/")
 		return handler.ExecuteDDL(ctx, statement)
 	default:
 		return parser.newError("a statement that mysqldump or mydumper writes")

@@ -153,6 +153,10 @@ func (s *splitter) findDelimiter(text []byte, isAtEOF bool) int {
 			length = findQuoteEnd(rest, s.hasBackslashEscapes && character != '`')
 		case isCommentStart(rest):
 			length = findCommentEnd(rest, isAtEOF)
+			// mysqldump appends the delimiter to the last line of a stored program, which may be a comment.
+			if length > 0 && len(s.delimiter) > 1 && bytes.HasSuffix(rest[:length], s.delimiter) && hasKeyword(rest[length:], "\nDELIMITER") {
+				return offset + length - len(s.delimiter)
+			}
 		}
 		if length < 0 {
 			return -1

@@ -33,12 +33,14 @@ type Invalidation struct {
 	MayCascade bool
 	// IsBlocked leaves the copy to the operator, and IsRequested is the operator's request.
 	IsBlocked, IsRequested bool
+	// isDivergence means that the cluster's table is not a past state of the source's.
+	isDivergence bool
 }
 
 func (i *Invalidation) Error() string { return i.Cause }
 
 func newDivergence(table *catalog.Table, cause string) *Invalidation {
-	return &Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: cause, MayCascade: true, IsBlocked: true}
+	return &Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: cause, MayCascade: true, IsBlocked: true, isDivergence: true}
 }
 
 func newReplayFailure(table *catalog.Table, cause error) *Invalidation {
@@ -144,6 +146,10 @@ func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid
 	}
 	if err := r.drain(ctx); err != nil {
 		return err
+	}
+	// A dump may lack rows, and the defaults that its databases had. No client has read such a table yet.
+	if invalid.isDivergence && r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
+		invalid.IsBlocked = false
 	}
 	if id != (gtid.GTID{}) {
 		invalid.Cause = fmt.Sprintf("transaction %s: %s", id, invalid.Cause)
