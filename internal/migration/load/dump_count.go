@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -59,7 +60,8 @@ func (l *loader) hasOtherRowCount(ctx context.Context, snapshot *source.Snapshot
 		remainingCount, err = strconv.ParseInt(string(cells[0]), 10, 64)
 		return err
 	})
-	if countError != nil && !source.IsQueryTimeout(countError) {
+	// The parallel count of MySQL 8 reports its timeout as an interruption.
+	if countError != nil && !source.IsQueryTimeout(countError) && source.GetErrorNumber(countError) != sqlerror.QueryInterrupted {
 		return false, countError
 	}
 	if err := snapshot.FinishRead(ctx, conn, table); err != nil || countError != nil {
