@@ -56,6 +56,7 @@ type Cursor struct {
 // Close it before EndStatement.
 func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *catalog.Index, options ScanOptions) (*Cursor, error) {
 	if table.IsTemporary() {
+		t.noteTemporaryRead(table, options.ReadOptions)
 		return t.scanTemporaryTable(table, index, options)
 	}
 	state, snapshot, err := t.openForRead(ctx, table, index, &options.ReadOptions)

@@ -69,6 +69,7 @@ func (t *Transaction) getTimeout(policy WaitPolicy) time.Duration {
 // Get returns the encoded row at primaryKey, or nil. The row stays valid and must not be modified.
 func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey []byte, options ReadOptions) ([]byte, error) {
 	if table.IsTemporary() {
+		t.noteTemporaryRead(table, options)
 		return t.getTemporaryRow(table, primaryKey)
 	}
 	if t.dryRun != nil {

@@ -112,8 +112,19 @@ func (t *Transaction) DiscardUnreadSnapshot() {
 	}
 }
 
+// noteTemporaryRead starts the snapshot at a plain read of a temporary table, as InnoDB does.
+func (t *Transaction) noteTemporaryRead(table *catalog.Table, options ReadOptions) {
+	if options.Lock == LockNone && table.HasTransactionalEngine() {
+		t.statement.hasUnreadSnapshot = false
+	}
+}
+
+// HasUsedTable reports whether the transaction has read, locked or written any table.
+func (t *Transaction) HasUsedTable() bool { return t.hasUsedTable }
+
 // openSnapshot returns the snapshot, if it can show index as table defines it.
 func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, index *catalog.Index) (storage.Reader, error) {
+	t.hasUsedTable = true
 	if t.options.Session.isChangedOnLeader(table.ID) {
 		return nil, commit.ErrNotLeader
 	}

@@ -85,6 +85,7 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 	if err := t.openScope(); err != nil {
 		return nil, err
 	}
+	t.hasUsedTable = true
 	t.DiscardUnreadSnapshot()
 	intention := modeIntentShared
 	if mode == LockExclusive {

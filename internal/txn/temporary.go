@@ -59,6 +59,7 @@ func (t *Transaction) openTemporaryTable(definition *catalog.Table) (*TemporaryT
 	if t.dryRun != nil {
 		return nil, errOutsideDryRun
 	}
+	t.hasUsedTable = true
 	if table := t.options.Session.FindTemporaryTable(definition); t.err != nil || table != nil && table.definition == definition {
 		return table, t.err
 	}

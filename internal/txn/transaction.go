@@ -65,6 +65,7 @@ type Transaction struct {
 	// usedObjects are those of the plain reads on this node. hasSharedSnapshot is true if another node may have run some.
 	usedObjects       map[catalog.ObjectKey]*catalog.Object
 	hasSharedSnapshot bool
+	hasUsedTable      bool
 	streamed          streamedReads
 	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.
 	hasUnconfirmedAnswer bool

@@ -222,6 +222,7 @@ func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arg
 }
 
 func (s *Session) callStoredFunction(ctx *expression.Context, object *catalog.Object, arguments []expression.Expression, views []*catalog.Object) (sqlvalue.Datum, error) {
+	s.statement.hasCalledFunction = true
 	p, err := s.getProgram(s.statement.catalog, object)
 	if err != nil {
 		return nil, err
