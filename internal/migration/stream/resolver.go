@@ -157,6 +157,8 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 			if err := r.invalidateSubstitutedParents(ctx, transaction.GTID); err != nil {
 				return err
 			}
+		}
+		if transaction.classified != nil {
 			if err := r.invalidateEncryptedTables(ctx, transaction.GTID, transaction.classified); err != nil {
 				return err
 			}
