@@ -52,7 +52,7 @@ type connection struct {
 	session            *session
 	// hasStatementLimits says that the account had hourly limits at login.
 	hasStatementLimits bool
-	// maxPacketSize is the global max_allowed_packet at login.
+	// maxPacketSize is engine.Engine.GetMaxPacketSize at login.
 	maxPacketSize int
 	// loginCollation is that of a new session.
 	loginCollation catalog.Collation
@@ -145,7 +145,7 @@ func (c *connection) openSession() {
 	c.session = c.server.newSession(c.process, c.openLocalFile)
 	c.session.holdsRemoteLocks = func() bool { return c.remote != nil && c.remote.holdsLocks }
 	c.session.engine.SetNames(c.loginCollation)
-	c.maxPacketSize = c.server.config.Engine.GetGlobalNumber("max_allowed_packet")
+	c.maxPacketSize = c.server.config.Engine.GetMaxPacketSize()
 	c.refreshTimeouts()
 }
 
@@ -176,7 +176,7 @@ func (c *connection) readReservedPacket(maxSize int, reserve func(size int) erro
 	payload, err := c.reader.ReadReservedPacket(maxSize, reserve)
 	c.writer.Sequence = c.reader.Sequence + 1
 	if errors.Is(err, wire.ErrPacketTooLarge) {
-		err = sqlerror.New(1153, "Got a packet bigger than 'max_allowed_packet' bytes")
+		err = sqlerror.New(1153, "Got a packet bigger than 'max_allowed_packet' bytes, or than an eighth of the node's memory budget")
 	}
 	if err != nil {
 		return nil, fatalError{err}

@@ -130,7 +130,7 @@ func (p *preparedStatements) appendLongData(arguments []byte, maxPacketSize int)
 	case index >= prepared.parameters.Count:
 		prepared.longDataErr = sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to mysqld_stmt_send_long_data")
 	case p.longDataSize+len(data) > maxPacketSize:
-		prepared.longDataErr = sqlerror.New(1153, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes")
+		prepared.longDataErr = sqlerror.New(1153, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes, or an eighth of the node's memory budget")
 	case !p.server.packetMemory.TryAcquire(int64(len(data))):
 		prepared.longDataErr = newPacketMemoryError()
 	default:

@@ -74,3 +74,9 @@ func New(config Config) *Engine {
 	e.handles.trees = map[ast.Command]retainedTree{}
 	return e
 }
+
+// GetMaxPacketSize returns the global max_allowed_packet, unless the memory budget is too small for it: from its text to its commit,
+// a statement takes about ten times its size.
+func (e *Engine) GetMaxPacketSize() int {
+	return min(e.GetGlobalNumber("max_allowed_packet"), int(e.memory.Limit/2))
+}
