@@ -37,8 +37,10 @@ type block struct {
 	// aggregateColumns has the results of aggregates and groupingCalls, and windowColumns those of windowCalls.
 	aggregateColumns, windowColumns expression.ColumnSet
 
-	isDistinct bool
-	order      []expression.SortKey
+	// isStraightJoin and isBigResult are options of SELECT.
+	isStraightJoin, isBigResult bool
+	isDistinct                  bool
+	order                       []expression.SortKey
 	// isMergeable is true if the form of the block lets MySQL merge it into an enclosing one.
 	isMergeable bool
 
@@ -61,7 +63,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	}
 	b := &block{
 		isQuery: true, hasGroupBy: len(query.GroupBy) > 0, hasRollup: query.Rollup, windows: query.Windows, isDistinct: query.Distinct,
-		isEvaluatedOnce: use.isEvaluatedOnce,
+		isEvaluatedOnce: use.isEvaluatedOnce, isStraightJoin: query.StraightJoin, isBigResult: query.BigResult,
 	}
 	s.block = b
 	s.enterFrom(query.From)
@@ -94,6 +96,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	}
 	b.isMergeable = hasMergeableForm(query) && len(b.aggregates)+len(b.windowCalls) == 0 && !b.hasCorrelatedItem()
 	s.recordItemReads(use)
+	b.convertStoredValues(s.binder, use)
 	return b
 }
 
@@ -188,18 +191,5 @@ func (b *block) computeItems(input plan.Node, current stage) plan.Node {
 			definitions = append(definitions, plan.Definition{Column: selected.computed, Value: selected.value})
 		}
 	}
-	return addColumns(input, definitions)
-}
-
-// addColumns returns input itself if there are no definitions.
-func addColumns(input plan.Node, definitions []plan.Definition) plan.Node {
-	if len(definitions) == 0 {
-		return input
-	}
-	project := &plan.Project{Input: input}
-	for _, passed := range input.Columns() {
-		project.Items = append(project.Items, plan.Definition{Column: passed, Value: passed})
-	}
-	project.Items = append(project.Items, definitions...)
-	return project
+	return plan.AddColumns(input, definitions)
 }

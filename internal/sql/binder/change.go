@@ -106,8 +106,14 @@ func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 	// MySQL gives the old or the new value, depending on its join order.
 	refuseIf(readsAssignedColumn && c.hasSeveralTables, "a value that reads a column assigned earlier in an UPDATE of several tables")
 	result := c.finish(&update.RowSelection, update.Ignores)
-	refuseIf(readsAssignedColumn && mayReadSubqueryFirst(result.Input),
-		"a value that reads a column assigned earlier in an UPDATE with IN (subquery) or EXISTS; assign it first for the old value, or add ORDER BY for the new one")
+	if readsAssignedColumn {
+		prediction := predictBuffering(result)
+		refuseIf(prediction == bufferedBySomePlans,
+			"a value that reads a column assigned earlier in this UPDATE with a subquery; assign it first for the old value, or add ORDER BY for the new one")
+		for i := range result.Targets[0].Assignments {
+			result.Targets[0].Assignments[i].IsBuffered = prediction == alwaysBuffered
+		}
+	}
 	return result
 }
 

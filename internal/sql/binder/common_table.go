@@ -72,7 +72,7 @@ func (s *scope) expandCommonTable(definition *commonTable, alias string) *table 
 	if definition.mayRecurse && readsTable(syntax.Query, syntax.Name) {
 		query = inner.bindRecursion(syntax)
 	} else {
-		query = inner.bindQuery(syntax.Query, queryUse{mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce})
+		query = inner.bindQuery(syntax.Query, queryUse{isTable: true, mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce})
 	}
 	definition.shared.ReferenceCount++
 	query.node = &plan.Derived{Input: query.node, Name: alias, Shared: &definition.shared}

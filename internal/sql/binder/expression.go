@@ -120,6 +120,12 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 			operands[2] = s.bindLiteral(name)
 		}
 		return s.newCall(e.Name, operands...)
+	case "char as text":
+		call := s.newCall(e.Name, operands...)
+		if len(s.views) > 0 { // MySQL stores the view without USING, so the result conflicts with no collation.
+			call.Type().Coercibility = sqlvalue.CoercibilitySystem
+		}
+		return call
 	default:
 		return s.newCall(e.Name, operands...)
 	}

@@ -48,7 +48,7 @@ func (b *block) addGrouping(statement *binder, input plan.Node) plan.Node {
 	if !b.hasGroupBy {
 		b.skipSubqueriesWithoutRows(statement)
 	}
-	group := &plan.Group{Input: input, Keys: b.keys, Aggregates: b.aggregates}
+	group := &plan.Group{Input: input, Keys: b.keys, Aggregates: b.aggregates, IsBigResult: b.isBigResult}
 	if !b.hasRollup {
 		return group
 	}
@@ -71,7 +71,7 @@ func (b *block) addGrouping(statement *binder, input plan.Node) plan.Node {
 		}
 		definitions[i] = plan.Definition{Column: call.column, Value: expression.NewGrouping(group.RollupLevel, keyIndexes)}
 	}
-	return addColumns(group, definitions)
+	return plan.AddColumns(group, definitions)
 }
 
 // skipSubqueriesWithoutRows makes each item that is a correlated subquery NULL if b aggregates no rows, as MySQL does.

@@ -86,6 +86,8 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 	if node.Kind != ast.InnerJoin {
 		join.Kind, innerTables = plan.LeftJoin, right.tables
 		right.markNullSupplied()
+	} else if join.IsStraight = node.Straight || s.block.isStraightJoin; join.IsStraight {
+		innerTables = right.tables
 	}
 	join.Conditions = s.addLookupConditions(join.Conditions, innerTables)
 	return joinOperand{s.visible, join}

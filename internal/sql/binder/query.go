@@ -28,8 +28,8 @@ type queryUse struct {
 	isPredicate, isExistenceTest bool
 	// isEvaluatedOnce is block.isEvaluatedOnce.
 	isEvaluatedOnce bool
-	// mayMerge is true for the query of a view or derived table, unless it must be stored.
-	mayMerge bool
+	// isTable is true for the query of a view or derived table, and so is mayMerge unless that must be stored.
+	isTable, mayMerge bool
 	// extendBlock, if not nil, may add items to a query that is one block.
 	extendBlock func(*scope)
 }

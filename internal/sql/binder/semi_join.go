@@ -4,42 +4,129 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// mayReadSubqueryFirst reports whether MySQL may run a single-table write of rows as a join that starts with the table of a subquery.
-// ORDER BY and LIMIT prevent that.
-func mayReadSubqueryFirst(rows plan.Node) bool {
-	filter, isFilter := rows.(*plan.Filter)
-	return isFilter && !isUniqueLookup(filter) && slices.ContainsFunc(filter.Conditions, func(condition plan.Expression) bool {
-		switch condition := condition.(type) {
-		case *expression.Exists:
-			return joinsTables(condition.Query.Plan)
-		case *expression.Quantified:
-			return condition.Comparison == expression.Equal && joinsTables(condition.Query.Plan)
-		}
-		return false
+// MySQL runs a single-table UPDATE with IN (subquery) or EXISTS as one of several tables, unless it has ORDER BY or LIMIT. It then buffers the new
+// values if another table precedes the target, or if it reads an index that it changes. A buffered value sees no earlier assignment.
+
+// buffering says whether MySQL buffers the values of an UPDATE.
+type buffering uint8
+
+const (
+	neverBuffered buffering = iota
+	bufferedBySomePlans
+	alwaysBuffered
+)
+
+// predictBuffering requires an UPDATE of one table.
+func predictBuffering(update *plan.Change) buffering {
+	target, conditions := update.Targets[0], plan.ListTreeExpressions(update.Input)
+	_, isFilter := update.Input.(*plan.Filter)
+	hasSubquery := slices.ContainsFunc(conditions, hasSubqueryPredicate) ||
+		slices.ContainsFunc(target.Assignments, func(a plan.Assignment) bool { return a.Value != nil && hasSubqueryPredicate(a.Value) })
+	if !hasSubquery || !isFilter && update.Input != target.Scan || isUniqueLookup(&plan.Filter{Input: target.Scan, Conditions: conditions}) {
+		return neverBuffered
+	}
+	result := predictIndexBuffering(target, conditions)
+	for _, condition := range conditions {
+		result = max(result, predictSemiJoinBuffering(condition, false))
+	}
+	return result
+}
+
+func hasSubqueryPredicate(root plan.Expression) bool {
+	return expression.Contains(root, func(e plan.Expression) bool {
+		_, isExists := e.(*expression.Exists)
+		quantified, isQuantified := e.(*expression.Quantified)
+		return isExists || isQuantified && quantified.Comparison == expression.Equal
 	})
 }
 
-// joinsTables reports whether a subquery can become a semi join with a table that MySQL does not treat as a constant.
-func joinsTables(node plan.Node) bool {
-	switch node := node.(type) {
-	case *plan.Project:
-		return joinsTables(node.Input)
-	case *plan.Distinct:
-		return joinsTables(node.Input)
-	case *plan.Sort:
-		return joinsTables(node.Input)
-	case *plan.Group:
-		return len(node.Aggregates) == 0 && joinsTables(node.Input)
-	case *plan.Filter:
-		return !isUniqueLookup(node) && joinsTables(node.Input)
-	case *plan.Scan, *plan.Join, *plan.Derived:
-		return true
+// predictIndexBuffering considers the indexes through which MySQL can find the rows of target that satisfy conditions.
+func predictIndexBuffering(target plan.Target, conditions []plan.Expression) buffering {
+	table := target.Scan.Table
+	isChanged := func(part catalog.IndexPart) bool {
+		return part.Expression == "" && (table.Columns[part.Column].OnUpdateCurrentTimestamp ||
+			slices.ContainsFunc(target.Assignments, func(a plan.Assignment) bool { return a.Position == part.Column }))
 	}
-	return false
+	if slices.ContainsFunc(table.Primary.Parts, isChanged) {
+		return alwaysBuffered
+	}
+	tested, fixed := listTestedColumns(conditions), listFixedColumns(conditions)
+	result, limit := neverBuffered, alwaysBuffered
+	for _, index := range table.ListUserIndexes() {
+		if index.Invisible || index.Parts[0].Expression != "" {
+			continue
+		}
+		switch id := target.Scan.Output[index.Parts[0].Column].ID; {
+		case !tested.Contains(id):
+		case !slices.ContainsFunc(index.Parts, isChanged):
+			limit = bufferedBySomePlans
+		case fixed.Contains(id):
+			result = alwaysBuffered
+		default:
+			result = max(result, bufferedBySomePlans)
+		}
+	}
+	return min(result, limit)
+}
+
+// listTestedColumns omits the columns that only a subquery reads or is compared with.
+func listTestedColumns(conditions []plan.Expression) (columns expression.ColumnSet) {
+	for _, condition := range conditions {
+		switch condition := condition.(type) {
+		case *plan.Column:
+			columns = columns.Union(expression.NewColumnSet(condition))
+		case *expression.Call:
+			columns = columns.Union(listTestedColumns(condition.Operands()))
+		}
+	}
+	return columns
+}
+
+// predictSemiJoinBuffering considers the subqueries that must have a row for condition to be true, or false if isNegated.
+func predictSemiJoinBuffering(condition plan.Expression, isNegated bool) (result buffering) {
+	switch condition := condition.(type) {
+	case *expression.Exists:
+		if !isNegated {
+			return predictJoinOrderBuffering(condition.Query.Plan)
+		}
+	case *expression.Quantified:
+		if !isNegated && condition.Comparison == expression.Equal {
+			return predictJoinOrderBuffering(condition.Query.Plan)
+		}
+	case *expression.Call:
+		negates := condition.Name == ast.OperatorNot || condition.Name == "is false"
+		if negates || condition.Name == "is true" || condition.Name == ast.OperatorAnd && !isNegated || condition.Name == ast.OperatorOr && isNegated {
+			for _, operand := range condition.Operands() {
+				result = max(result, predictSemiJoinBuffering(operand, isNegated != negates))
+			}
+		}
+	}
+	return result
+}
+
+// predictJoinOrderBuffering considers whether MySQL reads the subquery of a semi join first, as it does with a constant table.
+func predictJoinOrderBuffering(node plan.Node) buffering {
+	switch node := node.(type) {
+	case *plan.Project, *plan.Distinct, *plan.Sort, *plan.Limit:
+	case *plan.Group:
+		if len(node.Aggregates) > 0 {
+			return neverBuffered
+		}
+	case *plan.Filter:
+		if isUniqueLookup(node) {
+			return alwaysBuffered
+		}
+	case *plan.Scan, *plan.Join, *plan.Derived, *plan.JSONTable:
+		return bufferedBySomePlans
+	default:
+		return neverBuffered
+	}
+	return predictJoinOrderBuffering(plan.ListInputs(node)[0])
 }
 
 // isUniqueLookup reports whether filter compares each column of a unique index of its table with a constant.
@@ -48,8 +135,18 @@ func isUniqueLookup(filter *plan.Filter) bool {
 	if !isScan {
 		return false
 	}
+	fixedColumns := listFixedColumns(filter.Conditions)
+	return slices.ContainsFunc(scan.Table.ListUserIndexes(), func(index *catalog.Index) bool {
+		return index.Unique && !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			return part.Expression != "" || !fixedColumns.Contains(scan.Output[part.Column].ID)
+		})
+	})
+}
+
+// listFixedColumns returns the columns that conditions equate with a constant.
+func listFixedColumns(conditions []plan.Expression) expression.ColumnSet {
 	var fixed []plan.Expression
-	for _, condition := range filter.Conditions {
+	for _, condition := range conditions {
 		if comparison, left, right, _ := expression.MatchComparison(condition); comparison == expression.Equal {
 			if isConstantOrVariable(left) {
 				left, right = right, left
@@ -59,12 +156,7 @@ func isUniqueLookup(filter *plan.Filter) bool {
 			}
 		}
 	}
-	fixedColumns := expression.ListColumns(fixed...)
-	return slices.ContainsFunc(scan.Table.ListUserIndexes(), func(index *catalog.Index) bool {
-		return index.Unique && !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
-			return part.Expression != "" || !fixedColumns.Contains(scan.Output[part.Column].ID)
-		})
-	})
+	return expression.ListColumns(fixed...)
 }
 
 func isConstantOrVariable(e plan.Expression) bool {

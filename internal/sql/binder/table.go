@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
@@ -72,7 +73,19 @@ func (s *scope) newTable(name string, reference *Reference, source relation) *ta
 			c.source = source.block.items[i]
 		}
 	}
+	if created.isMerged && !source.block.accessesVariables {
+		for _, selected := range source.block.items {
+			if selected.computed == nil && expression.Contains(selected.value, isVolatileFunction) {
+				selected.output.IsMergedCall = true
+			}
+		}
+	}
 	return created
+}
+
+func isVolatileFunction(e plan.Expression) bool {
+	function, isFunction := e.(*expression.Function)
+	return isFunction && !function.Definition.IsStable
 }
 
 func (s *scope) bindStoredTable(node *ast.Table, reference *Reference) *table {
@@ -122,7 +135,7 @@ func (s scope) bindDerivedTable(node *ast.DerivedTable) *table {
 		inner = s.enterSubquery()
 	}
 	inner.block, inner.visible, inner.isInDerivedTable, inner.mayWrite = nil, namespace{}, true, false
-	query := inner.bindQuery(node.Query, queryUse{mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce && !node.Lateral})
+	query := inner.bindQuery(node.Query, queryUse{isTable: true, mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce && !node.Lateral})
 	query.node, query.columns = &plan.Derived{Input: query.node, Name: node.Alias, Shared: &plan.CommonTable{}}, requireDistinctNames(renameColumns(query.columns, node.Columns))
 	return s.newTable(node.Alias, nil, query).setLabel(node.Label)
 }

@@ -55,7 +55,7 @@ func (s *scope) expandView(node *ast.Table, reference *Reference) (expanded *tab
 		if inner.isInDerivedTable = inner.isInDerivedTable || definition == nil; definition != nil && s.mayWrite {
 			expanded = inner.bindWritableView(definition, name, reference)
 		} else {
-			expanded = s.newViewTable(inner.bindQuery(query, queryUse{mayMerge: definition != nil}), name, reference)
+			expanded = s.newViewTable(inner.bindQuery(query, queryUse{isTable: true, mayMerge: definition != nil}), name, reference)
 		}
 	})
 	if slices.ContainsFunc(errorsHiddenInViews, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {

@@ -189,7 +189,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 	})
 	function.MayChangeType = slices.ContainsFunc(b.arguments, func(a Argument) bool {
 		return a.MayChangeType || a.Type.Kind == catalog.KindTime && resultType.Kind == catalog.KindDateTime
-	})
+	}) || resultType.Kind != catalog.KindBit && slices.ContainsFunc(resultTypes, func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindBit })
 	return function
 }
 

@@ -364,7 +364,8 @@ func (c *Call) evaluateArgument(index int) value {
 		result.Datum = deriveKeyed(c, index, variantValue, func() datum { return c.operands.EvaluateOperand(index) })
 	default:
 		result.Datum = c.operands.EvaluateOperand(index)
-		if c.function.arguments[index].MayChangeType && result.Datum != nil && result.Type.Class() != sqlvalue.ClassString && c.Unconverted.Type.Class() != result.Type.Class() {
+		if c.function.arguments[index].MayChangeType && result.Datum != nil && result.Type.Class() != sqlvalue.ClassString &&
+			(c.Unconverted.Type.Class() != result.Type.Class() || c.Unconverted.Type.Kind == catalog.KindBit) {
 			result.Type = result.Type.With(func(t *sqlvalue.Type) { t.Unconverted = new(c.Unconverted) })
 		}
 	}

@@ -21,6 +21,8 @@ type Input struct {
 	Type  *sqlvalue.Type
 	// computed, if not nil, gives Value and Type from the earlier values of the row.
 	computed *RowExpression
+	// unevaluated, if not nil, gives Value once the earlier values of the row are stored.
+	unevaluated expression.Expression
 }
 
 // NewComputedInput returns the input that e computes from the earlier values of its row.
@@ -244,7 +246,7 @@ func (r *insertion) updateDuplicate(ctx *expression.Context, primaryKey []byte, 
 	}
 	r.lastRow = updated
 	// A change that a trigger undoes counts as one row.
-	isCounted := r.writer.CountsFoundRows || r.writer.hasTrigger(r.Table, "BEFORE", "UPDATE") && r.writer.hasAssignedChange(r.Table, existing, updated)
+	isCounted := r.writer.CountsFoundRows || r.writer.hasTrigger(r.Table, "BEFORE", "UPDATE") && r.writer.hasAssignedChange(ctx, r.Table, existing, updated)
 	isChanged, err := r.writer.modifyRow(ctx, r.rules, primaryKey, existing, updated, assigned, r.isLenient && (r.Ignores || r.Source.GetRowCount() > 1))
 	if isChanged && err == nil {
 		r.duplicateCount++

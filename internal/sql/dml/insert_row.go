@@ -69,9 +69,12 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 		return newGeneratedColumnError(r.Table, position)
 	}
 	if input.computed != nil {
-		if input.Value, input.Type, err = r.evaluateOnPartialRow(ctx, input.computed, row, index); err != nil {
-			return err
-		}
+		input.Value, input.Type, err = r.evaluateOnPartialRow(ctx, input.computed, row, index)
+	} else if input.unevaluated != nil {
+		input.Value, err = input.unevaluated.Eval(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	r.isAssigned[position] = true
 	if row[position], err = r.writer.store(ctx, r.Table, position, input.Value, input.Type); err != nil {

@@ -77,7 +77,7 @@ func (p *writePlanner) buildRows(root plan.Node, required expression.ColumnSet) 
 func (p *writePlanner) buildAssignments(bound []plan.Assignment, columns []*plan.Column) (assignments []assignment, _ expression.ColumnSet) {
 	var values []plan.Expression
 	for _, a := range bound {
-		if assignments = append(assignments, assignment{a.Position, columns[a.Position].ID, p.buildExpression(a.Value)}); a.Value != nil {
+		if assignments = append(assignments, assignment{a.Position, columns[a.Position].ID, p.buildExpression(a.Value), a.IsBuffered}); a.Value != nil {
 			values = append(values, a.Value)
 		}
 	}

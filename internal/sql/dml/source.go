@@ -32,7 +32,8 @@ func (s *valuesSource) VisitRows(ctx *expression.Context, visit func(row []Input
 			case s.computed != nil:
 				computed = s.computed[tupleIndex*len(tuple)+i]
 			default:
-				value, err = expression.EvaluateValue(ctx, e)
+				inputs[i] = Input{Type: e.Type(), unevaluated: e}
+				continue
 			}
 			if inputs[i] = (Input{Value: value.Datum, Type: value.Type, computed: computed}); err != nil {
 				return err

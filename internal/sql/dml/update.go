@@ -18,6 +18,8 @@ type assignment struct {
 	register expression.ColumnID
 	// value is nil for DEFAULT.
 	value expression.Expression
+	// isBuffered is plan.Assignment.IsBuffered.
+	isBuffered bool
 }
 
 // isIdentity reports whether a assigns the TIMESTAMP column to itself, which must not convert it through the session's time zone.
@@ -49,7 +51,7 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 				after[a.position], err = w.store(ctx, table, a.position, value, a.value.Type())
 			}
 		}
-		if err == nil && i < len(assignments)-1 {
+		if err == nil && i < len(assignments)-1 && !a.isBuffered {
 			cell := after[a.position]
 			if cell == nil && !column.Nullable && !w.hasTrigger(table, "BEFORE", "UPDATE") {
 				cell = newNullReplacement(column)

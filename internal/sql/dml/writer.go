@@ -203,7 +203,7 @@ func (w *Writer) modifyRow(ctx *expression.Context, rules *Rules, primaryKey []b
 	table := rules.table
 	// A BEFORE trigger reads the new timestamp, and its own changes cause none.
 	for i := range table.Columns {
-		if table.Columns[i].OnUpdateCurrentTimestamp && !slices.Contains(assigned, i) && w.hasAssignedChange(table, before, after) {
+		if table.Columns[i].OnUpdateCurrentTimestamp && !slices.Contains(assigned, i) && w.hasAssignedChange(ctx, table, before, after) {
 			after[i] = expression.GetCurrentTimestamp(ctx, &table.Columns[i].Type)
 		}
 	}
@@ -218,7 +218,7 @@ func (w *Writer) modifyRow(ctx *expression.Context, rules *Rules, primaryKey []b
 		if err := w.checkPartition(ctx, rules, after); err != nil {
 			return false, err
 		}
-		if isChanged = !rowcodec.EqualRows(table, before, after); isChanged {
+		if isChanged = hasChangedValue(ctx, table, before, after); isChanged {
 			mark := w.Transaction.Mark()
 			if err := w.undoOnError(mark, w.updateCurrentRow(ctx, rules, primaryKey, before, after)); err != nil {
 				return false, err
@@ -230,14 +230,33 @@ func (w *Writer) modifyRow(ctx *expression.Context, rules *Rules, primaryKey []b
 
 // hasAssignedChange compares a row before validateRow, which makes NULL in a NOT NULL column the implicit default.
 // With a BEFORE trigger, which may still replace that NULL, it is a change.
-func (w *Writer) hasAssignedChange(table *catalog.Table, before, after rowcodec.Row) bool {
+func (w *Writer) hasAssignedChange(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row) bool {
 	for i := range after {
 		if column := &table.Columns[i]; after[i] == nil && !column.Nullable && column.Generated == nil && !w.hasTrigger(table, "BEFORE", "UPDATE") {
 			after = slices.Clone(after)
 			after[i] = newNullReplacement(column)
 		}
 	}
-	return !rowcodec.EqualRows(table, before, after)
+	return hasChangedValue(ctx, table, before, after)
+}
+
+// hasChangedValue reports whether MySQL writes after over before. It keeps a row whose JSON values compare equal, such as 1 and 1.0.
+func hasChangedValue(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row) bool {
+	var documentPositions []int
+	for i := range table.Columns {
+		if t := &table.Columns[i].Type; t.Kind == catalog.KindJSON && before[i] != nil && after[i] != nil && !slices.Equal(before[i], after[i]) {
+			documentPositions = append(documentPositions, i)
+		} else if !rowcodec.Equal(t, before[i], after[i]) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(documentPositions, func(i int) bool {
+		t, order := &table.Columns[i].Type, 0
+		isValid := ctx.Try(func(trial *sqlvalue.Context) {
+			order = trial.Compare(sqlvalue.TypeJSON, trial.Load(t, before[i]), trial.Load(t, after[i]))
+		})
+		return (!isValid || order != 0) && !rowcodec.Equal(t, before[i], after[i])
+	})
 }
 
 func (w *Writer) deleteRow(ctx *expression.Context, table *catalog.Table, primaryKey []byte, row rowcodec.Row, chain []cascadeStep) error {

@@ -18,6 +18,8 @@ type Column struct {
 	ValueType *sqlvalue.Type
 	// Table and Name are for EXPLAIN and error messages. Both may be empty.
 	Table, Name string
+	// IsMergedCall marks an item with a volatile Function in a view or derived table that MySQL merges. It is computed only if it is read.
+	IsMergedCall bool
 }
 
 // Type implements Expression.

@@ -136,7 +136,7 @@ func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue
 	case node.Kind == binaryjson.KindNull:
 		return nil, nil
 	case kind == catalog.KindJSON:
-		return value.Datum, nil
+		return cloneContent(value.Datum), nil
 	case node.Kind == binaryjson.KindArray || node.Kind == binaryjson.KindObject:
 		return nil, sqlerror.New(3666, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name)
 	case (kind == catalog.KindDouble || kind == catalog.KindFloat) && node.Kind == binaryjson.KindString && len(node.Bytes) == 0:

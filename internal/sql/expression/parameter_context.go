@@ -243,7 +243,11 @@ func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (convert
 		return v, true
 	}
 	if converted.Type = dateTimeParameterTypes[1]; c == contextDate && (!date.HasTime || !isValid) {
-		converted.Type = sqlvalue.TypeDate
+		converted = sqlvalue.Value{Type: sqlvalue.TypeDate}
+		if hasValue {
+			date.Fields.Hour, date.Fields.Minute, date.Fields.Second, date.Fields.Microsecond = 0, 0, 0, 0
+			converted.Datum = sqlvalue.NewDateTime(date.Fields)
+		}
 	}
 	return converted, isValid
 }

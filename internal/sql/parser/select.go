@@ -46,6 +46,8 @@ func (c *cursor) parseSelectOptions(block *ast.Select) {
 			block.Distinct = true
 		case "straight_join":
 			block.StraightJoin = true
+		case "sql_big_result":
+			block.BigResult = true
 		case "sql_calc_found_rows":
 			block.CountsAllRows, c.query.CountsAllRows = true, true
 			fallthrough

@@ -135,6 +135,8 @@ type Join struct {
 	Kind        JoinKind
 	Left, Right Node
 	Conditions  []Expression
+	// IsStraight is true if MySQL must read Left first. The planner ignores and may drop it.
+	IsStraight bool
 }
 
 // Aggregation gives Column the result of an aggregate for each group.
@@ -154,6 +156,8 @@ type Group struct {
 	RollupLevel *Column
 	// IsStored is set by the planner if MySQL keeps the groups in a temporary table for a window.
 	IsStored bool
+	// IsBigResult is SQL_BIG_RESULT.
+	IsBigResult bool
 }
 
 // WindowCall gives Column the result of a window function for each row.
@@ -274,4 +278,17 @@ func AddFilter(input Node, conditions []Expression) Node {
 		return &Filter{Input: filter.Input, Conditions: slices.Concat(filter.Conditions, conditions)}
 	}
 	return &Filter{Input: input, Conditions: conditions}
+}
+
+// AddColumns returns the columns of input followed by definitions, or input itself if there are none.
+func AddColumns(input Node, definitions []Definition) Node {
+	if len(definitions) == 0 {
+		return input
+	}
+	project := &Project{Input: input}
+	for _, passed := range input.Columns() {
+		project.Items = append(project.Items, Definition{Column: passed, Value: passed})
+	}
+	project.Items = append(project.Items, definitions...)
+	return project
 }

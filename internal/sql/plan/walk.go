@@ -62,7 +62,7 @@ func MapInputs(node Node, replace func(Node) Node) Node {
 	case *Derived:
 		return &Derived{replace(node.Input), node.Name, node.Shared}
 	case *Join:
-		return &Join{node.Kind, replace(node.Left), replace(node.Right), node.Conditions}
+		return &Join{node.Kind, replace(node.Left), replace(node.Right), node.Conditions, node.IsStraight}
 	case *SetOperation:
 		return Modify(node, func(s *SetOperation) { s.Left, s.Right = replace(s.Left), replace(s.Right) })
 	case *Recursion:

@@ -18,6 +18,8 @@ type Assignment struct {
 	Position int
 	// Value is nil for DEFAULT.
 	Value Expression
+	// IsBuffered hides the new value from later assignments.
+	IsBuffered bool
 }
 
 // RowExpression is an expression over one row of a table.

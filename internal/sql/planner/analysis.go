@@ -54,7 +54,12 @@ func (b *Builder) analyzeNode(node plan.Node) {
 
 // isComputed reports whether the statement may have to evaluate item.
 func (b *Builder) isComputed(item plan.Definition) bool {
-	return !item.IsPassThrough() && (b.referenceCounts[item.Column.ID] > 0 || expression.IsVolatile(item.Value))
+	return !item.IsPassThrough() && (b.referenceCounts[item.Column.ID] > 0 || isAlwaysComputed(item))
+}
+
+// isAlwaysComputed reports whether item must be evaluated even if nothing reads it.
+func isAlwaysComputed(item plan.Definition) bool {
+	return !item.Column.IsMergedCall && expression.IsVolatile(item.Value)
 }
 
 func (b *Builder) countReferences(expressions ...plan.Expression) {

@@ -163,13 +163,12 @@ func (b *Builder) buildProject(project *plan.Project, above request) (executor.O
 	below.order = slices.Clone(above.order)
 	var items []plan.Definition
 	for _, item := range slices.Backward(project.Items) {
-		isVolatile := expression.IsVolatile(item.Value)
-		if item.IsPassThrough() || !isVolatile && !below.required.Contains(item.Column.ID) {
+		if item.IsPassThrough() || !isAlwaysComputed(item) && !below.required.Contains(item.Column.ID) {
 			continue
 		}
 		items = append(items, plan.Definition{Column: item.Column, Value: b.compile(item.Value)})
 		below.groupKeys = below.groupKeys.Difference(expression.ListColumns(item.Value))
-		if below.required = below.required.Union(expression.ListColumns(item.Value)); isVolatile {
+		if below.required = below.required.Union(expression.ListColumns(item.Value)); expression.IsVolatile(item.Value) {
 			below.sampling = nil
 		}
 		for i := range below.order {

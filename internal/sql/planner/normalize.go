@@ -39,7 +39,7 @@ func (b *Builder) normalize(node plan.Node) plan.Node {
 			return removeViewOrderOfWindow(input, original.(*plan.Distinct).Input)
 		})
 	case *plan.Join:
-		return plan.Modify(node, func(j *plan.Join) { j.Conditions = b.foldConditions(j.Conditions) })
+		return b.deferMergedCalls(plan.Modify(node, func(j *plan.Join) { j.Conditions = b.foldConditions(j.Conditions) }))
 	case *plan.Sort:
 		return sortBeforeProjection(node)
 	case *plan.Limit:

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -40,7 +42,16 @@ func (b *Builder) compileConditions(conditions []plan.Expression) []plan.Express
 		followsSubquery = followsSubquery || hasSubquery
 		return hasSubquery || followsSubquery && expression.Contains(e, isFallible)
 	})
-	return mapExpressions(append(cheap, costly...), b.compile)
+	equalities, cheap := partition(cheap, isSimpleEquality)
+	return mapExpressions(slices.Concat(equalities, cheap, costly), b.compile)
+}
+
+// isSimpleEquality reports whether condition equates a column with a column or constant of its class. MySQL tests these first, so
+// that the other conditions raise no warning and call no function for the rows that they exclude.
+func isSimpleEquality(condition plan.Expression) bool {
+	operands := matchCall(condition, string(expression.Equal))
+	return slices.ContainsFunc(operands, isColumn) && operands[0].Type().Class() == operands[1].Type().Class() &&
+		isTrueForAll(operands, func(e plan.Expression) bool { return isColumn(e) || expression.IsConstant(e) })
 }
 
 func (b *Builder) buildSubquery(subquery *expression.Subquery, rewritten plan.Node, above request) *expression.Subquery {

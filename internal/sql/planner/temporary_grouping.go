@@ -20,7 +20,7 @@ func accumulatesQuotients(aggregation plan.Aggregation) bool {
 
 // isGroupedBySorting reports whether MySQL sorts the rows of group, because it cannot keep the aggregates in a temporary table.
 func isGroupedBySorting(group *plan.Group) bool {
-	return group.RollupLevel != nil || slices.ContainsFunc(group.Aggregates, func(aggregation plan.Aggregation) bool {
+	return group.RollupLevel != nil || group.IsBigResult || slices.ContainsFunc(group.Aggregates, func(aggregation plan.Aggregation) bool {
 		return aggregation.Function.IsDistinct || aggregation.Function.Function.RetainsValues
 	})
 }
@@ -55,7 +55,8 @@ func (b *Builder) isSortedInTemporaryTable(sort *plan.Sort) bool {
 		allConditions = slices.Concat(allConditions, listExpressions(input.conditions))
 	}
 	return !slices.ContainsFunc(graph.inputs, func(input *joinInput) bool {
-		if _, isTable := b.matchTable(input.node); !isTable || input.kind == plan.InnerJoin && sortColumns.IsSubsetOf(input.columns) {
+		hasSortColumns := input.kind == plan.InnerJoin && sortColumns.IsSubsetOf(input.columns)
+		if _, isTable := b.matchTable(input.node); !isTable || hasSortColumns && !graph.needsHashJoinAfter(input) {
 			return true
 		}
 		filters, others := partition(allConditions, func(e plan.Expression) bool { return expression.ListColumns(e).IsSubsetOf(input.columns) })
@@ -64,6 +65,19 @@ func (b *Builder) isSortedInTemporaryTable(sort *plan.Sort) bool {
 		_, isDetermined := graph.findLookupIndex(input, prefixColumns)
 		mayDetermineTransitively := len(graph.inputs) > 2 && joinColumns.Intersects(prefixColumns)
 		return isDetermined && input.kind == plan.InnerJoin || mayDetermineTransitively || slices.ContainsFunc(sortColumns.Union(joinColumns), isConstant)
+	})
+}
+
+// needsHashJoinAfter reports whether MySQL has no index for some other input if it starts with first.
+func (g *joinGraph) needsHashJoinAfter(first *joinInput) bool {
+	tested := expression.ListColumns(listExpressions(g.conditions)...)
+	return slices.ContainsFunc(g.inputs, func(input *joinInput) bool {
+		table, isTable := g.builder.matchTable(input.node)
+		if input == first || !isTable || input.kind.IsPartial() {
+			return false
+		}
+		columns := tested.Union(expression.ListColumns(slices.Concat(table.conditions, listExpressions(input.conditions))...))
+		return !slices.ContainsFunc(table.listPositions(columns), func(position int) bool { return table.Table.FindIndexStartingWith([]int{position}) != nil })
 	})
 }
 

@@ -23,7 +23,8 @@ func (b *Builder) unnestSubqueries(input plan.Node, conditions []plan.Expression
 		if join == nil {
 			remaining = append(remaining, condition)
 		} else {
-			join.Left, input = input, join
+			join.Left = input
+			input = b.deferMergedCalls(join)
 		}
 	}
 	return plan.AddFilter(input, remaining)

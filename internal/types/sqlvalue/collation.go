@@ -67,7 +67,8 @@ func GetValidLength(text string, collation catalog.Collation) int {
 	}
 	for len(data) > 0 {
 		_, size, isValid := characterSet.DecodeRune(data)
-		if !isValid {
+		// Outside Unicode, a sequence of several bytes is well-formed even if it maps to no character.
+		if !isValid && (size < 2 || charset.IsUnicode(characterSet)) {
 			break
 		}
 		data = data[size:]

@@ -107,7 +107,9 @@ func (c *Context) fitFloatingPointText(v Value, text string) string {
 
 // GetText returns the text of v and its collation. The text of a number has the connection's collation.
 func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
-	if source := v.Type.Unconverted; source != nil && (v.Type.Scale == VariableScale || source.Type.Class() == ClassString) {
+	if source := v.Type.Unconverted; source != nil && source.Type.Kind == catalog.KindBit {
+		return c.GetText(*source)
+	} else if source != nil && (v.Type.Scale == VariableScale || source.Type.Class() == ClassString) {
 		return c.ToUTF8(*source), catalog.CollationDefault
 	}
 	text, isString := v.Datum.(string)
