@@ -69,12 +69,15 @@ func (d textDecoder) decodeStatements(text string) string {
 	}
 	var decoded strings.Builder
 	var keyword lexer.Token
-	copiedOffset, isInProgram := 0, false
+	copiedOffset, isInProgram, isIntroduced := 0, false, false
 	for cursor := lexer.NewCursor(text, d.mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		token, previous := cursor.Token, cursor.Previous
 		// The semicolons after BEGIN in a definition may belong to its body.
 		if isInProgram = isInProgram || token.Is("BEGIN") && (keyword.Is("CREATE") || keyword.Is("ALTER")); keyword.Kind == lexer.End || previous.Is(";") && !isInProgram {
 			keyword = token
+		}
+		if token.Kind == lexer.String && previous.Kind != lexer.String { // An introducer also covers the adjacent strings.
+			isIntroduced = isIntroducer(previous, token)
 		}
 		if token.Kind != lexer.String || sqlvalue.IsASCII(token.Text) {
 			continue
@@ -83,7 +86,7 @@ func (d textDecoder) decodeStatements(text string) string {
 		copiedOffset = token.EndOffset()
 		value := token.Unquote(d.mode)
 		// The delimiters of LOAD DATA are bytes of its file.
-		if !isIntroducer(previous, token) && (!keyword.Is("LOAD") || !previous.Is("BY")) {
+		if !isIntroduced && (!keyword.Is("LOAD") || !previous.Is("BY")) {
 			needsPlainLiteral := keyword.Is("CREATE") || keyword.Is("ALTER") || keyword.Is("SHOW") || !slices.ContainsFunc(operandPrefixes, previous.Is)
 			if converted, isValid, isExact := d.convert(value); isExact || isValid && needsPlainLiteral {
 				value = converted

@@ -137,10 +137,18 @@ func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table,
 	return write, err
 }
 
-func (w *rowWrite) execute(ctx context.Context) error {
-	t, table := w.transaction, w.state.table
+// CheckCreatedTable rejects a write to table after AddCreatedTable of another one.
+func (t *Transaction) CheckCreatedTable(table *catalog.Table) error {
 	if t.createdTable != nil && table != t.createdTable {
 		return sqlerror.New(1746, "Can't update table '%s' while '%s' is being created.", table.Name, t.createdTable.Name)
+	}
+	return nil
+}
+
+func (w *rowWrite) execute(ctx context.Context) error {
+	t, table := w.transaction, w.state.table
+	if err := t.CheckCreatedTable(table); err != nil {
+		return err
 	}
 	var encodedAfter []byte
 	if w.after != nil {

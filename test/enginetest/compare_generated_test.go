@@ -65,6 +65,7 @@ var rewrites = []struct {
 	{regexp.MustCompile(`COUNT\(DISTINCT ((?:[pqrsP]\.)?[abc] \+ [A-Z]+\([^()]*\))\)`), "BIT_COUNT(BIT_OR(1 << ($1) % 64))"},
 	{regexp.MustCompile(` (=|<>|<|>=) ((?:[pqrsP]\.)?[abc]\b)`), " $1 RAND() * 0 + $2"},
 	{regexp.MustCompile(`IN \(SELECT (DISTINCT )?((?:[pqrsP]\.)?[abc] AS)`), "IN (SELECT $1 0 + $2"},
+	{regexp.MustCompile(`\) AS b, (r\d+\.[abc] AS c)`), ") AS b, 0 + $1"},
 	{regexp.MustCompile(`^(\(?SELECT) `), "$1 SQL_BIG_RESULT "},
 	{regexp.MustCompile(`^(SELECT .*) LIMIT 3$`), "SELECT * FROM ($1 LIMIT 1000000) sorted LIMIT 3"},
 	{regexp.MustCompile(` (WHERE|HAVING) `), " $1 RAND() < 0 OR "},

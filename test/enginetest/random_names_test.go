@@ -199,7 +199,7 @@ func TestGeneratedNamesAgreeWithMySQL(t *testing.T) {
 	setup := append(g.listSetup(), "CREATE VIEW target_view (a, c, b) AS SELECT a, b, c FROM target WHERE a <> 1")
 	// A statement with several faults may report another of them.
 	counts := compareGenerated(t, setup, *queryCount, g.writeStatement, verdictRefused, verdictOtherNumber, verdictInvalid)
-	require.Less(t, counts[verdictInvalid], *queryCount/200)
+	require.Less(t, counts[verdictInvalid], *queryCount/300)
 	require.Greater(t, counts[verdictEqual], *queryCount*85/100)
 	require.Less(t, counts[invalidStatements], *queryCount/2)
 }

@@ -21,6 +21,8 @@ type Query struct {
 	DiscardsRows bool
 	// Writes is true for DML. Locks is true for a locking read or a call of a named-lock function.
 	Writes, Locks bool
+	// HasMergeHint is true for NO_MERGE, and for SET_VAR of derived_merge.
+	HasMergeHint bool
 	// Settings holds the SET_VAR hints.
 	Settings []Setting
 	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.

@@ -31,6 +31,7 @@ func hasAggregateOrWindow(e ast.Expression) (isFound bool) {
 
 // bindAggregateFunction binds the arguments of an aggregate or window function.
 func (s *scope) bindAggregateFunction(call *ast.Call) *expression.Aggregate {
+	failOnError(s.ctx.Err()) // The search for equal calls takes quadratic time.
 	arguments := s.bindExpressions(call.Arguments)
 	var order []expression.SortKey
 	for _, key := range call.OrderBy {

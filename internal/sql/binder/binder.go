@@ -42,6 +42,8 @@ type Relation struct {
 type Environment interface {
 	// FindRelation returns an error for a name that does not exist. isInView is true for a name in the definition of a view.
 	FindRelation(name ast.Name, isInView bool) (Relation, error)
+	// AllowsMerging is false if a hint or optimizer_switch may keep MySQL from merging a view or derived table.
+	AllowsMerging() bool
 	// BindParameter returns the placeholder with the given index.
 	BindParameter(index int) plan.Expression
 	// BindProgramVariable returns nil unless the running stored program has the variable.
@@ -74,6 +76,9 @@ type Reference struct {
 	scan *plan.Scan
 	// isInSubquery is true in a subquery, unless MySQL stores the rows of an enclosing derived table or view first.
 	isInSubquery bool
+	// isInDerivedSubquery is true within a subquery and exactly one derived table. isMergedIntoChange adds that MySQL merges
+	// this table into the outermost block of UPDATE or DELETE.
+	isInDerivedSubquery, isMergedIntoChange bool
 }
 
 // Origin is the stored column that a result column shows unchanged.

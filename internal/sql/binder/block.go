@@ -94,7 +94,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 			t.IsAverage = false
 		}
 	}
-	b.isMergeable = hasMergeableForm(query) && len(b.aggregates)+len(b.windowCalls) == 0 && !b.hasCorrelatedItem()
+	b.isMergeable = hasMergeableForm(query) && len(b.aggregates)+len(b.windowCalls) == 0 && !b.hasCorrelatedItem() && !b.accessesVariables
 	s.recordItemReads(use)
 	b.convertStoredValues(s.binder, use)
 	return b

@@ -52,6 +52,9 @@ func (c *change) addTarget(written, stored *table) {
 		}
 	})
 	scan := stored.getScan()
+	if scan.Table.Engine == "ARCHIVE" {
+		c.deferFailure(unsupportedByEngine, "Table storage engine for '%s' doesn't have this option", scan.Table.Name)
+	}
 	scan.Options.Shared, scan.Options.Exclusive, scan.Options.IsUpdated = false, true, c.kind == writeUpdate
 	scan.StoredRow = c.Allocator.NewColumn("stored row", sqlvalue.TypeNull)
 }

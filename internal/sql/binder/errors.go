@@ -7,6 +7,7 @@ import (
 
 // MySQL's error numbers.
 const (
+	unsupportedByEngine       = 1031
 	badTable                  = 1051
 	ambiguousColumn           = 1052
 	columnNotGrouped          = 1055

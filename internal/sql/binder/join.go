@@ -51,6 +51,7 @@ func combineTables(left, right namespace) namespace {
 
 func (s scope) bindTableExpression(node ast.TableExpression) joinOperand {
 	var bound *table
+	firstReference := len(s.References)
 	switch node := node.(type) {
 	case *ast.Join:
 		return s.bindJoin(node)
@@ -60,6 +61,11 @@ func (s scope) bindTableExpression(node ast.TableExpression) joinOperand {
 		bound = s.bindDerivedTable(node)
 	case *ast.JSONTable:
 		bound = s.bindJSONTable(node)
+	}
+	if s.changesRows && !s.block.isQuery && bound.isAlwaysMerged() && s.isMergingCertain() { // Its subqueries become those of the statement.
+		for _, reference := range s.References[firstReference:] {
+			reference.isMergedIntoChange = reference.isInDerivedSubquery
+		}
 	}
 	return joinOperand{newNamespace(bound), bound.node}
 }

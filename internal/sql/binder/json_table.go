@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
@@ -14,6 +15,9 @@ import (
 
 func (s *scope) bindJSONTable(node *ast.JSONTable) *table {
 	bound := &plan.JSONTable{Document: s.bindScalar(node.Document), Table: &expression.JSONTable{}}
+	if len(s.views) == 0 && containsNode(node.Document, func(*ast.Select) bool { return true }) {
+		fail(sqlerror.WrongArguments, "Incorrect arguments to JSON_TABLE; select its subquery in a preceding derived table")
+	}
 	bound.Table.Root = s.bindJSONLevel(bound.Table, node.Path, node.Columns)
 	columns := make([]Column, len(bound.Table.Columns))
 	for i := range columns {

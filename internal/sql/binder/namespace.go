@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
@@ -91,6 +92,17 @@ func (t *table) setLabel(label string) *table {
 func (t *table) matches(qualifier ast.Name) bool {
 	isEqual := func(a, b string) bool { return a == b || t.ignoresCase && strings.EqualFold(a, b) }
 	return isEqual(qualifier.Name, t.name) && (qualifier.Database == "" || isEqual(qualifier.Database, t.database))
+}
+
+// isAlwaysMerged is isMerged without the tables that MySQL may store because of a subquery in a select list, or of a system table.
+func (t *table) isAlwaysMerged() bool {
+	isMerged := t.isMerged
+	plan.VisitNodes(t.node, func(node plan.Node) {
+		_, isSystemTable := node.(*plan.SystemScan)
+		_, isProject := node.(*plan.Project)
+		isMerged = isMerged && !isSystemTable && (!isProject || !slices.ContainsFunc(plan.ListExpressions(node), expression.HasSubquery))
+	})
+	return isMerged
 }
 
 // getScan returns nil unless t is a stored table.

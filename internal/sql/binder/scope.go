@@ -43,6 +43,8 @@ type scope struct {
 	// outer is the position of the subquery in the enclosing block, or nil.
 	outer                                         *scope
 	isInAggregate, isInSubquery, isInDerivedTable bool
+	// derivedDepth counts the enclosing derived tables and common table expressions.
+	derivedDepth int
 	// mayWrite is true among the tables that the statement can change.
 	mayWrite bool
 }
@@ -129,13 +131,21 @@ func (s *scope) resolveName(name *ast.ColumnName) resolvedName {
 	return found
 }
 
-// resolveHavingName also accepts a name that MySQL knows only if it merges no table, since hints and settings decide that.
+// resolveHavingName also accepts a name that MySQL knows only if it merges no table, where a hint or setting may cause that.
 func (s *scope) resolveHavingName(name *ast.ColumnName) resolvedName {
 	if found := s.searchBlocks(name, keysFirst); found.level != nil {
 		return found
 	}
-	return s.searchBlocks(name, keysFirstWithoutMerge)
+	found := s.searchBlocks(name, keysFirstWithoutMerge)
+	// MySQL merges no derived table in a subquery of UPDATE or DELETE.
+	if found.column != nil && found.column.table.isAlwaysMerged() && !s.changesRows && s.isMergingCertain() {
+		return resolvedName{}
+	}
+	return found
 }
+
+// isMergingCertain reports whether MySQL merges each table at s whose form allows it. The hints of a view are unknown.
+func (s *scope) isMergingCertain() bool { return len(s.views) == 0 && s.environment.AllowsMerging() }
 
 // searchBlocks starts at the innermost block.
 func (s *scope) searchBlocks(name *ast.ColumnName, rules searchRules) resolvedName {

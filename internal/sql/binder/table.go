@@ -37,6 +37,7 @@ func (s *scope) addReference(name ast.Name) *Reference {
 	reference := &Reference{
 		Relation: must(s.environment.FindRelation(name, len(s.views) > 0)), Database: name.Database, Name: name.Name,
 		EnclosingViews: s.views, isInSubquery: s.isInSubquery && !s.isInDerivedTable,
+		isInDerivedSubquery: s.isInSubquery && s.derivedDepth == 1 && len(s.views) == 0,
 	}
 	if reference.Table != nil && reference.Table.IsTemporary() && findReference(s.References, reference.Table) != nil {
 		failOnError(NewReopenError(reference.Name))
@@ -73,7 +74,7 @@ func (s *scope) newTable(name string, reference *Reference, source relation) *ta
 			c.source = source.block.items[i]
 		}
 	}
-	if created.isMerged && !source.block.accessesVariables {
+	if created.isMerged {
 		for _, selected := range source.block.items {
 			if selected.computed == nil && expression.Contains(selected.value, isVolatileFunction) {
 				selected.output.IsMergedCall = true
@@ -135,6 +136,7 @@ func (s scope) bindDerivedTable(node *ast.DerivedTable) *table {
 		inner = s.enterSubquery()
 	}
 	inner.block, inner.visible, inner.isInDerivedTable, inner.mayWrite = nil, namespace{}, true, false
+	inner.derivedDepth++
 	query := inner.bindQuery(node.Query, queryUse{isTable: true, mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce && !node.Lateral})
 	query.node, query.columns = &plan.Derived{Input: query.node, Name: node.Alias, Shared: &plan.CommonTable{}}, requireDistinctNames(renameColumns(query.columns, node.Columns))
 	return s.newTable(node.Alias, nil, query).setLabel(node.Label)

@@ -158,7 +158,7 @@ func newCheckOption(written *table, scan *plan.Scan, statement *binder) *plan.Ch
 func (b *binder) rejectSubqueryOn(references []*Reference, written *table, stored *catalog.Table, kind writeKind) {
 	for _, other := range references {
 		switch {
-		case !other.isInSubquery || other.Table != stored:
+		case other.Table != stored || !other.isInSubquery && (kind != writeUpdate || !other.isMergedIntoChange):
 		case slices.Contains(written.lockable, other): // The subquery is in the definition of written.
 			failNotWritable(kind, written.name)
 		case kind == writeInsert && !slices.ContainsFunc(written.listBaseTables(), func(base *table) bool { return base.name == other.scan.Name }):

@@ -31,7 +31,7 @@ func bindJSONSchemaValid(b *binder) *Function {
 			}
 			return true
 		})
-		isValid := schema.Validate(document) == nil
+		isValid := c.evaluateInterruptibly(func() bool { return schema.Validate(document) == nil })
 		if isValid && hasWholeDouble && schema.hasIntegerType { // The validator takes 1.0 for an integer, and MySQL does not.
 			return c.Refuse("JSON_SCHEMA_VALID of a schema with the type integer and a number such as 1.0")
 		}

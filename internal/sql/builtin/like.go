@@ -1,12 +1,17 @@
 package builtin
 
 import (
+	"strings"
+
 	"vitess.io/vitess/go/mysql/collations/colldata"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
+
+// maxUninterruptedStepCount bounds the comparisons of characters in a match that ignores KILL.
+const maxUninterruptedStepCount = 1 << 25
 
 func bindLike(b *binder) *Function {
 	collation := b.mergeCollations(true, b.types[:2]...).Collation
@@ -22,6 +27,10 @@ func bindLike(b *binder) *Function {
 			return nil
 		}
 		pattern := c.getLikePattern(1, 2, collation)
+		if len(text)*pattern.length > maxUninterruptedStepCount {
+			owned := strings.Clone(text)
+			return sqlvalue.NewBoolean(c.evaluateInterruptibly(func() bool { return pattern.match(owned) }))
+		}
 		return sqlvalue.NewBoolean(pattern.match(text))
 	})
 }
@@ -29,6 +38,7 @@ func bindLike(b *binder) *Function {
 // likePattern matches text in one collation.
 type likePattern struct {
 	general colldata.WildcardPattern
+	length  int
 	// ascii is a faster equivalent for ASCII text, if hasASCII is set.
 	ascii    sqlvalue.ASCIIPattern
 	hasASCII bool
@@ -45,7 +55,7 @@ func (p *likePattern) match(text string) bool {
 func (c *Call) getLikePattern(index, escapeIndex int, collation catalog.Collation) *likePattern {
 	return deriveOnce(c, index, func() *likePattern {
 		text, escape := c.ToString(c.get(index), collation), c.getEscape(escapeIndex, collation)
-		pattern := &likePattern{general: collation.Implementation().Wildcard([]byte(text), '_', '%', escape)}
+		pattern := &likePattern{general: collation.Implementation().Wildcard([]byte(text), '_', '%', escape), length: len(text)}
 		if collation == catalog.CollationDefault {
 			pattern.ascii, pattern.hasASCII = sqlvalue.CompileASCIIPattern(text, escape)
 		}

@@ -125,8 +125,9 @@ func (r *Reader) ReadLine(maxCount int) (fields [][]byte, isTruncated bool, err 
 			return fields, false, r.err
 		}
 	}
-	isTruncated, _ = r.SkipLine() // r.err has any error other than the end of the file.
-	return fields, isTruncated, r.err
+	// As in MySQL, a last line without a terminator does not count as truncated. r.err has any other error.
+	isTruncated, err = r.SkipLine()
+	return fields, isTruncated && err == nil, r.err
 }
 
 func (r *Reader) isAtFieldEnd() bool {

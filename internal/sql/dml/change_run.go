@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -16,9 +17,8 @@ type changeRun struct {
 	writer *Writer
 	// vanishedCount counts the matched rows that a referential action deleted first.
 	matchedCount, changedCount, vanishedCount uint64
-	// visited holds the targets that have written each row that the input can yield again. UPDATE writes a row once for each alias
-	// of its table.
-	visited       map[string]targetSet
+	// visited has the rows that another alias of their table can reach, or that have moved within a scanned index.
+	visited       visitedRows
 	isInterleaved bool
 }
 
@@ -26,9 +26,7 @@ func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome
 	writer.ignoresErrors = c.ignoresErrors
 	writer.runsPrograms = slices.ContainsFunc(c.targets, func(t target) bool { return c.feedback.runsPrograms(writer.Catalog, t.operands.table) })
 	run := changeRun{rowChange: c, writer: writer, isInterleaved: c.feedback.isInterleaved(writer.Catalog)}
-	if c.mayRepeat || run.isInterleaved {
-		run.visited = map[string]targetSet{}
-	}
+	defer run.visited.memory.Release(ctx)
 	err := run.visitRows(ctx)
 	outcome := Outcome{AffectedRows: run.changedCount}
 	if matchedCount := run.matchedCount - run.vanishedCount; c.targets[0].assignments != nil {
@@ -40,11 +38,15 @@ func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome
 }
 
 func (r *changeRun) visitRows(ctx *expression.Context) error {
-	// As in MySQL, the tables are written one after the other.
-	if len(r.targets) > 1 {
-		return executor.RunInPasses(ctx, r.input, r.saved, len(r.targets), func(index int) error { return r.visitRow(ctx, index) })
+	if r.rowKey == nil {
+		return r.feedback.run(ctx, r.writer.Catalog, r.input, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
-	return r.feedback.run(ctx, r.writer.Catalog, r.input, r.saved, func() error { return r.visitRow(ctx, 0) })
+	rows := &executor.Distinct{Input: targetRows{r.rowChange}, Keys: executor.NewKeys([]*plan.Column{r.rowKey}), Saved: r.saved}
+	if len(r.targets) == 1 {
+		return executor.RunBuffered(ctx, rows, r.saved, func() error { return r.visitRow(ctx, 0) })
+	}
+	rows.Saved = r.saved.Union(expression.NewColumnSet(r.rowKey))
+	return rows.Run(ctx, func() error { return r.visitRow(ctx, int(ctx.Registers[r.rowKey.ID].(string)[0])) })
 }
 
 // visitRow writes the current row of the target with the given index.
@@ -54,12 +56,14 @@ func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
 	if row == nil {
 		return nil
 	}
-	earlier := r.visited[string(row.PrimaryKey)]
+	earlier := r.visited.targets[string(row.PrimaryKey)]
 	if earlier.contains(index) || earlier != 0 && r.targets[index].assignments == nil {
 		return nil
 	}
-	if r.mayRepeat {
-		r.visited[string(row.PrimaryKey)] = earlier | 1<<index
+	if r.targets[index].sharesTable {
+		if err := r.visited.add(ctx, row.PrimaryKey, index); err != nil {
+			return err
+		}
 	}
 	var isChanged bool
 	isWritten, err := r.writer.writeRow(ctx, func() (err error) {
@@ -105,13 +109,13 @@ func (r *changeRun) changeRow(ctx *expression.Context, current *target, earlier 
 	}
 	isChanged, err = w.modifyRow(ctx, rules, row.PrimaryKey, before, after, assigned, !w.RejectsNull)
 	if isChanged && err == nil && r.isInterleaved {
-		r.recordMovedRow(row, after)
+		err = r.recordMovedRow(ctx, row, after)
 	}
 	return isChanged, err
 }
 
 // recordMovedRow keeps a later range of the scan from updating a row again whose key a trigger has changed.
-func (r *changeRun) recordMovedRow(row *executor.StoredRow, after rowcodec.Row) {
+func (r *changeRun) recordMovedRow(ctx *expression.Context, row *executor.StoredRow, after rowcodec.Row) error {
 	if slices.ContainsFunc(r.searchedIndexes, func(index *catalog.Index) bool {
 		return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
 			return !rowcodec.Equal(&row.Table.Columns[part.Column].Type, row.Cells[part.Column], after[part.Column])
@@ -121,6 +125,7 @@ func (r *changeRun) recordMovedRow(row *executor.StoredRow, after rowcodec.Row) 
 		if !row.Table.HasRowID() {
 			primaryKey = rowcodec.AppendPrimaryKey(nil, row.Table, after)
 		}
-		r.visited[string(primaryKey)] = 1
+		return r.visited.add(ctx, primaryKey, 0)
 	}
+	return nil
 }

@@ -22,6 +22,11 @@ func (p *Planned) ListTargets() []*catalog.Table { return p.targets }
 
 // Execute implements Statement.
 func (p *Planned) Execute(ctx *expression.Context, writer *Writer) (Outcome, error) {
+	for _, table := range p.targets {
+		if err := writer.Transaction.CheckCreatedTable(table); err != nil {
+			return Outcome{}, err
+		}
+	}
 	ctx.AllocateRegisters(p.registerCount)
 	return p.Statement.Execute(ctx, writer)
 }

@@ -8,20 +8,23 @@ import (
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
-	change, isSorted := &rowChange{ignoresErrors: bound.Ignores}, false
+	change, isSorted, mayRepeat := &rowChange{ignoresErrors: bound.Ignores}, false, false
+	bound.Input = interleaveCascades(bound)
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
 		_, isSort := node.(*plan.Sort)
-		change.mayRepeat, isSorted = change.mayRepeat || isJoin, isSorted || isSort
+		mayRepeat, isSorted = mayRepeat || isJoin, isSorted || isSort
 	})
 	input := &plan.Project{Input: bound.Input, Items: p.extractEarlyValues(bound)}
 	var expressions []plan.Expression
 	for _, table := range bound.Targets {
 		assignments, read := p.buildAssignments(table.Assignments, table.Scan.Output)
-		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments, newRowBinding(table.Scan.Table, table.Scan.Output, read)})
+		sharesTable := slices.ContainsFunc(bound.Targets, func(other plan.Target) bool { return other.Scan != table.Scan && other.Scan.Table == table.Scan.Table })
+		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments, newRowBinding(table.Scan.Table, table.Scan.Output, read), sharesTable})
 		change.saved = change.saved.Union(read).Union(expression.NewColumnSet(table.Scan.StoredRow))
 		for _, a := range assignments {
 			expressions = append(expressions, a.value)
@@ -33,9 +36,11 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
 	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
-	change.feedback.isBuffered = change.mayRepeat || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
+	change.feedback.isBuffered = mayRepeat || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
 		isSorted && (isUpdate || !readsInIndexOrder(bound.Input, bound.Targets[0].Scan))
-	if !change.mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
+	if mayRepeat {
+		change.rowKey = p.builder.NewColumn(expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit))
+	} else if !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table
 	}
 	return change

@@ -69,6 +69,9 @@ func (r *Rules) checkPartition(ctx *expression.Context, row rowcodec.Row) error 
 }
 
 func (r *Rules) checkConstraints(ctx *expression.Context, before, row rowcodec.Row) error {
+	if err := checkDocumentID(r.table, before, row); err != nil {
+		return err
+	}
 	for i := range r.indexed {
 		if err := r.indexed[i].checkRow(ctx, before, row); err != nil {
 			return err
@@ -128,7 +131,7 @@ func (w *Writer) replaceMissingDefault(ctx *expression.Context, column *catalog.
 		return nil
 	}
 	problem := sqlerror.New(1364, "Field '%s' doesn't have a default value", column.Name)
-	if w.IsStrict {
+	if w.IsStrict || column.Type.Kind == catalog.KindGeometry && !column.Nullable { // A geometry has no implicit default.
 		return problem
 	}
 	if expression.Warn(ctx, problem); !column.Nullable {

@@ -71,6 +71,8 @@ type target struct {
 	assignments []assignment
 	// operands are the columns of the table that the assignments read.
 	operands rowBinding
+	// sharesTable is true if another target has the same table.
+	sharesTable bool
 }
 
 // rowChange is UPDATE, or DELETE if its targets have no assignments.
@@ -79,8 +81,8 @@ type rowChange struct {
 	saved         expression.ColumnSet
 	targets       []target
 	ignoresErrors bool
-	// mayRepeat is true if a join can yield a row more than once.
-	mayRepeat bool
+	// rowKey is nil unless a join can yield a row more than once. Its value is the index of a target, followed by a primary key.
+	rowKey *plan.Column
 	// pureTarget is the statement's only table if its expressions have no side effect, else nil.
 	pureTarget *catalog.Table
 	feedback   feedback

@@ -3,6 +3,8 @@ package dml
 import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/executor"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -10,6 +12,39 @@ import (
 type targetSet uint64
 
 func (s targetSet) contains(index int) bool { return s&(1<<index) != 0 }
+
+// visitedRows maps a primary key to the targets that have written its row.
+type visitedRows struct {
+	targets map[string]targetSet
+	memory  expression.Reservation
+}
+
+func (v *visitedRows) add(ctx *expression.Context, primaryKey []byte, targetIndex int) error {
+	if v.targets == nil {
+		v.targets = map[string]targetSet{}
+	}
+	v.targets[string(primaryKey)] |= 1 << targetIndex
+	return v.memory.Grow(ctx, expression.EntryOverhead+len(primaryKey))
+}
+
+// targetRows is an executor.Operator that sets rowKey for each target of each joined row. As in MySQL, it finishes one target
+// before the next.
+type targetRows struct{ *rowChange }
+
+func (t targetRows) Run(ctx *expression.Context, emit func() error) error {
+	emitTarget := func(index int) error {
+		row, _ := ctx.Registers[t.targets[index].storedRow].(*executor.StoredRow)
+		if row == nil {
+			return nil
+		}
+		ctx.Registers[t.rowKey.ID] = string(rune(index)) + string(row.PrimaryKey)
+		return emit()
+	}
+	if len(t.targets) == 1 {
+		return t.input.Run(ctx, func() error { return emitTarget(0) })
+	}
+	return executor.RunInPasses(ctx, t.input, t.saved, len(t.targets), emitTarget)
+}
 
 // checkOverwrite refuses an update from before to after that changes a column which one of earlier has assigned in the same row.
 // The value that remains in MySQL depends on the order in which it writes the tables.

@@ -153,6 +153,8 @@ func replaceNulls(ctx *expression.Context, table *catalog.Table, row rowcodec.Ro
 			problem := newNullError(column)
 			if !isLenient {
 				return problem
+			} else if column.Type.Kind == catalog.KindGeometry { // It has no implicit default, and IGNORE does not cover this number.
+				return sqlerror.New(3673, "Column '%s' cannot be null", column.Name)
 			}
 			expression.Warn(ctx, problem)
 			row[i] = newNullReplacement(column)

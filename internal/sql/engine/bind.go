@@ -41,6 +41,10 @@ func estimatePlanSize(query *ast.Query, bound *binder.Statement) int {
 		bound.ExpandedNodeCount*planBytesPerExpandedNode
 }
 
+func (e *environment) AllowsMerging() bool {
+	return !e.session.settings.mayDisableMerging && (e.target == nil || !e.target.query.HasMergeHint)
+}
+
 func (e *environment) BindParameter(index int) expression.Expression {
 	parameter := &expression.Parameter{Index: index, ValueType: e.target.parameterTypes[index], IsPlaceholder: e.target.hasPlaceholders}
 	if parameter.IsPlaceholder && expression.IsInvalidParameterType(parameter.ValueType) {

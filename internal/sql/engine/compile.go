@@ -49,6 +49,7 @@ type compiledTable struct {
 // getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.
 func (s *Session) getCompiled(schema *catalog.Catalog) *compiledObjects {
 	if s.compiled.tables == nil || s.compiled.catalogVersion != schema.Version {
+		s.variableTypes.routineTypes = nil
 		s.compiled = compiledObjects{catalogVersion: schema.Version, tables: map[compiledTableKey]*compiledTable{}, programs: map[*catalog.Object]*program{}}
 	}
 	return &s.compiled

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -25,7 +26,7 @@ func (s *Session) GetLexerMode() lexer.Mode { return s.settings.syntaxMode.Mode 
 
 func (s *Session) getSyntaxMode() parser.Mode {
 	mode := s.settings.syntaxMode
-	mode.NameCase = s.GetNameCase()
+	mode.NameCase, mode.RejectsSpacedCalls = s.GetNameCase(), !strings.Contains(s.settings.sqlMode, "IGNORE_SPACE")
 	return mode
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/txn"
 )
 
 // Preparation holds the session settings that a prepared statement keeps from the time of its PREPARE.
@@ -61,14 +62,23 @@ func (s *Statement) ImportHistory(encoded []byte) error {
 
 // prepareQuery reports the errors that MySQL finds when it prepares query, the command of statement. It returns the result columns.
 func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, query *ast.Query) (columns []binder.Column, err error) {
+	isReadOnly := s.InTransaction() && s.current.ReadOnly
 	err = s.runWithoutTransaction(ctx, func() error {
 		bound, err := s.describeQuery(ctx, query)
 		if columns = bound.Columns; statement.history != nil {
 			statement.viewNames = listViewNames(bound.References)
+			s.recordPreparedTypes(query, statement)
+		}
+		if isReadOnly && slices.ContainsFunc(bound.References, locksStoredRows) {
+			return cmp.Or(err, error(txn.ErrReadOnly))
 		}
 		return cmp.Or(err, bound.DeferredError)
 	})
 	return columns, err
+}
+
+func locksStoredRows(reference *binder.Reference) bool {
+	return reference.Table != nil && !reference.Table.IsTemporary() && (reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate)
 }
 
 // prepareSet is prepareQuery for the values of the user variables in set.
@@ -108,6 +118,10 @@ func (s *Session) executeStatement(ctx *expression.Context, f *frame, statement 
 	if _, isQuery := statement.command.(*ast.Query); isQuery && statement.collation != 0 && statement.collation != s.values.Collation {
 		s.values.Collation = statement.collation
 		defer s.refreshSettings()
+	}
+	if statement.preparedTypes != nil {
+		defer func(outer *preparedTypes) { s.variableTypes.prepared = outer }(s.variableTypes.prepared)
+		s.variableTypes.prepared = statement.preparedTypes
 	}
 	return s.executeCommand(ctx, f, statement.command)
 }

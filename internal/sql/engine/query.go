@@ -44,9 +44,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries, func() error {
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
-		s.variableTypes.plannedQuery = choose(f.program != nil, query, nil)
+		s.variableTypes.plannedQuery, s.variableTypes.program = query, f.program
 		planned, err := s.getPlan(ctx, f, query)
-		s.variableTypes.plannedQuery = nil
+		s.variableTypes.plannedQuery, s.variableTypes.program = nil, nil
 		if query.Writes && errors.Is(err, commit.ErrNotLeader) && s.isReadOnlyHere() {
 			return txn.ErrReadOnly
 		}

@@ -26,13 +26,14 @@ type planKey struct {
 // planSettings are the session variables that binding may build into a plan.
 type planSettings struct {
 	// values has no TimeZone, because each session has its own pointer.
-	values   sqlvalue.Settings
-	timeZone string
-	results  catalog.Collation
+	values            sqlvalue.Settings
+	timeZone          string
+	results           catalog.Collation
+	mayDisableMerging bool
 }
 
 func (s *Session) getPlanSettings() planSettings {
-	settings := planSettings{s.values.Settings, s.values.TimeZone.String(), s.values.ResultCollation}
+	settings := planSettings{s.values.Settings, s.values.TimeZone.String(), s.values.ResultCollation, s.settings.mayDisableMerging}
 	settings.values.TimeZone = nil
 	return settings
 }

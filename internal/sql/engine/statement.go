@@ -46,6 +46,8 @@ type Statement struct {
 	collation catalog.Collation
 	// viewNames are the views that the text named at the time of PREPARE.
 	viewNames []ddl.Name
+	// preparedTypes may be nil.
+	preparedTypes *preparedTypes
 	// isExecuting is true during EXECUTE.
 	isExecuting bool
 }
@@ -179,7 +181,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 	if !readsDiagnostics(statement.command) {
 		s.clearWarnings()
 	}
-	s.variableTypes = variableTypes{}
+	s.variableTypes.triggerTypes = nil
 	sqlContext := s.NewContext(ctx)
 	execute := func() (err error) {
 		if err := s.locks.Err(); err != nil {
@@ -284,7 +286,7 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 			err = cmp.Or(f.endResultSet(), err)
 		}
 	case *ast.DDL:
-		if s.variableTypes = (variableTypes{}); command.PartitionMaintenance != nil {
+		if s.variableTypes = (variableTypes{ddlCount: s.variableTypes.ddlCount + 1}); command.PartitionMaintenance != nil {
 			return Result{}, s.maintainPartitions(ctx, f, command)
 		}
 		result, err = s.executeDDL(ctx, f, command)

@@ -11,7 +11,8 @@ import (
 // those for which isServerSpecific is true.
 
 // migratedVariables take effect here. A migration copies them, and SET GLOBAL changes them.
-var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increment_increment auto_increment_offset autocommit automatic_sp_privileges
+var migratedVariables = strings.Fields(`optimizer_switch
+	activate_all_roles_on_login auto_increment_increment auto_increment_offset autocommit automatic_sp_privileges
 	block_encryption_mode collation_server cte_max_recursion_depth default_password_lifetime default_week_format disconnect_on_expired_password
 	div_precision_increment event_scheduler explicit_defaults_for_timestamp foreign_key_checks group_concat_max_len innodb_lock_wait_timeout
 	innodb_rollback_on_timeout interactive_timeout local_infile lock_wait_timeout long_query_time max_allowed_packet max_execution_time

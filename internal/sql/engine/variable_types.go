@@ -1,36 +1,72 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// variableRead identifies a user variable in one statement or expression of a stored program.
+// variableRead identifies a user variable in one statement or expression.
 type variableRead struct {
 	query *ast.Query
 	name  string
 }
 
-// variableTypes keeps the type of each variableRead from its first execution, as MySQL does. MySQL forgets it when its caches evict
-// the program; here it lasts until the client's statement ends or runs DDL.
+// variableTypes keeps the type that each variableRead had at PREPARE or at its first execution, as MySQL does. MySQL forgets it when its
+// caches evict the statement; here it lasts until a schema change.
 type variableTypes struct {
-	// plannedQuery is nil unless a query of a stored program is being planned.
+	// plannedQuery is the query that is being planned, and program is nil or has that query.
 	plannedQuery *ast.Query
-	firstTypes   map[variableRead]*sqlvalue.Type
+	program      *invocation
+	// triggerTypes last for one statement, because MySQL keeps them with the table and not with the session.
+	routineTypes, triggerTypes map[variableRead]*sqlvalue.Type
+	// prepared is nil, or belongs to the running prepared statement.
+	prepared *preparedTypes
+	// ddlCount counts the session's DDL statements, including those for temporary tables.
+	ddlCount uint64
+}
+
+// preparedTypes has the types of the user variables of a statement at its PREPARE.
+type preparedTypes struct {
+	types         map[variableRead]*sqlvalue.Type
+	schemaVersion uint64
+}
+
+// getSchemaVersion returns a number that grows with each schema change that can affect the session.
+func (s *Session) getSchemaVersion() uint64 {
+	return s.engine.config.Pipeline.Machine().State().Catalog.Version + s.variableTypes.ddlCount
+}
+
+// recordPreparedTypes skips a statement with placeholders, which MySQL prepares again for many of their values.
+func (s *Session) recordPreparedTypes(query *ast.Query, statement *Statement) {
+	if statement.ParameterCount > 0 || query.Tree == nil {
+		return
+	}
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		if variable, isVariable := node.(*ast.Variable); isVariable && variable.Scope == ast.ScopeUser {
+			if statement.preparedTypes == nil {
+				statement.preparedTypes = &preparedTypes{map[variableRead]*sqlvalue.Type{}, s.getSchemaVersion()}
+			}
+			statement.preparedTypes.types[variableRead{query, variable.Name}] = s.GetUserVariable(variable.Name).Type
+		}
+		return true
+	})
 }
 
 // GetUserVariableType implements expression.Session.
 func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
-	read := variableRead{v.plannedQuery, name}
-	if firstType := v.firstTypes[read]; firstType != nil {
-		return choose(firstType.Kind == sqlvalue.KindNull, currentType, firstType) // MySQL's type for NULL holds any value.
-	}
-	if read.query != nil {
-		if v.firstTypes == nil {
-			v.firstTypes = map[variableRead]*sqlvalue.Type{}
+	read, firstType := variableRead{v.plannedQuery, name}, currentType
+	if v.program != nil {
+		types := choose(v.program.table != nil, &v.triggerTypes, &v.routineTypes)
+		if *types == nil {
+			*types = map[variableRead]*sqlvalue.Type{}
 		}
-		v.firstTypes[read] = currentType
+		firstType = cmp.Or((*types)[read], currentType)
+		(*types)[read] = firstType
+	} else if v.prepared != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
+		firstType = cmp.Or(v.prepared.types[read], currentType)
 	}
-	return currentType
+	return choose(firstType.Kind == sqlvalue.KindNull, currentType, firstType) // MySQL's type for NULL holds any value.
 }

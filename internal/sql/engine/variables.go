@@ -35,6 +35,7 @@ var isolationLevels = map[string]txn.Isolation{
 
 // settings are the session variables that every statement reads, in parsed form.
 type settings struct {
+	mayDisableMerging                                     bool
 	sqlMode, clientCharacterSet                           string
 	syntaxMode                                            parser.Mode
 	autocommit, readOnly, readsLocally, recordsNotes      bool
@@ -81,6 +82,8 @@ func (s *Session) refreshSettings() {
 		rowLockTimeout: getSeconds("innodb_lock_wait_timeout"), metadataLockTimeout: getSeconds("lock_wait_timeout"),
 		executionTimeout: time.Duration(min(s.getNumber("max_execution_time"), math.MaxUint32)) * time.Millisecond,
 		selectLimit:      s.getNumber("sql_select_limit"), requiresKeys: s.getNumber("sql_safe_updates") != 0,
+		// The variable holds only the flags of its last assignment.
+		mayDisableMerging: s.getText("optimizer_switch") != "" && !strings.Contains(s.getText("optimizer_switch"), "derived_merge=on"),
 		writes: dml.Settings{
 			ForeignKeyChecks:       s.getNumber("foreign_key_checks") != 0,
 			AutoIncrementIncrement: s.getNumber("auto_increment_increment"), AutoIncrementOffset: s.getNumber("auto_increment_offset"),

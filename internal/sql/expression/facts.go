@@ -38,6 +38,10 @@ func (f *Facts) Record(root Expression, isCondition bool) {
 			}
 			f.recordParameterUses(e)
 			f.recordParameterContexts(e)
+		case *Quantified:
+			for _, check := range e.dateChecks {
+				f.Record(check, isCondition)
+			}
 		case *UserVariable:
 			if e.initialType != nil {
 				f.variableReads = append(f.variableReads, e)

@@ -14,6 +14,8 @@ type Quantified struct {
 	// Lookup may be set by the planner.
 	Lookup *MemberLookup
 	rows   rowComparator
+	// dateChecks compare each constant string of Value with its column of dates. Only their constants are evaluated.
+	dateChecks []Expression
 }
 
 // MemberLookup answers the first values of IN through an index, before the whole subquery is read into a set. So a statement that
@@ -33,7 +35,20 @@ func NewQuantified(ctx *Context, comparison Comparison, value Expression, query 
 	if err == nil && comparison != Equal && len(rows) > 1 {
 		err = ErrOperandColumns
 	}
-	return &Quantified{Comparison: comparison, Value: value, Query: query, rows: rows}, err
+	if err != nil {
+		return nil, err
+	}
+	created := &Quantified{Comparison: comparison, Value: value, Query: query, rows: rows}
+	for i, element := range ListElements(value) {
+		if member := query.Columns[i]; IsConstant(element) && element.Type().Class() == sqlvalue.ClassString && member.ValueType.Class() == sqlvalue.ClassDateTime {
+			check, err := NewCall(ctx, string(Equal), member, element)
+			if err != nil {
+				return nil, err
+			}
+			created.dateChecks = append(created.dateChecks, check)
+		}
+	}
+	return created, nil
 }
 
 // Type implements Expression.

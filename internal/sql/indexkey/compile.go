@@ -136,3 +136,5 @@ func getKeyType(t *sqlvalue.Type) (_ catalog.Type, isIndexable bool) {
 	}
 	return keyType, t.Kind.IsString()
 }
+
+func (environment) AllowsMerging() bool { return true }

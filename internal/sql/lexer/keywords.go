@@ -54,3 +54,7 @@ func NewWordSet(words string) map[string]bool {
 	}
 	return set
 }
+
+// CallOnlyNames are keywords where a parenthesis follows them directly, and identifiers elsewhere.
+var CallOnlyNames = strings.Fields(`bit_and bit_or bit_xor cast count curdate curtime date_add date_sub extract group_concat json_arrayagg
+	json_objectagg max mid min now position std stddev stddev_pop stddev_samp substr substring sum sysdate trim variance var_pop var_samp`)

@@ -3,6 +3,7 @@ package parser
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -77,6 +78,9 @@ func (c *cursor) parseCallOf(nameToken lexer.Token) ast.Expression {
 	name := strings.ToLower(nameToken.Unquote(c.mode.Mode))
 	call, function := &ast.Call{Name: cmp.Or(functionSynonyms[name], name)}, keywordFunctions[name]
 	switch {
+	case c.Token.Offset > nameToken.EndOffset() && c.mode.RejectsSpacedCalls && c.definition == nil && slices.ContainsFunc(lexer.CallOnlyNames, nameToken.Is):
+		c.parseArguments(anyArity)
+		c.Fail(sqlerror.New(1630, "FUNCTION %s does not exist. Remove the space before its parenthesis, or add IGNORE_SPACE to sql_mode", name))
 	case function.form == formAggregate, function.form == formDistinctAggregate:
 		c.parseAggregate(call, function)
 	case function.form == formGeneric, nameToken.Kind == lexer.QuotedIdentifier:

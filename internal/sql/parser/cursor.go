@@ -14,6 +14,8 @@ import (
 type Mode struct {
 	lexer.Mode
 	PipesAsConcat, HighNotPrecedence bool
+	// RejectsSpacedCalls requires that no space follows one of lexer.CallOnlyNames in a call. ParseMode leaves it false.
+	RejectsSpacedCalls bool
 	// NameCase folds the names of databases, tables and table aliases in the tree.
 	NameCase catalog.NameCase
 }

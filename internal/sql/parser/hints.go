@@ -21,6 +21,7 @@ func (c *cursor) parseHints() {
 	}
 	_, hint, _ := strings.Cut(comments, "/*+")
 	hint, _, _ = strings.Cut(hint, "*/")
+	c.query.HasMergeHint = c.query.HasMergeHint || strings.Contains(strings.ToLower(hint), "_merge")
 	for _, match := range variableHintPattern.FindAllStringSubmatch(hint, -1) {
 		c.query.Settings = append(c.query.Settings, ast.Setting{Name: strings.ToLower(match[1]), Value: parseHintValue(match[2])})
 	}

@@ -78,7 +78,7 @@ const (
 
 // appendKeyPrefix appends what a tree depends on besides its text.
 func appendKeyPrefix(key []byte, kind byte, mode parser.Mode) []byte {
-	for i, isSet := range [...]bool{mode.ANSIQuotes, mode.NoBackslashEscapes, mode.PipesAsConcat, mode.HighNotPrecedence, mode.NameCase == catalog.NameCaseLower} {
+	for i, isSet := range [...]bool{mode.ANSIQuotes, mode.NoBackslashEscapes, mode.PipesAsConcat, mode.HighNotPrecedence, mode.NameCase == catalog.NameCaseLower, mode.RejectsSpacedCalls} {
 		if isSet {
 			kind |= 4 << i
 		}

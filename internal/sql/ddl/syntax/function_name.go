@@ -3,17 +3,14 @@ package syntax
 import (
 	"regexp"
 	"slices"
-	"strings"
-)
 
-// callOnlyNames are keywords where a parenthesis follows them directly, and identifiers elsewhere.
-var callOnlyNames = strings.Fields(`bit_and bit_or bit_xor cast count curdate curtime date_add date_sub extract group_concat json_arrayagg
-	json_objectagg max mid min now position std stddev stddev_pop stddev_samp substr substring sum sysdate trim variance var_pop var_samp`)
+	"github.com/transload/transload/internal/sql/lexer"
+)
 
 // isAtFunctionKeyword reports whether MySQL's lexer takes the current word for the name of a built-in function.
 func (p *parser) isAtFunctionKeyword() bool {
 	next := p.Peek()
-	return next.Is("(") && (next.Offset == p.Token.EndOffset() || p.options.IgnoreSpace) && p.IsAt(callOnlyNames...)
+	return next.Is("(") && (next.Offset == p.Token.EndOffset() || p.options.IgnoreSpace) && p.IsAt(lexer.CallOnlyNames...)
 }
 
 // countArguments has the indexes of the arguments from which MySQL derives the length of a function's result.
