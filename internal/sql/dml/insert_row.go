@@ -72,6 +72,7 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 		input.Value, input.Type, err = r.evaluateOnPartialRow(ctx, input.computed, row, index)
 	} else if input.unevaluated != nil {
 		input.Value, err = input.unevaluated.Eval(ctx)
+		r.writer.hasTriggerFailed = err != nil
 	}
 	if err != nil {
 		return err

@@ -59,7 +59,7 @@ type Writer struct {
 	checkOption *checkedWrite
 	// partitionCheck is nil unless the statement names partitions of its target.
 	partitionCheck *RowExpression
-	// hasTriggerFailed is true after an error inside a trigger, which IGNORE does not cover.
+	// hasTriggerFailed is true after an error inside a trigger or in the expression of an inserted value, which IGNORE does not cover.
 	hasTriggerFailed bool
 	// defaultsAssignedNull makes a NULL that an INSERT trigger assigns to a NOT NULL column count as one of the source.
 	defaultsAssignedNull bool

@@ -43,7 +43,7 @@ func TestEveryBufferIsChargedBeforeItIsComplete(t *testing.T) {
 		"JSON text":         "SELECT JSON_VALID(CONCAT('[', REPEAT('0,', 200000), '0]'))",
 		"syntax tree":       "SELECT 1 IN (" + repeatList("0", 100_000) + ")",
 		"plan":              "SELECT 1 IN (" + repeatList("0", 15_000) + ")",
-		"rows of an UPDATE": "UPDATE b, n SET b.v = n.i",
+		"rows of an UPDATE": "UPDATE b, n SET n.i = n.i + LENGTH(b.v)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := client.Run(t.Context(), statement)
