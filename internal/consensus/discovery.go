@@ -27,7 +27,7 @@ var errDiscoveryIncomplete = errors.New("connections from members that this node
 var errDiverged = fmt.Errorf("%w: it is an old copy that has run as the only voter, and the cluster has other voters by now; "+
 	"it may hold writes that the cluster lacks, so move it away and start this node with an empty one", ErrForeignDirectory)
 
-// unexpectedPeerTable has the addresses of the nodes that opened a Raft link without being known members, or that refused one.
+// unexpectedPeerTable has the addresses of the nodes that dialed this one without being known members, or that refused a Raft link.
 type unexpectedPeerTable struct {
 	mutex       sync.Mutex
 	recordTimes map[string]time.Time
@@ -57,7 +57,7 @@ func (n *Node) listUnexpectedPeers(startTime time.Time) (addresses []string) {
 	return addresses
 }
 
-// recordIfUnknown has the sender of a Raft link queried unless it is a member of this node's configuration.
+// recordIfUnknown has the sender of a Raft link or a poll queried unless it is a member of this node's configuration.
 func (n *Node) recordIfUnknown(id uint64, address string) {
 	if !n.views.load().hasMember(id) {
 		n.unexpectedPeers.recordAddress(address)

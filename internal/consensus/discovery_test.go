@@ -267,3 +267,43 @@ func TestPeerThatNeverReachedTheNewMachineRefusesThePreviousOne(t *testing.T) {
 	cluster.startNodes(holder)
 	cluster.requireConverged(cluster.nodes...)
 }
+
+func TestFounderOnANewMachineFindsTheRebootedMembersThatPollIt(t *testing.T) {
+	t.Parallel()
+	for name, isEmpty := range map[string]bool{"empty": true, "old": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, founder, oldDisk := startGrownCluster(t)
+			polling, absent := cluster.nodes[1], cluster.nodes[2]
+			polling.cutPower(nil)
+			absent.cutPower(nil)
+			if founder.disk = oldDisk; isEmpty {
+				founder.wipe()
+			}
+			founder.replaceMachine()
+			cluster.startNodes(polling, founder)
+			founder.waitForReason(absent.config.PeerAddress)
+			cluster.requireNoLeader()
+		})
+	}
+}
+
+func TestRemovedFounderWithAnEmptyDiskIsAddedAgain(t *testing.T) {
+	t.Parallel()
+	for name, isStartedFirst := range map[string]bool{"started first": true, "added first, on a new machine": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, founder, _ := startGrownCluster(t)
+			require.NoError(t, cluster.nodes[1].retryAfterTimeout((*Node).RemoveMember, founder.config.PeerAddress))
+			cluster.requireConverged(cluster.listOthers(founder)...)
+			if founder.wipe(); isStartedFirst {
+				cluster.startNodes(founder)
+				founder.waitForReason("as a member")
+			}
+			require.NoError(t, cluster.nodes[1].retryAfterTimeout((*Node).AddMember, founder.config.PeerAddress))
+			if !isStartedFirst {
+				founder.replaceMachine()
+				cluster.startNodes(founder)
+			}
+			cluster.requireConverged(cluster.nodes...)
+		})
+	}
+}

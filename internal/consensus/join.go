@@ -36,8 +36,12 @@ func (n *Node) joinCluster() error {
 			}
 		}
 		if known = result.findNewestConfiguration(n.chooseOwnCluster(result)); known == nil {
-			known = n.bootstrapCluster(self, result)
-		} else if _, isMember := known.FindByID(self.ID); !isMember {
+			// A node that would form a cluster is free to join one that has added its address.
+			if known = n.bootstrapCluster(self, result); known != nil {
+				known = result.findNewestConfiguration(cmp.Or(result.chooseCluster(n.isAddedTo), known))
+			}
+		}
+		if known != nil && !slices.ContainsFunc(known.Members, func(member Member) bool { return member.ID == self.ID }) {
 			var err error
 			if known, err = n.requestAdmission(self, known, result); err != nil {
 				return err
@@ -62,14 +66,22 @@ func (n *Node) chooseOwnCluster(result peerStatusSet) *membership.Configuration 
 		return slices.Contains(n.config.InitialPeers, address)
 	}
 	admitting := result.chooseCluster(func(address string, candidate *membership.Configuration) bool {
-		_, isAdded := candidate.FindByAddress(n.config.PeerAddress)
-		return isAdded && isInitialPeer(address, candidate)
+		return n.isAddedTo(address, candidate) && isInitialPeer(address, candidate)
 	})
 	previous := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
 		member, _ := candidate.FindByAddress(n.config.PeerAddress)
 		return member.HasJoined()
 	})
-	return cmp.Or(n.identity.Configuration, admitting, previous, result.chooseCluster(isInitialPeer))
+	stored := n.getMembershipFile().Read().Configuration
+	remembered := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
+		return stored != nil && !n.config.TrustDisk && (candidate.ClusterID == stored.ClusterID || slices.Contains(candidate.Predecessors, stored.ClusterID))
+	})
+	return cmp.Or(n.identity.Configuration, admitting, previous, result.chooseCluster(isInitialPeer), remembered)
+}
+
+func (n *Node) isAddedTo(_ string, candidate *membership.Configuration) bool {
+	_, isAdded := candidate.FindByAddress(n.config.PeerAddress)
+	return isAdded
 }
 
 // bootstrapCluster returns the first configuration if this node is the first of the

@@ -251,7 +251,8 @@ func (n *Node) buildHello(service string, to uint64) transport.Hello {
 // of this address away from the current one.
 func (n *Node) authorizeStream(hello transport.Hello) error {
 	current := n.views.load()
-	if hello.Service == controlService {
+	// A member that has rebooted opens no link until its poll has succeeded.
+	if hello.Service == controlService || hello.Service == describeService && hello.ClusterID != "" && n.replica.Load() == nil {
 		n.recordIfUnknown(hello.From, hello.FromAddress)
 	}
 	switch {

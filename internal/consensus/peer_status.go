@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/transport"
 )
@@ -102,27 +103,37 @@ func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string
 	result := peerStatusSet{descriptions: map[string]description{}}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
+	// While a silent peer delays the result, the others are dialed again. One that starts meanwhile must hear of
+	// this node within its discoveryPeriod.
+	retryContext, endRetries := context.WithCancel(ctx)
 	var mutex sync.Mutex
-	var group sync.WaitGroup
+	var queries, retries sync.WaitGroup
 	for _, address := range slices.Compact(addresses) {
 		if address == n.config.PeerAddress || address == "" {
 			continue
 		}
-		group.Go(func() {
+		queries.Go(func() {
 			described, err := transport.Call[description](ctx, n.dialService, address, describeService, id)
 			if err == nil && described.Member.PeerAddress != address {
 				err = fmt.Errorf("the node at %s has the peer address %s", address, described.Member.PeerAddress)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
-				result.failures = append(result.failures, describeFailure(address, err))
-			} else {
+			if err == nil {
 				result.descriptions[address] = described
+				return
 			}
+			result.failures = append(result.failures, describeFailure(address, err))
+			retries.Go(func() {
+				for poll.Sleep(retryContext, n.config.ElectionTimeout/2) == nil {
+					_, _ = transport.Call[description](retryContext, n.dialService, address, describeService, id) // The next query uses the answer.
+				}
+			})
 		})
 	}
-	group.Wait()
+	queries.Wait()
+	endRetries()
+	retries.Wait()
 	slices.Sort(result.failures)
 	return result
 }
