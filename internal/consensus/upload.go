@@ -38,7 +38,9 @@ func (n *Node) ReplicateFile(ctx context.Context, term uint64, written diskfile.
 	}
 	defer n.uploads.transfers.Done()
 	reference, err := n.files.Import(id, written)
-	if err == nil {
+	if diskfile.IsDeviceFault(err, n.config.Directory) {
+		n.cancel(fmt.Errorf("import file %s: %w", path, err))
+	} else if err == nil {
 		err = n.waitForQuorumCompaction(ctx, current)
 	}
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
@@ -48,6 +49,10 @@ func (t *term) runCopy(ctx context.Context, current record) error {
 	}
 	if ctx.Err() != nil || stream.IsTransient(cause) {
 		return cause
+	}
+	// A recorded failure would stop the next leader too, whose disk is healthy.
+	if diskfile.IsDeviceFault(cause, t.manager.config.DataDirectory) {
+		return t.machine.ReportDiskFault(cause)
 	}
 	err := t.updateRecord(func(updated *record, _ *logentry.Transaction) error {
 		if updated.RunNumber != current.RunNumber || !updated.isMigrating() {

@@ -134,6 +134,9 @@ func (m *Machine) Close() error {
 // Err returns why the Machine has stopped, or nil.
 func (m *Machine) Err() error { return context.Cause(m.lifetime) }
 
+// ReportDiskFault stops the Machine after a fault of another file on its disk.
+func (m *Machine) ReportDiskFault(err error) error { return m.reportFailure(err) }
+
 // reportFailure stops the Machine and returns the cause.
 func (m *Machine) reportFailure(err error) error {
 	m.failureOnce.Do(func() {
