@@ -283,17 +283,6 @@ func getCheckStatus(state *statemachine.State, current *record) (status CheckSta
 	return status
 }
 
-// requestUnversionedChecks returns the writes that make the next freeze compare the tables outside InnoDB again, because
-// a restart of the source can change them until then.
-func requestUnversionedChecks(state *statemachine.State) (writes []logentry.RecordWrite) {
-	for _, table := range state.Catalog.AllTables() {
-		if last, err := readCheckRecord(state, getCheckRecordName(table)); err == nil && !table.HasTransactionalEngine() && len(last.Differences) == 0 {
-			writes = append(writes, logentry.RecordWrite{Name: getCheckRecordName(table)})
-		}
-	}
-	return writes
-}
-
 // listObsoleteCheckRecords returns the deletions of the records of dropped tables.
 func listObsoleteCheckRecords(state *statemachine.State) (deletions []logentry.RecordWrite) {
 	for name := range state.ScanRecords(checkRecordPrefix) {

@@ -26,8 +26,12 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	if err == nil {
 		err = session.stopEventScheduler(startContext, current) // A restart of the source starts it.
 	}
+	refill := memoryRefill{term: t, session: session}
 	if err == nil && current.Reverse != nil {
 		err = t.detectSourceRestart(startContext, session)
+		if err == nil {
+			err = refill.begin(startContext, current)
+		}
 		if err == nil {
 			err = t.startReverseStream(startContext, session, current)
 		}
@@ -47,6 +51,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			}
 			if err == nil {
 				err = t.detectUnsyncedCommits(ctx, session, current)
+			}
+			if err == nil {
+				err = refill.advance(ctx, current)
 			}
 			if err == nil {
 				err = t.redirectReverseStream(ctx, session, current)
@@ -127,11 +134,15 @@ func (t *term) restoreSchemaFence(ctx context.Context, session controlSession, e
 func (t *term) detectSourceWrites(ctx context.Context, session controlSession, expected record) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
+	latest, err := readRecord(t.machine.State())
+	if err != nil {
+		return err
+	}
 	executed, err := session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
 	}
-	sourceOnly, err := t.subtractCommittedGTIDs(ctx, executed)
+	sourceOnly, err := t.subtractCommittedGTIDs(ctx, executed.Subtract(latest.ImplicitTruncations))
 	if sourceOnly == "" {
 		return err
 	}

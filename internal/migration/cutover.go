@@ -136,6 +136,9 @@ func (t *term) checkCutover(ctx context.Context, conn *source.Conn, current reco
 	if err := conn.Execute(ctx, source.DisableStatisticsCache); err != nil {
 		return nil, err
 	}
+	if err := openMemoryTables(ctx, conn, current); err != nil {
+		return nil, err
+	}
 	if _, err := t.readHandover(ctx, conn, current); err != nil {
 		return nil, err
 	}
@@ -275,6 +278,9 @@ func (t *term) drainStream(ctx context.Context, session controlSession, current 
 	if err := t.waitForStream(ctx, func(state *statemachine.State) bool { return !isRecopying(state) }); err != nil {
 		return fmt.Errorf("tables are being copied again: %w", err)
 	}
+	if err := t.requestUnversionedChecks(ctx, session.Conn, current); err != nil {
+		return err
+	}
 	if err := t.checkTablesInFreeze(ctx, current); err != nil {
 		return err
 	}
@@ -350,7 +356,7 @@ func (t *term) finishAbortedCutover(ctx context.Context, current record) error {
 		return err
 	}
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, append(skips, requestUnversionedChecks(t.machine.State())...)
+		updated.Phase, updated.Attempt, transaction.Records = PhaseFollowing, nil, skips
 		updated.AttemptFailure = strings.Join(slices.Concat([]string{updated.AttemptFailure}, statusWarnings, skipWarnings), ". ")
 		return nil
 	})

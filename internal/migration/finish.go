@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
@@ -25,6 +26,10 @@ func (r *record) isCleanupDue() bool { return r.Cleanup != nil && r.Cleanup.IsDu
 func (r *record) forgetReverseStream(transaction *logentry.Transaction, state *statemachine.State) error {
 	if r.Reverse != nil {
 		r.Cleanup = &sourceCleanup{OriginalValues: r.getOriginalValues()}
+	}
+	if r.needsRefill() {
+		r.Cleanup.OriginalValues = map[string]string{applierModeVariable: "STRICT"}
+		maps.Copy(r.Cleanup.OriginalValues, r.getOriginalValues())
 	}
 	r.Reverse = nil
 	return changeAccounts(transaction, state, formatDropUser(reverseUser))

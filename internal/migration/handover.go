@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -84,12 +85,20 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 // openAutoIncrementTables precedes a read of information_schema.tables, which shows the last used value
 // instead of the next one for a table that is not in InnoDB's dictionary cache.
 func openAutoIncrementTables(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, databases []string) error {
-	const tablesPerQuery = 50
-	var selects []string
+	var names []ddl.Name
 	for _, table := range schema.AllTables() {
 		if table.FindAutoIncrementColumn() >= 0 && !table.IsInvalid() && slices.Contains(databases, table.Database) {
-			selects = append(selects, "SELECT 1 FROM "+table.QualifiedName()+" WHERE 0")
+			names = append(names, ddl.GetTableName(table))
 		}
+	}
+	return openTables(ctx, conn, names)
+}
+
+func openTables(ctx context.Context, conn *source.Conn, names []ddl.Name) error {
+	const tablesPerQuery = 50
+	var selects []string
+	for _, name := range names {
+		selects = append(selects, "SELECT 1 FROM "+catalog.QuoteQualifiedName(name.Database, name.Name)+" WHERE 0")
 	}
 	for chunk := range slices.Chunk(selects, tablesPerQuery) {
 		if _, err := conn.Query(ctx, strings.Join(chunk, " UNION ALL ")); source.GetErrorNumber(err) == sqlerror.NoSuchTable {

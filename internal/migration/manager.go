@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // Config holds the dependencies of a Manager.
@@ -24,6 +25,8 @@ type Config struct {
 	Machine     *statemachine.Machine
 	Evaluator   schemachange.Evaluator
 	Definitions preflight.DefinitionChecker
+	// Transactions has the table locks of the clients.
+	Transactions *txn.Manager
 	// Engine plans and repeats the statements of applications.
 	Engine *engine.Engine
 	// DataDirectory is the node's directory. The preflight checks its free space.

@@ -59,6 +59,8 @@ type record struct {
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`
 	// SourceOnlyGTIDSet is Status.SourceOnlyGTIDSet.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
+	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryRefill.
+	ImplicitTruncations gtid.Set `json:"implicit_truncations,omitzero"`
 	// RollbackWarnings go into the result of the last rollback.
 	RollbackWarnings []string `json:"rollback_warnings,omitempty"`
 	// FollowsAfterRollback means that PhaseRolledBack has the stream of PhaseFollowing.
@@ -141,6 +143,8 @@ type reverseStream struct {
 	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
+	// NeedsRefill means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
+	NeedsRefill bool `json:"needs_refill,omitempty"`
 	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
 	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
 	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.

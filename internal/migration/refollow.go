@@ -16,7 +16,8 @@ func followAfterRollback(current *record, transaction *logentry.Transaction, sta
 	if state.Gate.Mode.AcceptsUpstream() {
 		return
 	}
-	transaction.ResetGTIDs, transaction.Gate = new(state.ExecutedGTIDSet()), current.newGate(logentry.GateFollowing)
+	transaction.ResetGTIDs, transaction.Gate = new(state.ExecutedGTIDSet().Union(current.ImplicitTruncations)), current.newGate(logentry.GateFollowing)
+	current.ImplicitTruncations = gtid.Set{}
 	if current.SourceOnlyGTIDSet != "" {
 		// The cluster applies those transactions after its own, which the source may have applied later.
 		transaction.Records = append(transaction.Records, stream.NewComparisonRequests(state.Catalog, current.Selection, current.SourceOnlyGTIDSet)...)

@@ -41,9 +41,13 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 	if err != nil {
 		return err
 	}
-	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
 	last, err := readRecord(t.machine.State())
-	if err == nil && last.getOriginalValues()[workerCountVariable] != "" && last.Reverse.ServerStart != start {
+	if err != nil || last.Reverse == nil || last.Reverse.ServerStart == start {
+		return err
+	}
+	onSource, inCluster, err := t.listMemoryTables(ctx, session.Conn, last)
+	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
+	if err == nil && last.getOriginalValues()[workerCountVariable] != "" {
 		err = channel{session.Conn, reverseChannel}.remove(ctx)
 	}
 	if err != nil {
@@ -64,7 +68,7 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 				tuning.OriginalValues, tuning.ServerStart = nil, ""
 			}
 		}
-		reverse.ServerStart = start
+		reverse.ServerStart, reverse.NeedsRefill = start, len(onSource)+len(inCluster) > 0 && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
 		return nil
 	})
 }

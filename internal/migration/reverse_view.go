@@ -25,10 +25,17 @@ const untilCondition = "SQL_BEFORE_GTIDS"
 func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*reverseStepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
 	defer cancel()
+	if err := poll.WaitUntil(ctx, t.checkRefillHasEnded); err != nil {
+		return nil, err
+	}
 	requestError := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
 		sessionContext, cancel := context.WithTimeoutCause(sessionContext, reverseStepTimeout,
 			fmt.Errorf("the source did not reach the cluster's GTID set within %s: %w", reverseStepTimeout, source.ErrRetry))
 		defer cancel()
+		if t.checkRefillHasEnded() != nil { // This session may be the first after a restart.
+			err = fmt.Errorf("%w: %w", errRefilling, source.ErrRetry)
+			return nil
+		}
 		stream := channel{session.Conn, reverseChannel}
 		if view, err = t.stopApplierAtView(sessionContext, stream); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout
 			_, measurementError = t.measureReverseStream(sessionContext, session)
 			return measurementError
 		})
-		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, err)
+		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, err, t.checkRefillHasEnded())
 	})
 	// On a slow source, even maxReverseLag would make a long freeze.
 	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {
@@ -149,6 +149,9 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 	failpoint.Trigger("rollback-before-drain")
 	if err := t.detectSourceRestart(ctx, session); err != nil {
 		return err
+	}
+	if err := t.checkRefillHasEnded(); err != nil {
+		return fmt.Errorf("%w; repeat the command", err)
 	}
 	for isRestarted, unblockTime := false, time.Now(); ; {
 		if time.Since(unblockTime) > reverseStatusInterval {

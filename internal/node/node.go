@@ -267,8 +267,8 @@ func (n *node) newSQLServer(listener net.Listener) (*server.Server, error) {
 	})
 	n.migration = migration.NewManager(migration.Config{
 		Pipeline: n.pipeline, Machine: n.machine, DataDirectory: n.DataDirectory, Evaluator: n.engine.NewEvaluator(), Definitions: n.engine,
-		MaxConnections: n.MaxConnections,
-		SQLAddress:     n.Consensus.SQLAddress, MemoryBudget: n.MemoryBudget, Logger: n.Logger,
+		MaxConnections: n.MaxConnections, Transactions: transactions,
+		SQLAddress: n.Consensus.SQLAddress, MemoryBudget: n.MemoryBudget, Logger: n.Logger,
 		PurgedGTIDSet: binlog.PurgedGTIDSet, ListPeerSQLAddresses: n.listPeerSQLAddresses, CallProxies: n.callProxies, Engine: n.engine,
 	})
 	n.proxy = proxy.New(proxy.Config{Migration: n.migration, ReadIndex: n.consensus.ReadIndex, NodeAddress: n.Consensus.SQLAddress})

@@ -3,6 +3,7 @@
 package migration_test
 
 import (
+	"database/sql"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
@@ -53,4 +55,47 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 		k.requireSameData()
 		require.Equal(t, expected, readExecutedSet(t, k.source).String())
 	})
+}
+
+func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
+	for name, options := range map[string][]string{"8": nil, "5.7": {mysqltest.MySQL57}} {
+		t.Run(name, func(t *testing.T) {
+			k, server := newRestartableTakeover(t, 1, options...)
+			k.execute("CREATE TABLE sessions (id INT PRIMARY KEY, hit_count INT, KEY (hit_count)) ENGINE = MEMORY", "CREATE TABLE unused (id INT) ENGINE = MEMORY",
+				"CREATE TRIGGER audit AFTER INSERT ON sessions FOR EACH ROW SET @id = NEW.id", "INSERT INTO sessions VALUES (1, 0), (2, 0), (3, 0)",
+				"CREATE TABLE visits (page VARCHAR(9)) ENGINE = MEMORY", "INSERT INTO visits VALUES ('a'), ('a'), ('b'), (NULL)")
+			k.follow()
+			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+			cluster := k.connect(k.Leader())
+			server.Kill()
+			clustertest.Execute(t, cluster, "INSERT INTO sessions VALUES (4, 0)", "DELETE FROM sessions WHERE id > 2", "UPDATE sessions SET hit_count = 7",
+				"DELETE FROM visits WHERE page = 'b'", "INSERT INTO entries (note) VALUES ('during the restart')")
+			require.NoError(t, server.Restart(t.Context()))
+			k.RunCLI("migrate", "rollback", "--timeout", "2m")
+			require.Equal(t, "STRICT", queryValue(t, k.source, "SELECT @@slave_exec_mode"))
+			k.requireCaughtUp()
+			for _, pool := range []*sql.DB{k.source, cluster} {
+				require.Equal(t, "14 3", queryValue(t, pool, "SELECT CONCAT(SUM(hit_count), ' ', (SELECT COUNT(*) FROM visits)) FROM sessions"))
+			}
+			k.RunCLI("migrate", "verify")
+		})
+	}
+}
+
+func TestEachCutoverComparesTablesOutsideInnoDB(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE TABLE pages (id INT PRIMARY KEY) ENGINE = MyISAM", "INSERT INTO pages VALUES (1)")
+	k.follow()
+	k.execute("SET default_storage_engine = MEMORY", "CREATE TABLE locks (id INT PRIMARY KEY)", "SET default_storage_engine = InnoDB", "INSERT INTO locks VALUES (1)")
+	k.RunCLI("migrate", "cutover")
+	k.RunCLI("migrate", "rollback")
+	k.executeUnlogged("DELETE FROM pages", "DELETE FROM locks")
+	require.Contains(t, k.requireRefusal("`shop`.`pages`", "migrate", "cutover"), "`shop`.`locks`")
+	k.executeUnlogged("INSERT INTO pages VALUES (1)", "INSERT INTO locks VALUES (1)")
+	k.RunCLI("migrate", "verify")
+
+	server.Kill()
+	require.NoError(t, server.Restart(t.Context()))
+	k.RunCLI("migrate", "cutover")
+	require.Equal(t, "0", queryValue(t, k.connect(k.Leader()), "SELECT COUNT(*) FROM locks"))
 }

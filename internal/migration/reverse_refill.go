@@ -1,0 +1,245 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+// A restart empties the old source's MEMORY tables. While reverseStream.NeedsRefill is set, each leader repeats these steps:
+//
+//  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
+//  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change.
+//  3. Once the source has that, the applier is strict again, and every table is pending for a comparison.
+
+const (
+	memoryEngine = "MEMORY"
+	// applierModeVariable is STRICT on each source that a cutover accepts.
+	applierModeVariable = "slave_exec_mode"
+)
+
+var errRefilling = errors.New("the source's MEMORY tables are being refilled after its restart")
+
+func (r *record) needsRefill() bool { return r.Reverse != nil && r.Reverse.NeedsRefill }
+
+// checkRefillHasEnded returns errRefilling until the source has the rows of its MEMORY tables again.
+func (t *term) checkRefillHasEnded() error {
+	current, err := readRecord(t.machine.State())
+	if err == nil && current.needsRefill() {
+		if t.machine.State().Gate.Mode == logentry.GateReadOnly && current.Phase == PhaseCompleted {
+			return fmt.Errorf("%w, which needs read_only = OFF on the cluster", errRefilling)
+		}
+		return errRefilling
+	}
+	return err
+}
+
+// listMemoryTables returns the migrated MEMORY tables by their names on the source, which may lag, and in the cluster.
+func (t *term) listMemoryTables(ctx context.Context, conn *source.Conn, current record) (onSource source.TableNames, inCluster []*catalog.Table, err error) {
+	engines, err := readUnversionedEngines(ctx, conn, current)
+	for name, engine := range engines {
+		if engine == memoryEngine {
+			onSource = onSource.Union(name)
+		}
+	}
+	for _, table := range t.machine.State().Catalog.AllTables() {
+		if current.IncludesDatabase(table.Database) && (table.Engine == memoryEngine || onSource.Contains(ddl.GetTableName(table))) {
+			inCluster = append(inCluster, table)
+		}
+	}
+	return onSource, inCluster, err
+}
+
+// memoryRefill is the progress of the refill on one controlSession.
+type memoryRefill struct {
+	term            *term
+	session         controlSession
+	isRunning       bool
+	pendingTableIDs []uint32
+	// required is the cluster's GTID set after the last table that was logged.
+	required gtid.Set
+}
+
+// begin follows detectSourceRestart, and precedes startReverseStream, which restarts an applier that has missed a row.
+func (r *memoryRefill) begin(ctx context.Context, expected record) error {
+	current, err := readRecord(r.term.machine.State())
+	if err != nil || !current.needsRefill() {
+		return err
+	}
+	onSource, inCluster, err := r.term.listMemoryTables(ctx, r.session.Conn, current)
+	if err != nil {
+		return err
+	}
+	r.isRunning, r.required = true, r.term.machine.State().ExecutedGTIDSet()
+	for _, table := range inCluster {
+		r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
+	}
+	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
+		return err
+	}
+	return r.setApplierMode(ctx, "IDEMPOTENT")
+}
+
+func (r *memoryRefill) setApplierMode(ctx context.Context, mode string) error {
+	// After --external-fence the account may lack the privilege. The refill then succeeds unless the applier misses a row.
+	if err := r.session.Execute(ctx, formatSetGlobal(map[string]string{applierModeVariable: mode})); !source.IsAccessDenied(err) {
+		return err
+	}
+	return nil
+}
+
+// recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The refill undoes
+// them, so the cluster must not apply them after a rollback.
+func (r *memoryRefill) recordImplicitTruncations(ctx context.Context, expected record, names source.TableNames) error {
+	if err := openTables(ctx, r.session.Conn, names); err != nil {
+		return err
+	}
+	executed, err := r.session.ReadExecutedGTIDSet(ctx)
+	if err := errors.Join(err, r.term.epoch.Barrier(ctx)); err != nil {
+		return err
+	}
+	current, err := readRecord(r.term.machine.State())
+	unread := executed.Subtract(r.term.machine.State().ExecutedGTIDSet()).Subtract(current.ImplicitTruncations)
+	if err != nil || unread.IsEmpty() {
+		return err
+	}
+	row, err := r.session.QueryRow(ctx, "SELECT GTID_SUBTRACT("+catalog.QuoteString(unread.String())+", @@global.gtid_purged)", 1)
+	if err == nil {
+		unread, err = gtid.Parse(row[0])
+	}
+	if err != nil {
+		return err
+	}
+	events, err := source.OpenBinlogStream(ctx, current.Source, executed.Subtract(unread))
+	if err != nil {
+		return err
+	}
+	defer events.Close()
+	var found gtid.Set
+	for remainingCount := unread.Count(); remainingCount > 0; {
+		transaction, err := events.Next()
+		if err != nil {
+			return err
+		}
+		if unread.Contains(transaction.GTID) && !transaction.HasMore {
+			if remainingCount--; isImplicitTruncation(transaction, names) {
+				found.Add(transaction.GTID)
+			}
+		}
+	}
+	return r.term.advancePhase(expected, func(updated *record, _ *logentry.Transaction) error {
+		updated.ImplicitTruncations = updated.ImplicitTruncations.Union(found)
+		return nil
+	})
+}
+
+func isImplicitTruncation(transaction *binlog.Transaction, names source.TableNames) bool {
+	statement := transaction.Statement
+	if len(transaction.StatementWrites) == 1 && len(transaction.RowsEvents) == 0 && !transaction.IsContinuation {
+		statement = transaction.StatementWrites[0]
+	}
+	if statement == nil {
+		return false
+	}
+	text, _, _ := strings.Cut(statement.SQL, " /* generated by server")
+	return slices.ContainsFunc(names, func(name ddl.Name) bool {
+		quoted := catalog.QuoteQualifiedName(name.Database, name.Name)
+		return text == "TRUNCATE TABLE "+quoted || text == "DELETE FROM "+quoted
+	})
+}
+
+// advance follows each measurement of the reverse stream.
+func (r *memoryRefill) advance(ctx context.Context, expected record) error {
+	if !r.isRunning {
+		return nil
+	}
+	for ; len(r.pendingTableIDs) > 0; r.pendingTableIDs = r.pendingTableIDs[1:] {
+		if err := r.term.logTableAgain(ctx, r.pendingTableIDs[0]); err != nil {
+			// The error would restart the channel, which is not its cause.
+			r.term.switchTask.setRetryError(fmt.Errorf("%w: %w", errRefilling, err))
+			return nil
+		}
+		r.required = r.term.machine.State().ExecutedGTIDSet()
+	}
+	if executed, err := r.session.ReadExecutedGTIDSet(ctx); err != nil || !executed.ContainsSet(r.required) {
+		return err
+	}
+	if err := r.setApplierMode(ctx, "STRICT"); err != nil {
+		return err
+	}
+	r.isRunning = false
+	return r.term.updateReverseStream(expected, func(reverse *reverseStream, transaction *logentry.Transaction) {
+		reverse.NeedsRefill = false
+		r.term.requestComparison(transaction, "the old source's MEMORY tables were refilled")
+	})
+}
+
+// logTableAgain commits a transaction that replaces the rows of a table on a replica. The table's writers wait meanwhile.
+func (t *term) logTableAgain(ctx context.Context, id uint32) error {
+	const lockTimeout = 200 * time.Millisecond
+	locked := t.machine.State().Catalog.TableByID(id)
+	if locked == nil {
+		return nil
+	}
+	session := t.manager.config.Transactions.NewSession(0)
+	defer session.Close()
+	release, err := session.LockForSchemaChange(ctx, []txn.TableLock{{Database: locked.Database, Name: locked.Name}}, lockTimeout)
+	if err != nil {
+		return err
+	}
+	defer release()
+	view := t.machine.View()
+	defer view.Close()
+	table := view.Catalog.Table(locked.Database, locked.Name)
+	if table == nil || table.ID != id {
+		return fmt.Errorf("table %s: %w", locked.QualifiedName(), source.ErrDefinitionChanged)
+	}
+	submit := func(ctx context.Context, transaction *logentry.Transaction) (*commit.Future, error) {
+		transaction.Statement = &logentry.Statement{SQL: "TRUNCATE TABLE " + table.QualifiedName(), Database: table.Database}
+		return t.epoch.Submit(ctx, transaction)
+	}
+	var future *commit.Future
+	rowCount, err := t.epoch.CountRows(ctx, table)
+	if err == nil && rowCount == 0 {
+		future, err = submit(ctx, &logentry.Transaction{Origin: logentry.OriginClient})
+	} else if err == nil {
+		future, err = t.epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: newInsertSource(view, table), Submit: submit})
+	}
+	if err != nil {
+		return err
+	}
+	return future.Wait(t.ctx)
+}
+
+// newInsertSource returns an insert for each row of table.
+func newInsertSource(reader storage.Reader, table *catalog.Table) logentry.RowSource {
+	const chunkRowCount = 256
+	return func(visit func([]logentry.RowChange) error) error {
+		iterator, err := reader.NewIterator(rowcodec.IndexBounds(table.Primary.ID))
+		if err != nil {
+			return err
+		}
+		for hasRow := iterator.Next(); hasRow && err == nil; {
+			var rows []logentry.RowChange
+			for ; hasRow && len(rows) < chunkRowCount; hasRow = iterator.Next() {
+				rows = append(rows, logentry.RowChange{TableID: table.ID, Key: slices.Clone(iterator.Key()), After: slices.Clone(iterator.Value())})
+			}
+			err = visit(rows)
+		}
+		return errors.Join(err, iterator.Close())
+	}
+}
