@@ -113,6 +113,11 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 	if err == nil {
 		method.StopsEventScheduler, err = planEventSchedulerStop(ctx, conn, checked, method)
 	}
+	if err == nil && method.Schemas == nil {
+		if method.Schemas, err = t.planEventFence(ctx, conn, checked, method); method.Schemas != nil {
+			notes = append(notes, eventFenceNote)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package migration
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,23 +19,69 @@ import (
 
 // At its start, MySQL 8 runs the scheduler before it applies the persisted super_read_only. A cutover therefore also gives the source's
 // enabled events the status REPLICA_SIDE_DISABLED, without a binlog event, and before the fence would refuse that.
+// If an event cannot get that status, a schemaFence refuses its writes instead.
 
-const disableBinlog = "SET sql_log_bin = 0"
+const (
+	errorNoSuchEvent = 1539
+	disableBinlog    = "SET sql_log_bin = 0"
+	eventFenceNote   = "The source has an event that the cutover could not disable and that a restart may run, so " + schemaFenceEffect
+)
 
-// disableSourceEvents is idempotent. An event that the account may not alter stays enabled.
+// planEventFence returns nil if disableSourceEvents can keep a restart from running each event that the cluster takes over.
+func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current record, method fence) (*schemaFence, error) {
+	if !method.StopsEventScheduler || conn.Dialect() != source.MySQL8 {
+		return nil, nil
+	}
+	enabled, err := listTransferredEvents(ctx, conn, current)
+	if err != nil {
+		return nil, err
+	}
+	for _, event := range enabled {
+		if mayAlter, err := mayAlterEvent(ctx, conn, event); err != nil {
+			return nil, err
+		} else if mayAlter && event.HasPresentDatabaseCollation && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+			continue
+		}
+		schemas, err := prepareSchemaFence(ctx, conn, current)
+		if errors.Is(err, errNoSchemaFence) {
+			err = fmt.Errorf("a restart of the source could run event %s after the cutover, because that cannot disable it, and %w. Grant the source account ALTER, "+
+				"on MySQL 8.0.22 or later; or grant it SET_ANY_DEFINER (SET_USER_ID in 8.0) and SYSTEM_USER, and create the event again if the collation "+
+				"of its database has changed; or disable the event, and enable it on the cluster afterward", event.QualifiedName(), errNoSchemaFence)
+		}
+		return schemas, err
+	}
+	return nil, nil
+}
+
+// mayAlterEvent changes nothing: it alters a missing event with the same definer, and MySQL checks the privileges first.
+func mayAlterEvent(ctx context.Context, conn *source.Conn, event source.EventState) (bool, error) {
+	event.Name = "transload_" + rand.Text()
+	err := conn.Execute(ctx, formatStatusAlteration(event, catalog.EventDisabled))
+	if isRefusal(err) {
+		return source.GetErrorNumber(err) == errorNoSuchEvent, nil
+	}
+	return false, err
+}
+
+// listTransferredEvents returns the source's events that the cluster runs after the cutover.
+func listTransferredEvents(ctx context.Context, conn *source.Conn, current record) ([]source.EventState, error) {
+	databases, err := listMigratedDatabases(ctx, conn, current)
+	if err != nil {
+		return nil, err
+	}
+	enabled, err := listEnabledEvents(ctx, conn, databases)
+	return slices.DeleteFunc(enabled, func(event source.EventState) bool {
+		return preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)
+	}), err
+}
+
+// disableSourceEvents is idempotent. It fails for an event that stays enabled and that planEventFence has not seen.
 func (t *term) disableSourceEvents(ctx context.Context, session controlSession, current record) error {
 	// A leader of an earlier release would take the events over as disabled.
 	if current.Fence.IsExternal || session.Dialect() != source.MySQL8 || !t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 		return nil
 	}
-	databases, err := listMigratedDatabases(ctx, session.Conn, current)
-	if err != nil {
-		return err
-	}
-	enabled, err := listEnabledEvents(ctx, session.Conn, databases)
-	enabled = slices.DeleteFunc(enabled, func(event source.EventState) bool {
-		return !event.HasPresentDatabaseCollation || preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)
-	})
+	enabled, err := listTransferredEvents(ctx, session.Conn, current)
 	if err != nil || len(enabled) == 0 {
 		return err
 	}
@@ -46,13 +94,21 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 		updated.Fence.DisabledEvents = disabled
 		return nil
 	})
-	for index := 0; index < len(enabled) && err == nil; index++ {
-		if err = session.executeWithSettings(ctx, session.listUnloggedStatusStatements(enabled[index], catalog.EventDisabledOnReplica)...); isRefusal(err) {
-			t.logger.Warn("an event stays enabled on the source", "event", enabled[index].QualifiedName(), "error", err)
-			err = nil
+	if err != nil {
+		return err
+	}
+	for _, event := range enabled {
+		cause := errors.New("the collation of its database has changed")
+		if event.HasPresentDatabaseCollation {
+			if cause = session.executeWithSettings(ctx, session.listUnloggedStatusStatements(event, catalog.EventDisabledOnReplica)...); cause != nil && !isRefusal(cause) {
+				return cause
+			}
+		}
+		if cause != nil && source.GetErrorNumber(cause) != errorNoSuchEvent && current.Fence.StopsEventScheduler && current.Fence.Schemas == nil {
+			return fmt.Errorf("event %s could not be disabled (%s); repeat the command", event.QualifiedName(), describeError(cause))
 		}
 	}
-	return err
+	return nil
 }
 
 // hasDisabled reports whether event has its status from disableSourceEvents.
@@ -87,12 +143,16 @@ func (s controlSession) listUnloggedStatusStatements(event source.EventState, st
 	return append([]string{disableBinlog}, listStatusStatements(s.Conn, event, status)...)
 }
 
+func formatStatusAlteration(event source.EventState, status catalog.EventStatus) string {
+	index := strings.LastIndex(event.Definer, "@")
+	target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: event.Definer[:max(index, 0)], DefinerHost: event.Definer[index+1:]}
+	return ddl.FormatAlterEventStatus(&target, status)
+}
+
 // listStatusStatements returns the statements that change only the status of event.
 func listStatusStatements(conn *source.Conn, event source.EventState, status catalog.EventStatus) []string {
 	const firstVersionWithReplicaClause = 80200
-	index := strings.LastIndex(event.Definer, "@")
-	target := catalog.Object{Database: event.Database, Name: event.Name, DefinerUser: event.Definer[:max(index, 0)], DefinerHost: event.Definer[index+1:]}
-	alteration := ddl.FormatAlterEventStatus(&target, status)
+	alteration := formatStatusAlteration(event, status)
 	if prefix, hasClause := strings.CutSuffix(alteration, " ON REPLICA"); hasClause && conn.VersionNumber() < firstVersionWithReplicaClause {
 		alteration = prefix + " ON SLAVE"
 	}

@@ -27,8 +27,10 @@ type schemaFence struct {
 	AlreadyReadOnly []string `json:"already_read_only,omitempty"`
 }
 
-const schemaFenceNote = "The source reads no option file, so a restart may lift super_read_only, and its migrated databases were also made read-only. " +
-	"A rollback undoes both; by hand, also run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+const (
+	schemaFenceNote   = "The source reads no option file, so a restart may lift super_read_only, and " + schemaFenceEffect
+	schemaFenceEffect = "its migrated databases were also made read-only. A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+)
 
 // planSchemaFence returns nil if super_read_only survives a restart of the source.
 func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*schemaFence, error) {
@@ -38,6 +40,13 @@ func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*s
 	if isPersistent, err := conn.ReadsOptionFile(ctx); err != nil || isPersistent {
 		return nil, err
 	}
+	return prepareSchemaFence(ctx, conn, current)
+}
+
+// errNoSchemaFence means that the source's version or the account's privileges rule out a schemaFence.
+var errNoSchemaFence = errors.New("the source's databases cannot be made read-only")
+
+func prepareSchemaFence(ctx context.Context, conn *source.Conn, current record) (*schemaFence, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
@@ -45,7 +54,7 @@ func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*s
 	if finding, err := preflight.CheckSchemaFence(ctx, conn, databases); err != nil {
 		return nil, err
 	} else if finding != nil {
-		return nil, fmt.Errorf("%s. Remedy: %s", finding.Problem, finding.Remedy)
+		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Remedy)
 	}
 	readOnly, err := listReadOnlyDatabases(ctx, conn)
 	return &schemaFence{AlreadyReadOnly: readOnly}, err

@@ -157,6 +157,28 @@ func TestRestartedOldSourceRunsNoEvent(t *testing.T) {
 	k.waitForCondition(k.source, "(SELECT server FROM runs ORDER BY id DESC LIMIT 1) <=> @@server_uuid")
 }
 
+func TestEventThatCannotBeDisabledGetsASchemaFence(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	// These settings delay the persisted fence at a start.
+	k.execute("SET PERSIST innodb_log_buffer_size = 268435456, key_buffer_size = 268435456", eventRuns,
+		"CREATE EVENT payout ON SCHEDULE AT '2037-01-01' DO "+formatRunInsert("payout"),
+		"CREATE USER migrator IDENTIFIED BY 'migrator-password'", "GRANT ALL ON *.* TO migrator", "REVOKE SUPER, SET_ANY_DEFINER, ALTER ON *.* FROM migrator")
+	k.sourceEndpoint.User, k.sourceEndpoint.Password = "migrator", "migrator-password"
+	k.follow()
+	k.requireRefusal("could run event `shop`.`payout`", "migrate", "cutover")
+	k.execute("GRANT ALTER ON *.* TO migrator")
+	output, err := k.pauseAtFailpoint("cutover-before-fence", func() {
+		k.execute("ALTER EVENT payout ON SCHEDULE AT NOW() + INTERVAL 2 SECOND") // The scheduler has stopped.
+	}, "migrate", "cutover")
+	require.NoError(t, err, output)
+	server.Kill()
+	k.waitForCondition(k.connect(k.Leader()), "COUNT(*) FROM runs")
+	require.NoError(t, server.Restart(t.Context()))
+	k.RunCLI("migrate", "rollback")
+	require.Equal(t, "1 0", queryValue(t, k.source, "SELECT CONCAT(COUNT(*), ' ', SUM(server = @@server_uuid)) FROM runs"))
+	k.requireCaughtUp()
+}
+
 // pauseAtFailpoint runs the command arguments, and calls run while the only node is stopped at the failpoint name.
 func (k *takeover) pauseAtFailpoint(name string, run func(), arguments ...string) (output string, err error) {
 	k.armFailpoint(name, failpoint.StopAction)
