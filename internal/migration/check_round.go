@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -173,6 +174,9 @@ func (t *term) compareRows(ctx context.Context, current record, round checkRound
 	round.options.TableIDs, round.options.Revisions = map[uint32]bool{}, map[uint32]string{}
 	for _, check := range checks {
 		round.options.TableIDs[check.table.ID], round.options.Revisions[check.table.ID] = true, check.rowsRevision
+		if check.needsFreeze() { // A restart of the source may have changed the rows that were compared earlier.
+			round.options.Revisions[check.table.ID] = rand.Text()
+		}
 	}
 	round.options.Progress = t.machine.State().Record(checkProgressRecordName)
 	round.options.SaveProgress = func(progress []byte) { t.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }

@@ -275,3 +275,24 @@ func TestComparisonKeepsItsProgressAcrossTimeoutAndFailover(t *testing.T) {
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	k.RunCLI("migrate", "cutover")
 }
+
+func TestComparisonOfATableWithoutAKeyResumes(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE log (id INT, body BLOB)", "INSERT INTO log WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 199) "+
+		"SELECT a.n * 200 + b.n, REPEAT('x', 1000) FROM s a, s b ORDER BY 1")
+	k.follow()
+	for index, hasDifference := range []bool{true, false} {
+		// The scan after this DDL stalls, since the throttle applies after its first 32 MiB.
+		k.RunCLI("migrate", "throttle", "--max-rate", "1KB")
+		k.executeUnlogged(fmt.Sprintf("UPDATE log SET body = REPEAT('x', 1000 + %t) WHERE id = 39999", hasDifference))
+		k.execute(fmt.Sprintf("ALTER TABLE log ADD column%d INT", index))
+		k.waitForStatus(func(status migration.Status) bool { return status.ComparedRows > 0 && status.ComparedRows < 39000 })
+		k.execute("DELETE FROM log LIMIT 1", "INSERT INTO log (id) VALUES (-1)")
+		clustertest.Restart(t, k.Nodes[0])
+		k.RunCLI("migrate", "throttle", "--max-rate", "0")
+		if hasDifference {
+			k.requireRefusal("id=39999", "migrate", "cutover", "--timeout", "2m")
+		}
+	}
+	k.RunCLI("migrate", "cutover", "--timeout", "2m")
+}

@@ -89,9 +89,11 @@ func TestEachCutoverComparesTablesOutsideInnoDB(t *testing.T) {
 	k.execute("SET default_storage_engine = MEMORY", "CREATE TABLE locks (id INT PRIMARY KEY)", "SET default_storage_engine = InnoDB", "INSERT INTO locks VALUES (1)")
 	k.RunCLI("migrate", "cutover")
 	k.RunCLI("migrate", "rollback")
-	k.executeUnlogged("DELETE FROM pages", "DELETE FROM locks")
+	k.executeUnlogged("DELETE FROM pages")
+	k.executeUnlogged("DELETE FROM locks")
 	require.Contains(t, k.requireRefusal("`shop`.`pages`", "migrate", "cutover"), "`shop`.`locks`")
-	k.executeUnlogged("INSERT INTO pages VALUES (1)", "INSERT INTO locks VALUES (1)")
+	k.executeUnlogged("INSERT INTO pages VALUES (1)")
+	k.executeUnlogged("INSERT INTO locks VALUES (1)")
 	k.RunCLI("migrate", "verify")
 
 	server.Kill()

@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,24 +19,40 @@ const bucketCount = 1 << 16
 // zero, a second pass counts the rows of some such buckets, to name the ones that differ.
 func (c *rangeQueryComparison) compareMultisets(ctx context.Context, rangeQuery *scan.RangeQuery) error {
 	sums, localSums := make([]uint64, bucketCount), make([]uint64, bucketCount)
-	var sourceRowCount int64
-	var local *localRows
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		local, err = c.visitClusterRows(groupContext, func(hash uint64, _ rowcodec.Row) { localSums[hash%bucketCount] += hash })
-		return err
-	})
-	group.Go(func() error {
-		return c.visitSourceRows(groupContext, rangeQuery, func(hash uint64, _ rowcodec.Row) {
-			sourceRowCount++
-			sums[hash%bucketCount] += hash
-		})
-	})
-	err := group.Wait()
+	local, err := openLocalRows(c.reader, c.table, scan.Range{})
 	if err != nil {
 		return err
 	}
-	c.setTotals(sourceRowCount, local)
+	defer local.close()
+	isAfterPrefix := func() bool { return bytes.Compare(local.iterator.Key(), c.prefix.LastKey) > 0 }
+	if err := local.consumeUntil(ctx, isAfterPrefix, func(rowcodec.Row) {}); err != nil {
+		return err
+	}
+	rangeQuery.SkippedRowCount = local.rowCount
+	matcher, positions := prefixMatcher{save: c.savePrefix, rowCount: local.rowCount}, c.table.ListComparableColumns()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return local.consumeUntil(groupContext, nil, func(row rowcodec.Row) {
+			hash := hashRow(c.table, positions, row)
+			localSums[hash%bucketCount] += hash
+			matcher.addRow(&matcher.cluster, hash, local.iterator.Key())
+		})
+	})
+	group.Go(func() error {
+		return c.visitSourceRows(groupContext, rangeQuery, func(hash uint64, _ rowcodec.Row) {
+			sums[hash%bucketCount] += hash
+			matcher.addRow(&matcher.source, hash, nil)
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if rangeQuery.SkippedRowCount > 0 && !slices.Equal(sums, localSums) {
+		c.prefix = equalPrefix{}
+		c.savePrefix(c.prefix)
+		return c.compareMultisets(ctx, rangeQuery)
+	}
+	c.setTotals(rangeQuery.SkippedRowCount+matcher.source.rowCount, local)
 
 	selected := map[uint64]bool{}
 	var unselectedCount int64

@@ -33,6 +33,7 @@ type tableProgress struct {
 	Revision string `json:"revision,omitempty"`
 	// Segments divide the compared keys into parts of about segmentBytes, whose index entries a later view sums in parallel.
 	Segments []scan.RangeSet `json:"segments,omitempty"`
+	Prefix   equalPrefix     `json:"prefix,omitzero"`
 	// CheckedVersion is the catalog.Table.Version at which the indexes were checked, or zero. That check found DifferingIndexes.
 	CheckedVersion   uint32   `json:"checked_version,omitempty"`
 	DifferingIndexes []string `json:"differing_indexes,omitempty"`
@@ -57,7 +58,7 @@ func CountComparedRows(progress []byte) (rowCount int64) {
 	v := &verifier{options: Options{Progress: progress}}
 	v.restoreProgress()
 	for _, comparison := range v.comparisons {
-		rowCount += comparison.Result.SourceRows
+		rowCount += comparison.Result.SourceRows + comparison.Prefix.RowCount
 	}
 	return rowCount
 }
@@ -66,7 +67,7 @@ func (v *verifier) encodeProgress() (_ []byte, err error) {
 	saved := savedProgress{progressVersion, v.report.SnapshotCount, time.Since(v.startTime).Seconds(), map[uint32]json.RawMessage{}}
 	for _, comparison := range v.comparisons {
 		comparison.mutex.Lock()
-		if len(comparison.Segments) > 0 {
+		if len(comparison.Segments) > 0 || comparison.Prefix.LastKey != nil {
 			saved.Tables[comparison.indexID], err = json.Marshal(&comparison.tableProgress)
 		}
 		comparison.mutex.Unlock()

@@ -41,6 +41,9 @@ type rangeQueryComparison struct {
 	findings
 	reader storage.Reader
 	table  *catalog.Table
+	// prefix is what earlier snapshots have compared of a table that is not ordered.
+	prefix     equalPrefix
+	savePrefix func(equalPrefix)
 }
 
 func (c *rangeQueryComparison) addRowDifference(kind DifferenceKind, row rowcodec.Row, columns []string) {
@@ -56,7 +59,7 @@ func (c *rangeQueryComparison) setTotals(sourceRowCount int64, local *localRows)
 
 // compare reads the source's rows unless their digest equals the cluster's.
 func (c *rangeQueryComparison) compare(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-	for digest := rangeQuery.NewDigest(); digest != nil; digest = rangeQuery.NewFallbackDigest(digest) {
+	for digest := rangeQuery.NewDigest(); digest != nil && c.prefix.LastKey == nil; digest = rangeQuery.NewFallbackDigest(digest) {
 		if isEqual, err := c.compareDigests(ctx, rangeQuery, digest); isEqual || err != nil {
 			return err
 		}

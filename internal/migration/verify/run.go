@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 // measureProgress returns a number that grows with the compared rows and tables.
 func (v *verifier) measureProgress() (progress int64) {
 	for _, comparison := range v.comparisons {
-		progress += comparison.Result.SourceRows
+		progress += comparison.Result.SourceRows + comparison.Prefix.RowCount
 		if comparison.compared.IsComplete() {
 			progress++
 		}

@@ -51,7 +51,7 @@ func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Ta
 
 // compareRangeQuery discards its findings if confirmUnchanged fails after the reads.
 func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, confirmUnchanged func(*catalog.Table) error) error {
-	comparison := rangeQueryComparison{reader: c.reader, table: c.table}
+	comparison := rangeQueryComparison{reader: c.reader, table: c.table, prefix: c.Prefix, savePrefix: c.savePrefix}
 	readError := comparison.compare(ctx, rangeQuery)
 	if err := cmp.Or(confirmUnchanged(c.table), readError); err != nil {
 		return err
@@ -62,6 +62,9 @@ func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *sca
 		c.addDifference(func() Difference { return difference })
 	}
 	c.Result.DifferenceCount += comparison.Result.DifferenceCount - int64(len(comparison.Result.Differences))
+	if !scan.IsOrdered(c.table) {
+		c.Prefix = equalPrefix{}
+	}
 	c.Result.SourceRows += comparison.Result.SourceRows
 	c.Result.ClusterRows += comparison.Result.ClusterRows
 	c.ByteCount += comparison.ByteCount
@@ -74,6 +77,15 @@ func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *sca
 	c.compared, *segment = c.compared.Add(c.table, rangeQuery.Range), segment.Add(c.table, rangeQuery.Range)
 	c.checkIndexesIfSummed()
 	return nil
+}
+
+// savePrefix ignores a table with partitions, since the source inserts rows into each of them.
+func (c *tableComparison) savePrefix(prefix equalPrefix) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.table.Partitioning == nil {
+		c.Prefix = prefix
+	}
 }
 
 // sumIndexEntries adds the index entries of keys, which an earlier snapshot compared, as they are in the current view.
