@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -123,7 +124,7 @@ func (t *term) checkReverseStream(ctx context.Context, current record, authority
 		return err
 	}
 	// MySQL 5.7 shows its filters only while a channel exists.
-	if rules, err := listSkipRules(ctx, conn); err != nil {
+	if rules, err := listSkipRules(ctx, conn, false); err != nil {
 		return err
 	} else if rules != "" {
 		return fmt.Errorf("with %s it would skip some of the cluster's writes", rules)
@@ -152,15 +153,20 @@ func (t *term) checkReverseStream(ctx context.Context, current record, authority
 }
 
 // listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
-func listSkipRules(ctx context.Context, conn *source.Conn) (string, error) {
+func listSkipRules(ctx context.Context, conn *source.Conn, isRefilling bool) (string, error) {
 	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(reverseChannel))
+	rules = slices.DeleteFunc(rules, func(rule string) bool { return isRefilling && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") })
 	return strings.Join(rules, ", "), err
 }
 
 // detectSkippedWrites returns why the source may lack writes whose GTIDs it has, or "". The finding is
 // recorded, because removing the rule does not bring the writes back.
 func (t *term) detectSkippedWrites(ctx context.Context, session controlSession) (cause string, err error) {
-	rules, err := listSkipRules(ctx, session.Conn)
+	latest, err := readRecord(t.machine.State())
+	if err != nil {
+		return "", err
+	}
+	rules, err := listSkipRules(ctx, session.Conn, latest.needsRefill())
 	if err != nil {
 		return "", err
 	}

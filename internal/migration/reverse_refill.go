@@ -105,7 +105,8 @@ func (r *memoryRefill) setApplierMode(ctx context.Context, mode string) error {
 // recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The refill undoes
 // them, so the cluster must not apply them after a rollback.
 func (r *memoryRefill) recordImplicitTruncations(ctx context.Context, expected record, names source.TableNames) error {
-	if err := openTables(ctx, r.session.Conn, names); err != nil {
+	before, err := r.session.ReadExecutedGTIDSet(ctx)
+	if err := errors.Join(err, openTables(ctx, r.session.Conn, names)); err != nil {
 		return err
 	}
 	executed, err := r.session.ReadExecutedGTIDSet(ctx)
@@ -117,34 +118,38 @@ func (r *memoryRefill) recordImplicitTruncations(ctx context.Context, expected r
 	if err != nil || unread.IsEmpty() {
 		return err
 	}
-	row, err := r.session.QueryRow(ctx, "SELECT GTID_SUBTRACT("+catalog.QuoteString(unread.String())+", @@global.gtid_purged)", 1)
-	if err == nil {
-		unread, err = gtid.Parse(row[0])
-	}
-	if err != nil {
+	found, err := findImplicitTruncations(ctx, current.Source, executed, unread, names)
+	if source.GetErrorNumber(err) == binlog.ErrorNumberFatal {
+		// The binlog is purged or has an anonymous transaction. Only openTables has written to the fenced source since before.
+		found = unread.Subtract(before)
+	} else if err != nil {
 		return err
-	}
-	events, err := source.OpenBinlogStream(ctx, current.Source, executed.Subtract(unread))
-	if err != nil {
-		return err
-	}
-	defer events.Close()
-	var found gtid.Set
-	for remainingCount := unread.Count(); remainingCount > 0; {
-		transaction, err := events.Next()
-		if err != nil {
-			return err
-		}
-		if unread.Contains(transaction.GTID) && !transaction.HasMore {
-			if remainingCount--; isImplicitTruncation(transaction, names) {
-				found.Add(transaction.GTID)
-			}
-		}
 	}
 	return r.term.advancePhase(expected, func(updated *record, _ *logentry.Transaction) error {
 		updated.ImplicitTruncations = updated.ImplicitTruncations.Union(found)
 		return nil
 	})
+}
+
+// findImplicitTruncations reads candidates, a subset of executed, from the source's binlog.
+func findImplicitTruncations(ctx context.Context, config source.Config, executed, candidates gtid.Set, names source.TableNames) (found gtid.Set, err error) {
+	events, err := source.OpenBinlogStream(ctx, config, executed.Subtract(candidates))
+	if err != nil {
+		return found, err
+	}
+	defer events.Close()
+	for remainingCount := candidates.Count(); remainingCount > 0; {
+		transaction, err := events.Next()
+		if err != nil {
+			return found, err
+		}
+		if candidates.Contains(transaction.GTID) && !transaction.HasMore {
+			if remainingCount--; isImplicitTruncation(transaction, names) {
+				found.Add(transaction.GTID)
+			}
+		}
+	}
+	return found, nil
 }
 
 func isImplicitTruncation(transaction *binlog.Transaction, names source.TableNames) bool {
@@ -179,6 +184,10 @@ func (r *memoryRefill) advance(ctx context.Context, expected record) error {
 		return err
 	}
 	if err := r.setApplierMode(ctx, "STRICT"); err != nil {
+		return err
+	}
+	// The applier of an early MySQL 5.7 logs its first write to such a table without a GTID, and no stream could pass that.
+	if err := r.session.Execute(ctx, "FLUSH NO_WRITE_TO_BINLOG BINARY LOGS"); err != nil {
 		return err
 	}
 	r.isRunning = false

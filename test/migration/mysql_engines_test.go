@@ -71,7 +71,7 @@ func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
 			clustertest.Execute(t, cluster, "INSERT INTO sessions VALUES (4, 0)", "DELETE FROM sessions WHERE id > 2", "UPDATE sessions SET hit_count = 7",
 				"DELETE FROM visits WHERE page = 'b'", "INSERT INTO entries (note) VALUES ('during the restart')")
 			require.NoError(t, server.Restart(t.Context()))
-			k.RunCLI("migrate", "rollback", "--timeout", "2m")
+			k.RunCLI("migrate", "rollback", "--timeout", "100s")
 			require.Equal(t, "STRICT", queryValue(t, k.source, "SELECT @@slave_exec_mode"))
 			k.requireCaughtUp()
 			for _, pool := range []*sql.DB{k.source, cluster} {
