@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
@@ -53,7 +54,8 @@ func (t *term) runBackgroundChecks(ctx context.Context, current record) error {
 		revisions := map[string]bool{}
 		_, err := t.runCheckRound(ctx, current, checkRound{options: t.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
 			revisions[check.rowsRevision] = true
-			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze() && t.verificationCount.Load() == 0)
+			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze() && t.verificationCount.Load() == 0 &&
+				!failpoint.IsArmed("skip-background-scans"))
 		}})
 		if err != nil && !errors.Is(err, errRoundOutdated) {
 			return err

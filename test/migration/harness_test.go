@@ -3,6 +3,7 @@ package migration_test
 
 import (
 	"cmp"
+	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
@@ -11,11 +12,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
@@ -154,6 +159,37 @@ func (k *takeover) waitForFailpoint(name string) {
 		}
 		return nil
 	})
+}
+
+// suspendBackgroundScans keeps the leader from comparing rows, except for a command, until resume is called.
+func (k *takeover) suspendBackgroundScans() (resume func()) {
+	const name = "skip-background-scans"
+	k.armFailpoint(name, "")
+	return func() { require.NoError(k.t, os.Remove(filepath.Join(k.failpointDirectory, name))) }
+}
+
+// continueStoppedNode returns the result of wait. It repeats SIGCONT to the first node until then, because a failpoint
+// removes its file before it sends SIGSTOP.
+func (k *takeover) continueStoppedNode(wait func() (string, error)) (string, error) {
+	defer repeatInBackground(k.t, func() error { return k.Nodes[0].Signal(syscall.SIGCONT) })()
+	return wait()
+}
+
+// repeatInBackground runs step until stop is called, which fails the test if step has failed.
+func repeatInBackground(t *testing.T, step func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		for err == nil && poll.Sleep(ctx, 5*time.Millisecond) == nil {
+			err = step()
+		}
+		return err
+	})
+	return func() {
+		t.Helper()
+		cancel()
+		require.NoError(t, group.Wait())
+	}
 }
 
 func (k *takeover) connect(node *localcluster.Process) *sql.DB {

@@ -1,7 +1,6 @@
 package migration_test
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,8 +22,7 @@ func TestSourceIsLostDuringCutover(t *testing.T) {
 	wait := k.startCLI("migrate", "cutover", "--timeout", "4s")
 	k.waitForFailpoint("cutover-before-fence")
 	require.NoError(t, upstream.Kill(t.Context()))
-	require.NoError(t, k.Nodes[0].Signal(syscall.SIGCONT))
-	output, err := wait()
+	output, err := k.continueStoppedNode(wait)
 	require.Error(t, err, output)
 	require.Contains(t, output, "abort --source-is-stopped")
 

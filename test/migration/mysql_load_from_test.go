@@ -44,6 +44,7 @@ func TestLoadFromAReplica(t *testing.T) {
 	waitForReplica()
 
 	// The load spans two positions of the replica, and neither it nor the verification reads the source's rows.
+	resumeScans := k.suspendBackgroundScans()
 	startThrottledLoad()
 	k.writeEntries(k.source, 20)
 	k.execute("UPDATE notes SET body = 'changed' WHERE id % 2")
@@ -55,6 +56,7 @@ func TestLoadFromAReplica(t *testing.T) {
 	const listReads = "SELECT IFNULL(GROUP_CONCAT(DIGEST_TEXT), '') FROM performance_schema.events_statements_summary_by_digest WHERE DIGEST_TEXT LIKE 'SELECT%`notes`%ORDER BY%'"
 	require.Empty(t, queryValue(t, k.source, listReads))
 	require.NotEmpty(t, queryValue(t, replicaPool, listReads))
+	resumeScans()
 	require.Equal(t, "mysql://root@"+replica.Address, k.Status().Migration.LoadFrom)
 
 	// An equal replica does not clear a difference from the source.

@@ -3,7 +3,6 @@
 package migration_test
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,8 +33,7 @@ func (k *takeover) interruptRollback(failpointName string, interrupt func()) {
 	wait := k.startCLI("migrate", "rollback", "--timeout", "5s")
 	k.waitForFailpoint(failpointName)
 	interrupt()
-	require.NoError(k.t, k.Nodes[0].Signal(syscall.SIGCONT))
-	output, err := wait()
+	output, err := k.continueStoppedNode(wait)
 	require.Error(k.t, err, output)
 	require.Contains(k.t, output, "migrate promote")
 }

@@ -3,19 +3,15 @@
 package migration_test
 
 import (
-	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
@@ -168,23 +164,6 @@ func TestInvalidTableRefusesEveryReadWhileOthersFollow(t *testing.T) {
 	k.runRecopyCommand("shop.totals")
 	k.RunCLI("migrate", "cutover")
 	k.requireSameData()
-}
-
-// repeatInBackground runs step until stop is called, which fails the test if step has failed.
-func repeatInBackground(t *testing.T, step func() error) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		for err == nil && poll.Sleep(ctx, 5*time.Millisecond) == nil {
-			err = step()
-		}
-		return err
-	})
-	return func() {
-		t.Helper()
-		cancel()
-		require.NoError(t, group.Wait())
-	}
 }
 
 func TestRecopySurvivesALeaderCrashAtEachStep(t *testing.T) {

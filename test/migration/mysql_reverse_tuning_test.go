@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -62,8 +61,7 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	k.waitForFailpoint("before-unfence")
 	require.Equal(t, "1,1,0", queryValue(t, k.source, settingsQuery))
 	require.EqualValues(t, errorReadOnly, tryWrite(t, k.source))
-	require.NoError(t, k.Nodes[0].Signal(syscall.SIGCONT))
-	output, err := waitForRollback()
+	output, err := k.continueStoppedNode(waitForRollback)
 	require.NoError(t, err, output)
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 	k.requireSameData()
