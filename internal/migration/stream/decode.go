@@ -17,7 +17,7 @@ import (
 // decodedTransaction is a transaction, or one part of it, with its rows in the storage format.
 type decodedTransaction struct {
 	*binlog.Transaction
-	// classified is set by the resolver if there is a Statement that it can convert.
+	// classified is set by the resolver if there is a Statement. decodeAgain clears it.
 	classified *classifiedStatement
 	rows       []decodedRow
 	// err is why the rows could not be decoded with the decoder's catalog.
