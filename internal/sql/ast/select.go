@@ -56,7 +56,7 @@ type Limit struct {
 // Select is one query block. TABLE t is SELECT * FROM t.
 type Select struct {
 	Clauses
-	Distinct, StraightJoin, BigResult bool
+	Distinct, StraightJoin, BigResult, BuffersResult bool
 	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.
 	CountsAllRows bool
 	Items         []SelectItem

@@ -146,11 +146,14 @@ type binder struct {
 	columnReadCount int
 	// changesRows is true for UPDATE and DELETE.
 	changesRows bool
+	// writes also includes INSERT. buffersResult is SQL_BUFFER_RESULT.
+	writes, buffersResult bool
 }
 
 // Bind binds a query, INSERT, UPDATE or DELETE. database is the default database, or empty.
 func Bind(ctx *expression.Context, environment Environment, database string, tree ast.Statement) (*Statement, error) {
-	b := &binder{ctx: ctx, environment: environment, assignedVariables: listAssignedVariables(tree)}
+	_, isQuery := tree.(ast.QueryExpression)
+	b := &binder{ctx: ctx, environment: environment, assignedVariables: listAssignedVariables(tree), writes: !isQuery}
 	root := scope{binder: b, database: database}
 	return &b.Statement, catchFailure(func() {
 		switch tree := tree.(type) {
@@ -158,7 +161,8 @@ func Bind(ctx *expression.Context, environment Environment, database string, tre
 			result := root.bindQuery(tree, queryUse{isResult: true, isOutermost: true, isEvaluatedOnce: true})
 			b.Query, b.Columns = result.node, result.columns
 		case *ast.Insert:
-			b.Write = root.bindInsert(tree)
+			insert := root.bindInsert(tree)
+			b.Write, insert.BuffersResult = insert, b.buffersResult
 		case *ast.Update:
 			b.Write = root.bindUpdate(tree)
 		case *ast.Delete:

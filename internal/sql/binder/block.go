@@ -65,7 +65,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 		isQuery: true, hasGroupBy: len(query.GroupBy) > 0, hasRollup: query.Rollup, windows: query.Windows, isDistinct: query.Distinct,
 		isEvaluatedOnce: use.isEvaluatedOnce, isStraightJoin: query.StraightJoin, isBigResult: query.BigResult,
 	}
-	s.block = b
+	s.block, s.buffersResult = b, s.buffersResult || query.BuffersResult
 	s.enterFrom(query.From)
 	s.applyLocks(query.Locks)
 	s.bindSelectList(query.Items, use.isExistenceTest && query.Having == nil)

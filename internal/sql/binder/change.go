@@ -69,6 +69,7 @@ func (c *change) finish(selection *ast.RowSelection, ignoresErrors bool) *plan.C
 	}
 	rows := addSort(plan.AddFilter(c.block.rows, c.bindConditions(selection.Where, clauseWhere)), c.bindOrderBy(selection.OrderBy))
 	result := &plan.Change{Input: c.addLimit(rows, selection.Limit), Ignores: ignoresErrors}
+	result.IsPlannedAsQuery = c.hasSeveralTables || selection.Limit == nil && len(selection.OrderBy) == 0 && c.hasSubqueryPredicate(rows)
 	for _, written := range c.visible.tables {
 		for _, stored := range written.listBaseTables() {
 			if c.targets[stored] == nil {
@@ -153,7 +154,9 @@ func (s scope) bindDelete(deletion *ast.Delete) *plan.Change {
 		c.addTarget(written, written.listBaseTables()[0])
 		written.reference.IsListedTarget = len(deletion.Targets) > 0
 	}
-	return c.finish(&deletion.RowSelection, deletion.Ignores)
+	result := c.finish(&deletion.RowSelection, deletion.Ignores)
+	result.IsPlannedAsQuery = result.IsPlannedAsQuery || len(deletion.Targets) > 0
+	return result
 }
 
 func (c *change) findDeletionTarget(name ast.Name) *table {

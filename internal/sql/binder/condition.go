@@ -19,6 +19,11 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 			conjuncts = appendConjuncts(conjuncts, inner.bindScalar(term))
 		}
 	}
+	if s.writes && s.isInSubquery { // The statement's earlier rows must not change these constants.
+		for i := range conjuncts {
+			conjuncts[i] = expression.Replace(conjuncts[i], expression.CacheDeterministicCall)
+		}
+	}
 	if position == clauseWhere {
 		return s.addLookupConditions(conjuncts, s.visible.tables)
 	}

@@ -24,10 +24,7 @@ const (
 // predictBuffering requires an UPDATE of one table.
 func predictBuffering(update *plan.Change) buffering {
 	target, conditions := update.Targets[0], plan.ListTreeExpressions(update.Input)
-	_, isFilter := update.Input.(*plan.Filter)
-	hasSubquery := slices.ContainsFunc(conditions, hasSubqueryPredicate) ||
-		slices.ContainsFunc(target.Assignments, func(a plan.Assignment) bool { return a.Value != nil && hasSubqueryPredicate(a.Value) })
-	if !hasSubquery || !isFilter && update.Input != target.Scan || isUniqueLookup(&plan.Filter{Input: target.Scan, Conditions: conditions}) {
+	if !update.IsPlannedAsQuery || isUniqueLookup(&plan.Filter{Input: target.Scan, Conditions: conditions}) {
 		return neverBuffered
 	}
 	result := predictIndexBuffering(target, conditions)
@@ -37,7 +34,17 @@ func predictBuffering(update *plan.Change) buffering {
 	return result
 }
 
-func hasSubqueryPredicate(root plan.Expression) bool {
+// hasSubqueryPredicate reports whether rows or an assignment has IN (subquery) or EXISTS.
+func (c *change) hasSubqueryPredicate(rows plan.Node) bool {
+	for _, assignments := range c.assignments {
+		if slices.ContainsFunc(assignments, func(a plan.Assignment) bool { return a.Value != nil && containsSubqueryPredicate(a.Value) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(plan.ListTreeExpressions(rows), containsSubqueryPredicate)
+}
+
+func containsSubqueryPredicate(root plan.Expression) bool {
 	return expression.Contains(root, func(e plan.Expression) bool {
 		_, isExists := e.(*expression.Exists)
 		quantified, isQuantified := e.(*expression.Quantified)

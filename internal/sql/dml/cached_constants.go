@@ -6,7 +6,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for a query. In UPDATE and DELETE, it
@@ -32,9 +31,9 @@ func (f *feedback) cacheOwnConstants(node plan.Node) plan.Node {
 	replace := func(conditions []plan.Expression) (replaced []plan.Expression) {
 		for _, condition := range conditions {
 			switch cached, columns := expression.Replace(condition, newCachedConstant), expression.ListColumns(condition); {
-			case !f.isChange || len(columns) == 0:
+			case f.singleTable == nil || len(columns) == 0:
 				replaced = append(replaced, cached)
-			case cached != condition && !expression.IsVolatile(cached) && slices.ContainsFunc(condition.Operands(), f.isIndexedColumn):
+			case cached != condition && !expression.IsVolatile(cached) && restrictsIndex(f.singleTable, condition, expression.ListColumns(conditions...)):
 				replaced = append(replaced, cached, condition)
 			default:
 				replaced = append(replaced, condition)
@@ -51,23 +50,47 @@ func (f *feedback) cacheOwnConstants(node plan.Node) plan.Node {
 	return node
 }
 
-// newCachedConstant returns nil unless MySQL caches e.
+// newCachedConstant is an argument of expression.Replace.
 func newCachedConstant(e plan.Expression) plan.Expression {
-	variable, isVariable := e.(*expression.UserVariable)
-	function, isFunction := e.(*expression.Function)
-	isCached := isVariable && !variable.IsAssigned || isFunction && function.Definition.IsDeterministic && len(expression.ListColumns(e)) == 0 &&
-		!slices.ContainsFunc(e.Operands(), func(operand plan.Expression) bool { return !expression.IsMovable(operand) })
-	if !isCached {
-		return nil
+	switch e := e.(type) {
+	case *expression.UserVariable:
+		if !e.IsAssigned {
+			return expression.NewCached(e)
+		}
+	case *expression.Subquery: // MySQL replaces (SELECT value) by value.
+		if project, isProject := e.Plan.(*plan.Project); isProject && len(project.Items) == 1 && !e.HasTables && plan.ListInputs(project.Input) == nil {
+			return expression.CacheDeterministicCall(project.Items[0].Value)
+		}
+	case *expression.Exists, *expression.Quantified:
+		return e
 	}
-	cached, _ := expression.NewFunction(&expression.FunctionDefinition{Name: e.String(), Type: e.Type(), IsStable: true, // It has no arguments to count.
-		EvaluateLazily: func(ctx *expression.Context, _ []plan.Expression) (sqlvalue.Datum, error) {
-			return expression.GetCached(ctx, &e, func() (sqlvalue.Datum, error) { return e.Eval(ctx) })
-		}})
-	return cached
+	return expression.CacheDeterministicCall(e)
 }
 
-func (f *feedback) isIndexedColumn(e plan.Expression) bool {
-	column, isColumn := e.(*plan.Column)
-	return isColumn && f.indexedColumns.Contains(column.ID)
+// restrictsIndex reports whether MySQL can derive a range of scan from condition. tested has the columns of all conditions.
+func restrictsIndex(scan *plan.Scan, condition plan.Expression, tested expression.ColumnSet) bool {
+	call, isCall := condition.(*expression.Call)
+	if isCall && call.Name == "or" {
+		return !slices.ContainsFunc(call.Operands(), func(branch plan.Expression) bool { return !restrictsIndex(scan, branch, tested) })
+	}
+	return slices.ContainsFunc(condition.Operands(), func(operand plan.Expression) bool {
+		if column, isColumn := operand.(*plan.Column); isColumn {
+			return isSearchedPart(scan, column.ID, tested)
+		}
+		return (expression.IsRow(operand) || isCall && (call.Name == "and" || call.Name == "not")) && restrictsIndex(scan, operand, tested)
+	})
+}
+
+// isSearchedPart reports whether the column id is a part of an index of scan whose earlier parts are all in tested.
+func isSearchedPart(scan *plan.Scan, id expression.ColumnID, tested expression.ColumnSet) bool {
+	for _, index := range scan.Table.ListUserIndexes() {
+		for _, part := range index.Parts {
+			if part.Expression != "" || !tested.Contains(scan.Output[part.Column].ID) {
+				break
+			} else if scan.Output[part.Column].ID == id {
+				return true
+			}
+		}
+	}
+	return false
 }

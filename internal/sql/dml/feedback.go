@@ -18,29 +18,18 @@ type feedback struct {
 	target *catalog.Table
 	// isBuffered is true if MySQL too reads all rows before it writes one.
 	isBuffered bool
-	// isChange is true for UPDATE and DELETE. indexedColumns begin an index of their target.
-	isChange       bool
-	indexedColumns expression.ColumnSet
+	// singleTable is the target of an UPDATE or DELETE that MySQL does not plan as a query, and otherwise nil.
+	singleTable *plan.Scan
 	// readsState is true if the query has a volatile call or a user variable that MySQL evaluates for each row.
 	readsState bool
-	// hasSideEffects is true if an expression outside the query may write.
+	// hasSideEffects is true if an expression of the statement may write.
 	hasSideEffects bool
 	readTables     []*catalog.Table
 }
 
 // newFeedback analyzes query. values are the statement's other expressions, in which nil is DEFAULT.
-func newFeedback(target *catalog.Table, query plan.Node, values []plan.Expression) feedback {
-	result := feedback{target: target}
-	plan.VisitNodes(query, func(node plan.Node) {
-		if scan, isScan := node.(*plan.Scan); isScan && scan.StoredRow != nil {
-			result.isChange = true
-			for position, column := range scan.Output {
-				if scan.Table.FindIndexStartingWith([]int{position}) != nil {
-					result.indexedColumns = result.indexedColumns.Union(expression.NewColumnSet(column))
-				}
-			}
-		}
-	})
+func newFeedback(target *catalog.Table, singleTable *plan.Scan, query plan.Node, values []plan.Expression) feedback {
+	result := feedback{target: target, singleTable: singleTable}
 	plan.VisitAllNodes(query, func(node plan.Node) {
 		if scan, isScan := node.(*plan.Scan); isScan {
 			result.readTables = append(result.readTables, scan.Table)
@@ -52,7 +41,8 @@ func newFeedback(target *catalog.Table, query plan.Node, values []plan.Expressio
 			})
 		}
 	})
-	result.hasSideEffects = slices.ContainsFunc(values, func(e plan.Expression) bool { return e != nil && expression.IsVolatile(e) })
+	result.hasSideEffects = slices.ContainsFunc(plan.ListTreeExpressions(query), expression.MayHaveEffects) ||
+		slices.ContainsFunc(values, func(e plan.Expression) bool { return e != nil && expression.MayHaveEffects(e) })
 	return result
 }
 

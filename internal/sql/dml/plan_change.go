@@ -30,7 +30,11 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 			expressions = append(expressions, a.value)
 		}
 	}
-	change.feedback = newFeedback(bound.Targets[0].Scan.Table, input, expressions)
+	singleTable := bound.Targets[0].Scan
+	if bound.IsPlannedAsQuery {
+		singleTable = nil
+	}
+	change.feedback = newFeedback(bound.Targets[0].Scan.Table, singleTable, input, expressions)
 	expressions = append(expressions, plan.ListTreeExpressions(input)...)
 	change.input = p.buildRows(p.cacheConstants(&change.feedback, input), change.saved)
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)

@@ -16,10 +16,10 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 			values = append(values, a.Value)
 		}
 	}
-	insert.feedback = newFeedback(bound.Table, cmp.Or[plan.Node](bound.Query, plan.NewSingleRow()), values)
+	insert.feedback = newFeedback(bound.Table, nil, cmp.Or[plan.Node](bound.Query, plan.NewSingleRow()), values)
 	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
-		insert.feedback.isBuffered = insert.feedback.isBuffered || usesTemporaryTable(bound.Query)
+		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)
 		columns := bound.Query.Columns()
 		_, hasLimit := bound.Query.(*plan.Limit)
 		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns, hasLimit: hasLimit}

@@ -88,19 +88,40 @@ func Replace(e Expression, replace func(Expression) Expression) Expression {
 }
 
 // IsVolatile reports whether e has a side effect, or may have another value for the same registers.
-func IsVolatile(e Expression) bool {
-	return Contains(e, func(e Expression) bool {
+func IsVolatile(e Expression) bool { return Contains(e, isVolatileNode) }
+
+func isVolatileNode(e Expression) bool {
+	switch e := e.(type) {
+	case *Call:
+		return e.Function.IsVolatile
+	case *Function:
+		return !e.Definition.IsStable
+	case *UserVariable:
+		return e.IsAssigned
+	case *Subquery:
+		return e.IsVolatile
+	}
+	return false
+}
+
+// PreventsCaching is IsVolatile without stored functions, which do not keep MySQL from caching an uncorrelated subquery.
+func PreventsCaching(root Expression) bool {
+	return Contains(root, func(e Expression) bool {
 		switch e := e.(type) {
-		case *Call:
-			return e.Function.IsVolatile
 		case *Function:
-			return !e.Definition.IsStable
-		case *UserVariable:
-			return e.IsAssigned
+			return !e.Definition.IsStable && !e.Definition.IsStored
 		case *Subquery:
-			return e.IsVolatile
+			return e.PreventsCaching
 		}
-		return false
+		return isVolatileNode(e)
+	})
+}
+
+// MayHaveEffects is IsVolatile that includes the single evaluation of a cached subquery.
+func MayHaveEffects(root Expression) bool {
+	return Contains(root, func(e Expression) bool {
+		subquery, isSubquery := e.(*Subquery)
+		return isSubquery && subquery.MayHaveEffects || isVolatileNode(e)
 	})
 }
 

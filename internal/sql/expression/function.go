@@ -16,8 +16,8 @@ type FunctionDefinition struct {
 	// IsStable says that the function has no side effect, and one result for equal arguments during a statement. An index can then
 	// find the rows that equal it.
 	IsStable bool
-	// IsDeterministic is the declaration of a stored function, which may be false.
-	IsDeterministic bool
+	// IsStored marks a stored function. IsDeterministic is its declaration, which may be false.
+	IsStored, IsDeterministic bool
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.
 	Evaluate func(ctx *Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error)
 	// EvaluateLazily, unless nil, replaces Evaluate and evaluates the arguments itself.
@@ -91,4 +91,24 @@ func (f *Function) Eval(ctx *Context) (result sqlvalue.Datum, err error) {
 	}
 	result, err = f.Definition.Evaluate(ctx, arguments)
 	return normalizeDatum(result), err
+}
+
+// NewCached returns an expression without operands that evaluates e once for each execution. e must have no subquery.
+func NewCached(e Expression) Expression {
+	return &Function{Definition: &FunctionDefinition{Name: e.String(), Type: e.Type(), IsStable: true,
+		EvaluateLazily: func(ctx *Context, _ []Expression) (sqlvalue.Datum, error) {
+			return GetCached(ctx, &e, func() (sqlvalue.Datum, error) { return e.Eval(ctx) })
+		}}}
+}
+
+// CacheDeterministicCall returns NewCached(e) if e calls a DETERMINISTIC function with constants, and otherwise nil.
+func CacheDeterministicCall(e Expression) Expression {
+	function, isFunction := e.(*Function)
+	if !isFunction || !function.Definition.IsDeterministic || len(ListColumns(e)) > 0 ||
+		slices.ContainsFunc(e.Operands(), func(operand Expression) bool { return !IsMovable(operand) }) {
+		return nil
+	}
+	cached := NewCached(e).(*Function)
+	cached.operandList = function.operandList // The plan depends on the types of their variables and parameters.
+	return cached
 }

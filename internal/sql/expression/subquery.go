@@ -47,6 +47,8 @@ type Subquery struct {
 	// Outer has the columns of enclosing queries that Plan reads.
 	Outer                 ColumnSet
 	IsVolatile, HasTables bool
+	// These are true if the function of the same name is for an expression of Plan.
+	PreventsCaching, MayHaveEffects bool
 	// Operator is nil until the planner has copied the subquery.
 	Operator Operator
 }

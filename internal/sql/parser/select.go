@@ -52,6 +52,7 @@ func (c *cursor) parseSelectOptions(block *ast.Select) {
 			block.CountsAllRows, c.query.CountsAllRows = true, true
 			fallthrough
 		case "high_priority", "sql_buffer_result":
+			block.BuffersResult = block.BuffersResult || option == "sql_buffer_result"
 			if c.subqueryDepth > 0 || c.isAfterSetOperator {
 				c.Fail(sqlerror.New(misplacedOption, "Incorrect usage/placement of '%s'", strings.ToUpper(option)))
 			}

@@ -259,7 +259,15 @@ func (d *Derived) IsStoredOnce() bool {
 		_, isWindow := node.(*Window)
 		hasLimit, hasOtherChoice = hasLimit || isLimit, hasOtherChoice || isWindow || d.Shared.ReferenceCount > 1 && slices.ContainsFunc(ListExpressions(node), callsAnyValue)
 	})
-	return d.Shared.ReferenceCount > 1 && (hasLimit || hasOtherChoice) || (d.Shared.ReferenceCount > 0 || hasLimit) && IsVolatile(d.Input)
+	return d.Shared.ReferenceCount > 1 && (hasLimit || hasOtherChoice) || (d.Shared.ReferenceCount > 1 || hasLimit) && IsVolatile(d.Input) ||
+		d.Shared.ReferenceCount == 1 && isVolatileWithoutMergedCalls(d.Input)
+}
+
+func isVolatileWithoutMergedCalls(node Node) bool {
+	if project, isProject := node.(*Project); isProject {
+		node = &Project{project.Input, slices.DeleteFunc(slices.Clone(project.Items), func(item Definition) bool { return item.Column.IsMergedCall })}
+	}
+	return IsVolatile(node)
 }
 
 func callsAnyValue(root Expression) bool {

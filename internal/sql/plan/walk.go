@@ -162,19 +162,23 @@ func IsVolatile(root Node) bool {
 	return slices.ContainsFunc(ListTreeExpressions(root), expression.IsVolatile)
 }
 
-// isEvaluationVolatile is IsVolatile without the derived tables that a statement evaluates only once.
-func isEvaluationVolatile(node Node) bool {
+// isEvaluationVolatile applies isVolatile to a tree without the derived tables that a statement evaluates only once.
+func isEvaluationVolatile(node Node, isVolatile func(Expression) bool) bool {
 	if derived, isDerived := node.(*Derived); isDerived && derived.IsStoredOnce() && len(ListOuterColumns(node)) == 0 {
 		return slices.ContainsFunc(ListTreeExpressions(node), expression.AssignsVariables)
 	}
-	return slices.ContainsFunc(ListExpressions(node), expression.IsVolatile) || slices.ContainsFunc(ListInputs(node), isEvaluationVolatile)
+	return slices.ContainsFunc(ListExpressions(node), isVolatile) ||
+		slices.ContainsFunc(ListInputs(node), func(input Node) bool { return isEvaluationVolatile(input, isVolatile) })
 }
 
 // NewSubquery returns query as an expression: a scalar, or a row if it has several columns.
 func NewSubquery(query Node) *expression.Subquery {
-	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query), IsVolatile: isEvaluationVolatile(query)}
+	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query),
+		PreventsCaching: isEvaluationVolatile(query, expression.PreventsCaching), MayHaveEffects: isEvaluationVolatile(query, expression.MayHaveEffects)}
 	VisitNodes(query, func(node Node) {
 		subquery.HasTables = subquery.HasTables || ListInputs(node) == nil && len(node.Columns()) > 0
 	})
+	isCached := subquery.HasTables && len(subquery.Outer) == 0 && !subquery.PreventsCaching
+	subquery.IsVolatile = subquery.MayHaveEffects && !isCached && isEvaluationVolatile(query, expression.IsVolatile)
 	return subquery
 }

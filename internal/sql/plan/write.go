@@ -56,6 +56,8 @@ type Insert struct {
 	Query Node
 
 	Replaces, Ignores, HasColumnList bool
+	// BuffersResult is SQL_BUFFER_RESULT.
+	BuffersResult bool
 	// HidesGeneratedID keeps the statement from setting LAST_INSERT_ID().
 	HidesGeneratedID            bool
 	Upsert                      *Upsert
@@ -79,8 +81,10 @@ type Target struct {
 
 // Change is UPDATE or DELETE.
 type Change struct {
-	Input                       Node
-	Targets                     []Target
+	Input   Node
+	Targets []Target
+	// IsPlannedAsQuery is true if MySQL runs the statement as one of several tables.
+	IsPlannedAsQuery            bool
 	Ignores                     bool
 	CheckOption, PartitionCheck *CheckOption
 }

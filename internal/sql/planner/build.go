@@ -259,7 +259,7 @@ func isRestartable(root plan.Node) bool {
 		scan, isScan := node.(*plan.Scan)
 		takesLocks = takesLocks || isScan && scan.Options.TakesLocks()
 	})
-	return !takesLocks && !plan.IsVolatile(root)
+	return !takesLocks && !slices.ContainsFunc(plan.ListTreeExpressions(root), expression.MayHaveEffects)
 }
 
 // newSpeculation combines two plans of a sort or group, which then cost little more than fallback alone.

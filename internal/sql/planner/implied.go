@@ -7,11 +7,15 @@ import (
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// addImpliedConditions adds, for each OR over several inputs, the equalities that all of its branches have, and for each input
+// addImpliedConditions adds, for each OR over several inputs or after the join, the equalities that all of its branches have, and for each input
 // the OR of what the branches require of it. Those can serve as join keys and as index ranges.
 func (g *joinGraph) addImpliedConditions() {
-	for _, condition := range slices.Clone(g.conditions) {
-		if matchCall(condition.expression, "or") == nil || slices.ContainsFunc(g.inputs, func(input *joinInput) bool { return g.isLocal(condition, input) }) {
+	_, spanning := partition(g.conditions, func(condition joinCondition) bool {
+		return slices.ContainsFunc(g.inputs, func(input *joinInput) bool { return g.isLocal(condition, input) })
+	})
+	fallible, _ := partition(g.residual, func(e plan.Expression) bool { return !expression.IsVolatile(e) })
+	for _, condition := range append(spanning, newJoinConditions(fallible...)...) {
+		if matchCall(condition.expression, "or") == nil {
 			continue
 		}
 		var branches [][]joinCondition
@@ -50,7 +54,8 @@ func (g *joinGraph) projectBranches(input *joinInput, branches [][]joinCondition
 	for _, branch := range branches {
 		local, _ := partition(branch, func(c joinCondition) bool {
 			operands := c.expression.Operands()
-			return len(c.columns) == 1 && c.columns.IsSubsetOf(input.columns) && len(operands) > 1 && isColumn(operands[0]) && expression.IsMovable(c.expression)
+			return len(c.columns) == 1 && c.columns.IsSubsetOf(input.columns) && len(operands) > 1 && isColumn(operands[0]) && expression.IsMovable(c.expression) &&
+				!expression.Contains(c.expression, isFallible)
 		})
 		switch len(local) {
 		case 0:

@@ -17,7 +17,7 @@ func (b *Builder) unnestSubqueries(input plan.Node, conditions []plan.Expression
 	var remaining []plan.Expression
 	for i, condition := range conditions {
 		var join *plan.Join
-		if i-len(remaining) < maxUnnestedCount && !expression.IsVolatile(condition) {
+		if i-len(remaining) < maxUnnestedCount && !expression.MayHaveEffects(condition) {
 			join = b.unnest(condition)
 		}
 		if join == nil {

@@ -29,6 +29,8 @@ type weightEncoder struct {
 	padsSpace             bool
 	spaceWeight           uint64
 	terminator            byte
+	// comparesInvalidBytes is true for the utf8mb3 collations that compare the bytes of a four-byte character and those after it.
+	comparesInvalidBytes bool
 	// asciiCodes gives the code of a byte in strings where no byte maps to 0.
 	asciiCodes [256]byte
 }
@@ -48,6 +50,8 @@ func getWeightEncoder(collation catalog.Collation) *weightEncoder {
 
 func newWeightEncoder(collation catalog.Collation) *weightEncoder {
 	e := &weightEncoder{collation: collation.Implementation(), padsSpace: collation.PadsSpace()}
+	_, isUCA := e.collation.(*colldata.Collation_uca_legacy)
+	e.comparesInvalidBytes = collation.CharsetName() == "utf8mb3" && !isUCA
 	var characterWeights [128][]byte
 	for character := byte(' '); character <= '~'; character++ {
 		if text, isExact := Transcode(nil, collation, catalog.CollationDefault, []byte{character}); isExact {
@@ -128,6 +132,13 @@ func (e *weightEncoder) appendKeyFromWeights(dst, text []byte) []byte {
 	// The weight string is kept in dst while the codes are appended after it.
 	start := len(dst)
 	dst = e.collation.WeightString(dst, text, 0)
+	if e.comparesInvalidBytes { // Only an operand can have such a character, so no stored key depends on this.
+		if offset := slices.IndexFunc(text, func(b byte) bool { return b >= 0xf0 }); offset >= 0 {
+			for _, b := range text[offset:] {
+				dst = append(dst, 0xff, 0xff, 0xff, b)
+			}
+		}
+	}
 	// Zero weights separate levels. Without the trailing ones, a string of ignorable characters equals
 	// the empty string, whose weight string has none.
 	for !e.padsSpace && e.weightSize == 2 && len(dst) > start && dst[len(dst)-1]|dst[len(dst)-2] == 0 {

@@ -1,11 +1,4 @@
-"""LIMIT-1, LIMIT-2: resident memory stays within --memory; a statement spills or gets 3170.
-
-Trigger: a query buffers a short JSON column of JSON_TABLE over 20,000 documents of 40 KB.
-Expected: about 1 MB of buffered values.
-Actual: each value keeps its whole document alive, so memory grows with the table: over 800 MiB with --memory=256MiB.
-Control: the same member is read with ->.
-Cause: b19b275 detaches a subtree only in Call.Eval (expression/call.go); JSON_TABLE returns subtrees that are charged for their own size.
-"""
+"""LIMIT-1, LIMIT-2: a buffered JSON column of JSON_TABLE does not retain its whole document."""
 
 import re
 from pathlib import Path
