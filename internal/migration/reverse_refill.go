@@ -226,7 +226,7 @@ func (t *term) logTableAgain(ctx context.Context, id uint32) error {
 	if err == nil && rowCount == 0 {
 		future, err = submit(ctx, &logentry.Transaction{Origin: logentry.OriginClient})
 	} else if err == nil {
-		future, err = t.epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: newInsertSource(view, table), Submit: submit})
+		future, err = t.epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: newInsertSource(view, table), Binlog: &logentry.BinlogDetails{}, Submit: submit})
 	}
 	if err != nil {
 		return err

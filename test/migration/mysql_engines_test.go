@@ -65,6 +65,7 @@ func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
 				"CREATE TRIGGER audit AFTER INSERT ON sessions FOR EACH ROW SET @id = NEW.id", "INSERT INTO sessions VALUES (1, 0), (2, 0), (3, 0)",
 				"CREATE TABLE visits (page VARCHAR(9)) ENGINE = MEMORY", "INSERT INTO visits VALUES ('a'), ('a'), ('b'), (NULL)")
 			k.follow()
+			k.execute("SET default_storage_engine = MEMORY", "CREATE TABLE locks (id INT PRIMARY KEY)", "SET default_storage_engine = InnoDB", "INSERT INTO locks VALUES (1)")
 			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 			cluster := k.connect(k.Leader())
 			server.Kill()
