@@ -107,6 +107,7 @@ func TestExpiredCutoverUnfencesSourceAfterCrashes(t *testing.T) {
 // starts the cluster after the attempt's timeout.
 func (k *takeover) expireFencedAttempt(beforeRestart func()) {
 	const timeout = 5 * time.Second
+	k.RunCLI("migrate", "verify") // The first scan must not use up the short timeout.
 	leader := k.Leader()
 	k.armFailpoint("cutover-after-fence", failpoint.StopAction)
 	followers := k.Followers()

@@ -18,6 +18,7 @@ func TestSourceIsLostDuringCutover(t *testing.T) {
 	k.requireRefusal("no migration is recorded", "migrate", "promote", "--external-fence")
 	k.follow()
 	k.requireRefusal("is running", "migrate", "promote", "--external-fence")
+	k.RunCLI("migrate", "verify") // The first scan must not use up the short timeout.
 	k.armFailpoint("cutover-before-fence", failpoint.StopAction)
 	wait := k.startCLI("migrate", "cutover", "--timeout", "4s")
 	k.waitForFailpoint("cutover-before-fence")

@@ -242,12 +242,10 @@ func TestIndexDDLHidesNoDifference(t *testing.T) {
 func TestCutoverComparesLoadedAndRecopiedTables(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.createLedger()
+	k.suspendBackgroundScans()
 	k.follow()
 	for _, entryCount := range []string{"7", "8"} {
-		// The pause keeps the background comparison from preceding the difference.
-		k.RunCLI("migrate", "pause")
 		k.executeUnlogged("UPDATE totals SET entry_count = " + entryCount)
-		k.RunCLI("migrate", "resume")
 		k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
 		require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal must precede the freeze")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.totals")
@@ -261,8 +259,10 @@ func TestComparisonKeepsItsProgressAcrossTimeoutAndFailover(t *testing.T) {
 	k := newMySQLTakeover(t, 3)
 	k.execute("CREATE TABLE large (id INT PRIMARY KEY, padding TEXT)", "SET cte_max_recursion_depth = 40000",
 		"INSERT INTO large WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40000) SELECT i, REPEAT('p', 1000) FROM n")
+	resumeScans := k.suspendBackgroundScans()
 	k.follow()
 	k.RunCLI("migrate", "throttle", "--max-rate", "1MB")
+	resumeScans()
 	k.requireRefusal("has not finished", "migrate", "cutover", "--timeout", "5s")
 	require.Empty(t, k.Status().Migration.CutoverFailure, "the comparison must precede the freeze")
 	k.waitForStatus(func(status migration.Status) bool { return status.ComparedRows > 10000 })

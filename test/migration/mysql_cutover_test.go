@@ -52,6 +52,7 @@ func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.createLedger()
 	k.follow()
+	k.RunCLI("migrate", "verify") // The first scan must not use up the short timeout.
 	k.execute("XA START 'prepared'", "INSERT INTO entries (note) VALUES ('prepared')", "XA END 'prepared'", "XA PREPARE 'prepared'")
 	k.requireRefusal("XA", "migrate", "cutover", "--timeout", "3s")
 	k.requireOnlySourceWritable()
