@@ -12,7 +12,7 @@ Found by a tester, on real processes.
 - The cluster refuses that ALTER TABLE while the old source follows, where it would also make every new child row fail after a rollback. Two statements work.
 - The first streamed transaction in which a foreign key's action changes a row commits a record (`stream/first_cascade.go`). It is part of the child's revision, so the child is compared again and the cutover refuses a difference. A recopy, or a rename or change of the parent, makes the next cascade a first one again.
 
-**Remaining.** On such a source, reads on the cluster lack the children from the cascade until the recopy.
+**Remaining.** On such a source, reads on the cluster lack the children from the cascade until the recopy (`test/repro/open/answers/detached_cascade_is_served_until_recopy.py`).
 
 **Test.** `TestDetachedCascadeRefusesTheCutover`.
 

@@ -166,6 +166,16 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 		"INSERT INTO other.requests VALUES (1)", "DROP TRIGGER other.remove_depots")
 	k.RunCLI("migrate", "resume")
 	k.requireRecopied()
+
+	// Only a comparison finds the effect of a program that is gone when the stream starts.
+	k.execute("INSERT INTO orders VALUES (1), (2), (3)", "INSERT INTO orders_items VALUES (3)", "DELETE FROM orders WHERE id = 3")
+	k.waitUntilApplied()
+	k.RunCLI("migrate", "verify")
+	k.RunCLI("migrate", "pause")
+	k.execute("DO other.remove_orders()", "DROP DATABASE other")
+	k.RunCLI("migrate", "resume")
+	k.waitUntilApplied()
+	k.requireRefusal("differ", "migrate", "cutover")
 }
 
 func TestParentWithSubstitutedEngineCascades(t *testing.T) {

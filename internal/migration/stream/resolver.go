@@ -68,11 +68,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.rows.ctx = ctx
 	r.startGeneration(1)
-	// The source may drop a program before the stream has reached its last use.
-	_, err := r.options.UnmigratedPrograms.listObjects(ctx, &r.options, r.rows.catalog)
-	if err == nil {
-		err = r.invalidateSubstitutedParents(ctx, gtid.GTID{})
-	}
+	err := r.checkUnloggedState(ctx, gtid.GTID{}, nil)
 	if err == nil {
 		err = r.resolveGroups(ctx, reader)
 	}
@@ -154,12 +150,7 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 			continue
 		}
 		if transaction.Statement != nil {
-			if err := r.invalidateSubstitutedParents(ctx, transaction.GTID); err != nil {
-				return err
-			}
-		}
-		if transaction.classified != nil {
-			if err := r.invalidateEncryptedTables(ctx, transaction.GTID, transaction.classified); err != nil {
+			if err := r.checkUnloggedState(ctx, transaction.GTID, transaction.classified); err != nil {
 				return err
 			}
 		}
@@ -171,6 +162,18 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 		}
 	}
 	return nil
+}
+
+// checkUnloggedState asks the source for what the binlog omits. It runs at the start of a connection, with a zero id,
+// and after each DDL statement. statement is nil at the start, and after CREATE TABLE ... SELECT.
+func (r *resolver) checkUnloggedState(ctx context.Context, id gtid.GTID, statement *classifiedStatement) error {
+	if err := r.recordKeyCheckPrograms(ctx, id == gtid.GTID{}); err != nil {
+		return err
+	}
+	if err := r.invalidateSubstitutedParents(ctx, id); err != nil || statement == nil {
+		return err
+	}
+	return r.invalidateEncryptedTables(ctx, id, statement)
 }
 
 // decodeAgain replaces what a decoder produced from an outdated catalog or view.

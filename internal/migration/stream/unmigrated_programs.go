@@ -3,12 +3,20 @@ package stream
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 )
+
+// keyCheckProgramsRecordName has the hashes of the unmigrated programs that use foreign_key_checks, if there are any.
+const keyCheckProgramsRecordName = "migration/key_check_programs"
 
 // UnmigratedPrograms has the views, triggers and routines that the catalog lacks because Options.Selection omits them.
 // They are read from the source once, and then follow the stream. The zero value is ready for use by successive Followers.
@@ -76,4 +84,32 @@ func (r *resolver) trackUnmigratedProgram(statement *classifiedStatement, text s
 			programs.addObject(object, &r.options, r.getNameCase())
 		}
 	}
+}
+
+// recordKeyCheckPrograms updates its record. A change at the start of a connection has the tables compared again,
+// because the backlog may have the rows of a program that the source no longer has.
+func (r *resolver) recordKeyCheckPrograms(ctx context.Context, isStart bool) error {
+	objects, err := r.options.UnmigratedPrograms.listObjects(ctx, &r.options, r.rows.catalog)
+	if err != nil || r.options.UnmigratedPrograms == nil {
+		return err
+	}
+	var hashes []string
+	for _, object := range objects {
+		if programUsesKeyChecks(object) {
+			hashes = append(hashes, fmt.Sprintf("%016x", xxhash.Sum64String(getProgramText(object).sql)))
+		}
+	}
+	slices.Sort(hashes)
+	value, previous := strings.Join(hashes, ""), r.epoch.State().Record(keyCheckProgramsRecordName)
+	if value == string(previous) {
+		return nil
+	}
+	if err := r.drain(ctx); err != nil {
+		return err
+	}
+	records := []logentry.RecordWrite{{Name: keyCheckProgramsRecordName, Value: append([]byte(nil), value...)}}
+	if isStart && len(previous) > 0 {
+		records = append(records, NewComparisonRequests(r.rows.catalog, r.options.Selection, r.submitted.String())...)
+	}
+	return r.epoch.Commit(ctx, &logentry.Transaction{Records: records})
 }
