@@ -6,6 +6,8 @@ Found by a tester, on real processes.
 
 **Fix.** `stream/encryption.go` asks the source after such an ALTER TABLESPACE and after each rename, and has the encrypted tables blocked.
 
+Its first version made the leader panic after a statement whose classification the stream had discarded; commit 8203e55 corrected that.
+
 **Test.** `test/repro/regression/encrypted_table_still_stored_without_consent.py`.
 
 **Cost.** One query for each rename.
