@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -27,7 +28,7 @@ type trackedState struct {
 	hasRandomSeed bool
 	// hasDatabaseCollation says that the client has assigned character_set_database or collation_database, which otherwise follow USE.
 	hasDatabaseCollation bool
-	// mayHaveDroppedTables says that CALL or EXECUTE has run since the last of temporaryTables was created.
+	// mayHaveDroppedTables says that CALL, EXECUTE or an ambiguous DROP has run since the last of temporaryTables was created.
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.
 	hasLostRowCount, hasLostFoundRows bool
@@ -63,6 +64,9 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 			t.acquisitionTime, t.mayHaveDroppedTables = time.Now(), false
 		} else if !isPartial {
 			delete(t.temporaryTables, name)
+			for other := range t.temporaryTables { // With lower_case_table_names, this may be the same table.
+				t.mayHaveDroppedTables = t.mayHaveDroppedTables || strings.EqualFold(other, name)
+			}
 		}
 	}
 	if found.releasesAllLocks && !isPartial {
