@@ -4,6 +4,6 @@ Found by an independent model's test of an earlier fix (`convert_tz_column_preve
 
 Only the session's zone was checked against the source's tables. Named arguments are now checked too, and get 1235, as does AES under another block_encryption_mode than the source's.
 
-**Still open.** A zone name from a column, and DDL that stores AES values under a session's mode, can also differ there.
+**Siblings.** [A zone name from a column, and AES in DDL](bug-replica-stores-other-generated-values.md).
 
 **Test.** `test/repro/regression/convert_tz_column_prevents_rollback.py`.

@@ -8,7 +8,7 @@ Found by an independent model's test (`rollback_changes_generated_column.py`).
 
 **Fix.** Each row of a table with expressions records its writer's zone and sql_mode. BEGIN carries the first, and a SAVEPOINT each change. [The zone is one that reproduces the row](bug-delete-in-other-zone-stops-reverse-stream.md).
 
-**Siblings and limits.** MySQL's applier ignored a logged NO_ZERO_DATE when tried: a stored DATE() of a zero date is NULL here and zero there. A replica also recomputes a stored column at ALTER TABLE ... FORCE outside InnoDB, which differs if another zone wrote the row.
+**Siblings.** [Zero dates, and table copies](bug-replica-stores-other-generated-values.md).
 
 **Test.** `TestReplicaAndReplayRepeatEveryKindOfChange` in test/binlog (script "session settings of rows"), and `mysql57_follows_row_settings.py`.
 

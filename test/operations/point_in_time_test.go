@@ -103,6 +103,23 @@ func TestRecoveryToJustBeforeDelete(t *testing.T) {
 	}
 }
 
+func TestStopGTIDOmitsItsWholeCommit(t *testing.T) {
+	t.Parallel()
+	cluster, restored, directory := clustertest.Start(t, 1), clustertest.New(t, 1), t.TempDir()
+	pool := clustertest.Connect(t, cluster.Nodes[0].Endpoint, "")
+	clustertest.Execute(t, pool, "CREATE DATABASE d", "CREATE TABLE d.a SELECT 0 AS n", "CREATE TABLE d.b ENGINE = MyISAM TABLE d.a", "CREATE TABLE d.c ENGINE = MyISAM TABLE d.a")
+	cluster.RunCLI("backup", "--output", directory)
+	const update = "UPDATE d.a, d.b, d.c SET a.n = a.n + 1, b.n = b.n + 1, c.n = c.n + 1"
+	clustertest.Execute(t, pool, update, update)
+	var lastGTID, values string
+	require.NoError(t, pool.QueryRow("SELECT REPLACE(@@gtid_executed, ':1-', ':')").Scan(&lastGTID))
+	clustertest.RunCLI(t, clustertest.AppendNodeFlags(t, restored.Nodes[0], "restore", "--input", directory,
+		"--replay-from", cluster.Nodes[0].FormatURL(), "--stop-before-gtid", lastGTID)...)
+	restored.StartNodes()
+	require.NoError(t, clustertest.Connect(t, restored.Nodes[0].Endpoint, "d").QueryRow("SELECT CONCAT(a.n, b.n, c.n) FROM a, b, c").Scan(&values))
+	require.Equal(t, "111", values)
+}
+
 func TestReplayRefusesWrongBinlogOrTarget(t *testing.T) {
 	t.Parallel()
 	node, foreignNode, directory, dataDirectory := clustertest.StartUpstream(t), clustertest.StartUpstream(t), t.TempDir(), t.TempDir()

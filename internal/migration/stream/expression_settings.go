@@ -16,12 +16,12 @@ func (f *Follower) readExpressionSettings(ctx context.Context, session *ddl.Sess
 		return err
 	}
 	defer conn.Close()
-	rows, err := conn.Query(ctx, "SELECT @@GLOBAL.div_precision_increment, @@GLOBAL.default_week_format")
+	rows, err := conn.Query(ctx, "SELECT @@GLOBAL.div_precision_increment, @@GLOBAL.default_week_format, @@GLOBAL.block_encryption_mode")
 	if err != nil {
 		return err
 	}
 	increment, incrementErr := strconv.Atoi(rows[0][0])
 	weekFormat, weekFormatErr := strconv.Atoi(rows[0][1])
-	session.DivisionScaleIncrement, session.DefaultWeekFormat = &increment, weekFormat
+	session.DivisionScaleIncrement, session.DefaultWeekFormat, session.BlockEncryptionMode = &increment, weekFormat, rows[0][2]
 	return errors.Join(incrementErr, weekFormatErr)
 }

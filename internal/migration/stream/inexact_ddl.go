@@ -141,6 +141,9 @@ func (r *resolver) invalidateSubstitutedParents(ctx context.Context, id gtid.GTI
 
 // blockMergedTables blocks the tables that DDL makes parts of a MERGE table, because the binlog has their rows under its name.
 func (r *resolver) blockMergedTables(statement *classifiedStatement) error {
+	if r.options.replay != nil {
+		return nil // A cluster has no MERGE table, and ignores UNION for other engines.
+	}
 	invalid := &Invalidation{IsBlocked: true, Cause: "a MERGE table was defined, whose writes do not name the table that they change; drop it on the source"}
 	mode := r.getLexerMode(statement.Statement)
 	cursor := lexer.NewCursor(statement.SQL, mode)

@@ -116,9 +116,36 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 	case !executed.Contains(*stop) || missing.Contains(*stop):
 		return until, fmt.Errorf("%s has no transaction %s; it has executed %s", config.Address, stop, executed)
 	default:
+		until, err = findSetBeforeCommit(ctx, config, executed, *stop)
+		return until.Subtract(missing), err
+	}
+}
+
+// findSetBeforeCommit returns executed without the commit of stop and all later ones. One commit may have several GTIDs.
+func findSetBeforeCommit(ctx context.Context, config source.Config, executed gtid.Set, stop gtid.GTID) (gtid.Set, error) {
+	for ; ; stop.Number-- {
 		var omitted gtid.Set
 		omitted.AddInterval(stop.Source, gtid.Interval{First: stop.Number, Last: gtid.MaxNumber})
-		return executed.Subtract(omitted).Subtract(missing), nil
+		earlier := executed.Subtract(omitted)
+		if next, err := readNextGTIDEvent(ctx, config, earlier); err != nil || !next.ContinuesCommit {
+			return earlier, err
+		}
+	}
+}
+
+// readNextGTIDEvent returns the start of the first transaction that position lacks, which must exist.
+func readNextGTIDEvent(ctx context.Context, config source.Config, position gtid.Set) (binlog.GTIDEvent, error) {
+	transactions, err := source.OpenBinlogStream(ctx, config, position)
+	if err != nil {
+		return binlog.GTIDEvent{}, err
+	}
+	defer transactions.Close()
+	for {
+		if next, err := transactions.Next(); err != nil {
+			return binlog.GTIDEvent{}, err
+		} else if next.Kind != binlog.KindHeartbeat {
+			return next.GTIDEvent, nil
+		}
 	}
 }
 

@@ -80,6 +80,9 @@ func (e *Encoder) AddStatement(statement *Statement) {
 // MarkFollowsUpstream sets GTIDEvent.FollowsUpstream.
 func (e *Encoder) MarkFollowsUpstream() { e.pending.gtidFlags |= gtidFlagFollowsUpstream }
 
+// MarkContinuesCommit sets GTIDEvent.ContinuesCommit.
+func (e *Encoder) MarkContinuesCommit() { e.pending.gtidFlags |= gtidFlagContinuesCommit }
+
 // SetRowSettings makes a replica apply the following rows under timeZone and sqlMode. Only a Query event carries settings: BEGIN, or
 // after the first row a SAVEPOINT, which ends the statement.
 func (e *Encoder) SetRowSettings(timeZone string, sqlMode uint64) {

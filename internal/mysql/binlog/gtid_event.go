@@ -9,6 +9,7 @@ import (
 // Flags of a GTID event. MySQL defines only the first, and ignores the others.
 const (
 	gtidFlagHasStatement    = 0x01
+	gtidFlagContinuesCommit = 0x40
 	gtidFlagFollowsUpstream = 0x80
 )
 
@@ -23,6 +24,8 @@ type GTIDEvent struct {
 	SequenceNumber uint64
 	// FollowsUpstream tells that the cluster applied transactions of its source before this one, which its binlog lacks.
 	FollowsUpstream bool
+	// ContinuesCommit tells that a cluster committed this transaction atomically with the previous one.
+	ContinuesCommit bool
 }
 
 // ParseGTIDEvent parses the body of an event of type EventGTID or EventTaggedGTID.
@@ -42,7 +45,8 @@ func ParseGTIDEvent(header Header, body []byte) (GTIDEvent, error) {
 
 func (e *GTIDEvent) readFields(fields *cursor) {
 	const logicalClockSize, hasOriginalTimestamp = 17, 1 << 55
-	e.FollowsUpstream = fields.readUint(1)&gtidFlagFollowsUpstream != 0
+	flags := fields.readUint(1)
+	e.FollowsUpstream, e.ContinuesCommit = flags&gtidFlagFollowsUpstream != 0, flags&gtidFlagContinuesCommit != 0
 	copy(e.GTID.UUID[:], fields.readBytes(16))
 	e.GTID.Number = fields.readUint(8)
 	if len(fields.data) <= logicalClockSize {

@@ -93,10 +93,13 @@ func (w *transactionWriter) endGTID() error {
 // encodeRun is the visitor of logentry.Transaction.VisitRowGroups.
 func (w *transactionWriter) encodeRun(rows []logentry.RowChange, startsGroup bool) error {
 	if startsGroup {
+		continuesCommit := w.isOpen
 		if err := w.endGTID(); err != nil {
 			return err
 		}
-		w.beginGTID()
+		if w.beginGTID(); continuesCommit {
+			w.encoder.MarkContinuesCommit()
+		}
 	}
 	if number, all := rows[0].SettingsNumber, w.transaction.Binlog.Settings; number != 0 && number != w.settingsNumber {
 		if int(number) > len(all) {

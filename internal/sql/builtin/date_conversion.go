@@ -136,10 +136,15 @@ func bindFromUnixTime(b *binder) *Function {
 func bindTimeZoneConversion(b *binder) *Function {
 	getZone := func(c *Call, index int) *time.Location {
 		return deriveOnce(c, index, func() *time.Location {
-			if zone, isValid := sqlvalue.ParseTimeZone(c.getUTF8(index)); isValid {
-				return zone
+			name := c.getUTF8(index)
+			zone, isValid := sqlvalue.ParseTimeZone(name)
+			if !isValid {
+				return nil
 			}
-			return nil
+			if c.CheckTimeZone != nil {
+				c.FailWith(c.CheckTimeZone(name))
+			}
+			return zone
 		})
 	}
 	resultType := sqlvalue.NewTemporal(catalog.KindDateTime, b.getTemporalScale(0, false))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/convert"
+	"github.com/transload/transload/internal/sql/ddl/syntax"
 )
 
 // isCopiedByMySQL predicts whether MySQL executes the statement with ALGORITHM=COPY, which affects its result: a copy evaluates
@@ -22,6 +23,8 @@ func (b *tableBuilder) isCopiedByMySQL() bool {
 		len(change.ForeignKeys) > 0 && !b.session.DisableForeignKeyChecks,
 		slices.ContainsFunc(table.Checks, isNewCheck),
 		!old.HasRowID() && table.HasRowID(),
+		old.Engine == "MyISAM" && b.rebuildsMyISAMTable(),
+		old.Engine == innoDB && min(countIndexes(old, catalog.IndexFullText), countIndexes(table, catalog.IndexFullText)) > 0 && b.rebuildsInnoDBTable(),
 		(b.addsStoredColumn() || !b.hasSameEntries(old.Primary, table.Primary)) && countIndexes(table, catalog.IndexFullText) > 1:
 		return true
 	}
@@ -33,11 +36,54 @@ func (b *tableBuilder) isCopiedByMySQL() bool {
 	return b.requiresCopyForVirtualColumns()
 }
 
+func (b *tableBuilder) setsOption(names ...string) bool {
+	return slices.ContainsFunc(b.change.Options, func(option catalog.TableOption) bool { return slices.Contains(names, option.Name) })
+}
+
+// changesStoredColumn reports whether the statement reorders the stored columns, changes the nullability of one, or isChanged is true for one.
+func (b *tableBuilder) changesStoredColumn(isChanged func(from, to *catalog.Type) bool) bool {
+	lastSource := NewColumn
+	for position, source := range b.sources {
+		column := &b.table.Columns[position]
+		if source == NewColumn || column.IsVirtual() {
+			continue
+		}
+		if old := &b.old.Columns[source]; source < lastSource || old.Nullable != column.Nullable || isChanged(&old.Type, &column.Type) {
+			return true
+		}
+		lastSource = source
+	}
+	return false
+}
+
+// rebuildsMyISAMTable reports the changes, besides those of the sets of columns and indexes, for which MyISAM copies a table.
+func (b *tableBuilder) rebuildsMyISAMTable() bool {
+	changesOption := func(name string) bool { return getTableOption(b.old, name) != getTableOption(b.table, name) }
+	return b.change.ForcesRebuild || b.setsOption("ENGINE", "MAX_ROWS", "PACK_KEYS", "AUTO_INCREMENT") || b.change.Charset != (syntax.CharsetClause{}) ||
+		slices.ContainsFunc([]string{"ROW_FORMAT", "CHECKSUM", "DELAY_KEY_WRITE"}, changesOption) || len(b.change.Checks) > 0 || len(b.old.Checks) != len(b.table.Checks) ||
+		b.changesStoredColumn(func(from, to *catalog.Type) bool {
+			return from.MaxSize() != to.MaxSize() || from.Collation != to.Collation
+		})
+}
+
+// rebuildsInnoDBTable reports the changes for which InnoDB writes the rows again. It cannot do that in place with a FULLTEXT index.
+func (b *tableBuilder) rebuildsInnoDBTable() bool {
+	for position := range b.old.Columns {
+		if !b.old.Columns[position].IsVirtual() && b.findNewPosition(position) < 0 {
+			return true
+		}
+	}
+	return b.change.ForcesRebuild || b.setsOption("ENGINE", "ROW_FORMAT", "KEY_BLOCK_SIZE") || b.addsStoredColumn() ||
+		!b.hasSameEntries(b.old.Primary, b.table.Primary) || b.changesStoredColumn(func(_, _ *catalog.Type) bool { return false })
+}
+
 // checkMethod rejects the clauses with which a client forbids a table copy, if MySQL needs one.
 func (b *tableBuilder) checkMethod() {
 	const unsupportedMethod = 1846
 	switch algorithm := b.change.Algorithm; {
 	case !b.isCopied || b.old.IsTemporary() && algorithm == "":
+	case (algorithm == "INPLACE" || algorithm == "INSTANT") && b.old.Engine == "MyISAM":
+		b.deferForClient(1845, "ALGORITHM=%s is not supported for this operation. Try ALGORITHM=COPY.", algorithm)
 	case algorithm == "INPLACE" || algorithm == "INSTANT":
 		b.deferForClient(unsupportedMethod, "ALGORITHM=%s is not supported. Reason: the change needs a table copy. Try ALGORITHM=COPY.", algorithm)
 	case b.change.ForbidsLock:

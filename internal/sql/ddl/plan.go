@@ -49,7 +49,7 @@ type Result struct {
 	UsesTime bool
 	// SetsSchedule tells that an event takes the session's time zone.
 	SetsSchedule bool
-	// UsesUnloggedSettings tells that the result may depend on div_precision_increment or default_week_format.
+	// UsesUnloggedSettings tells that the result may depend on div_precision_increment, default_week_format or block_encryption_mode.
 	UsesUnloggedSettings bool
 	// NewIDs are the IDs that the plan assigned, in order.
 	NewIDs []uint32

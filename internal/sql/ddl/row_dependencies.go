@@ -17,15 +17,15 @@ type RowDependencies struct {
 	// EvaluatesBeforeImage is true if a replica finds a row, or its index entry, by generated values that it computes again.
 	EvaluatesBeforeImage bool
 	// MayExceedPage is false if every row fits in InnoDB's smallest page.
-	MayExceedPage  bool
-	UsesEncryption bool
-	IsInsertOnly   bool
+	MayExceedPage    bool
+	ConvertsTimeZone bool
+	IsInsertOnly     bool
 
 	table *catalog.Table
 	// namedZones are the arguments of CONVERT_TZ that need time zone tables.
 	namedZones []string
-	// divides and extractsWeek ignore the virtual columns that nothing stored is derived from.
-	divides, extractsWeek bool
+	// These ignore the virtual columns that nothing stored is derived from.
+	divides, extractsWeek, usesEncryption bool
 }
 
 // FindRowDependencies analyzes the definition of table.
@@ -38,6 +38,11 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 		isInKey := table.HasRowID() || column.IsVirtual() || table.Primary.HasColumn(position)
 		d.EvaluatesBeforeImage = d.EvaluatesBeforeImage || column.Generated != nil && table.HasStoredValue(position) && isInKey
 	}
+	d.addExpressions(expressions)
+	return d
+}
+
+func (d *RowDependencies) addExpressions(expressions []string) {
 	for _, expression := range expressions {
 		for c, convertsZone := lexer.NewCursor(expression, lexer.Mode{}), false; c.Token.Kind != lexer.End; convertsZone = c.Advance().Is("convert_tz") || convertsZone {
 			name := c.Token.Unquote(lexer.Mode{})
@@ -48,14 +53,16 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 				d.namedZones = append(d.namedZones, name)
 			}
 		}
-		d.UsesEncryption = d.UsesEncryption || hasTokens(expression, "aes_encrypt") || hasTokens(expression, "aes_decrypt")
+		d.ConvertsTimeZone = d.ConvertsTimeZone || hasTokens(expression, "convert_tz")
+		d.usesEncryption = d.usesEncryption || hasTokens(expression, "aes_encrypt") || hasTokens(expression, "aes_decrypt")
 		d.divides, d.extractsWeek = d.divides || hasTokens(expression, "/"), d.extractsWeek || catalog.ExtractsWeek(expression)
 	}
-	return d
 }
 
-// UsesUnloggedSettings reports whether a stored value may depend on div_precision_increment or default_week_format.
-func (d *RowDependencies) UsesUnloggedSettings() bool { return d.divides || d.extractsWeek }
+// UsesUnloggedSettings reports whether a stored value may depend on div_precision_increment, default_week_format or block_encryption_mode.
+func (d *RowDependencies) UsesUnloggedSettings() bool {
+	return d.divides || d.extractsWeek || d.usesEncryption
+}
 
 // listEnforcedExpressions returns the expressions of table that decide a stored value, a key or a check.
 func listEnforcedExpressions(table *catalog.Table) (expressions []string) {

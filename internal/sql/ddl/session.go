@@ -61,6 +61,12 @@ type Session struct {
 	// DefaultWeekFormat is default_week_format, which a binlog omits. OverridesWeekFormat tells that the global value differs.
 	DefaultWeekFormat   int
 	OverridesWeekFormat bool
+	// BlockEncryptionMode is block_encryption_mode, which a binlog omits. Empty means the cluster's global value, and
+	// OverridesEncryptionMode tells that this differs.
+	BlockEncryptionMode     string
+	OverridesEncryptionMode bool
+	// CheckTimeZone, if set, may refuse the name of a zone that CONVERT_TZ gets.
+	CheckTimeZone func(name string) error
 	// HasLocalizedTimeNames is true if lc_time_names is not en_US.
 	HasLocalizedTimeNames bool
 	// OmitsHiddenWidths tells that a member's release lacks catalog.Column.HasHiddenWidth.

@@ -79,6 +79,8 @@ func (b *tableBuilder) checkExpressionSettings() {
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's div_precision_increment, which a binlog cannot carry", name)
 			case b.session.OverridesWeekFormat && catalog.ExtractsWeek(source.Expression):
 				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's default_week_format, which a binlog cannot carry", name)
+			case b.session.OverridesEncryptionMode && (c.Token.Is("aes_encrypt") || c.Token.Is("aes_decrypt")):
+				b.work.RowError = sqlerror.NewUnsupported("computing column %s with the session's block_encryption_mode, which a binlog cannot carry", name)
 			}
 		}
 	}

@@ -88,10 +88,16 @@ func (l *SourceLimits) CheckExpressions(result *Result, session *Session) error 
 	if result.Work == nil || len(result.Work.ListExpressions()) == 0 {
 		return nil
 	}
-	return l.checkSettings(FindRowDependencies(result.Work.New), *cmp.Or(session.DivisionScaleIncrement, new(0)), session.DefaultWeekFormat)
+	d := FindRowDependencies(result.Work.New)
+	for _, source := range result.Work.Columns {
+		if !source.IsVirtual {
+			d.addExpressions([]string{source.Expression}) // It may be a default.
+		}
+	}
+	return l.checkSettings(d, *cmp.Or(session.DivisionScaleIncrement, new(0)), session.DefaultWeekFormat, session.BlockEncryptionMode)
 }
 
-func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement, defaultWeekFormat int) error {
+func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement, defaultWeekFormat int, encryptionMode string) error {
 	for _, name := range d.namedZones {
 		if err := l.CheckTimeZone(name); err != nil {
 			return err
@@ -102,13 +108,15 @@ func (l *SourceLimits) checkSettings(d *RowDependencies, divisionScaleIncrement,
 		return NewReplayError("computing a quotient of %s with another div_precision_increment than %d", d.table.QualifiedName(), *l.DivisionScaleIncrement)
 	case d.extractsWeek && l.DefaultWeekFormat != nil && *l.DefaultWeekFormat != defaultWeekFormat:
 		return NewReplayError("computing a week of %s with another default_week_format than %d", d.table.QualifiedName(), *l.DefaultWeekFormat)
+	case d.usesEncryption && l.BlockEncryptionMode != "" && !strings.EqualFold(l.BlockEncryptionMode, encryptionMode):
+		return NewReplayError("computing a value of %s with another block_encryption_mode than %s", d.table.QualifiedName(), l.BlockEncryptionMode)
 	}
 	return nil
 }
 
-// CheckTimeZone refuses a logged time_zone that the source does not know.
+// CheckTimeZone refuses a logged time_zone, or an argument of CONVERT_TZ, that the source does not know.
 func (l *SourceLimits) CheckTimeZone(name string) error {
-	if l.TimeZones != nil && !containsName(*l.TimeZones, name) && name != "" && !strings.ContainsAny(name[:1], "+-") {
+	if l.TimeZones != nil && !containsName(*l.TimeZones, name) && name != "" && !strings.EqualFold(name, "SYSTEM") && !strings.ContainsAny(name[:1], "+-") {
 		return NewReplayError("a change that needs the time zone %s, whose tables that server lacks,", name)
 	}
 	return nil
@@ -125,15 +133,7 @@ func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings,
 	case d.MayExceedPage && measureRecord(d.table, after) >= limit:
 		return newRowSizeError(limit)
 	}
-	return l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat)
-}
-
-// CheckEncryptionMode refuses a row whose values the source would compute under another block_encryption_mode than mode.
-func (l *SourceLimits) CheckEncryptionMode(table *catalog.Table, mode string) error {
-	if l.BlockEncryptionMode != "" && !strings.EqualFold(l.BlockEncryptionMode, mode) {
-		return NewReplayError("computing a value of %s with another block_encryption_mode than %s", table.QualifiedName(), l.BlockEncryptionMode)
-	}
-	return nil
+	return l.checkSettings(d, settings.DivisionScaleIncrement, settings.DefaultWeekFormat, settings.BlockEncryptionMode)
 }
 
 func newRowSizeError(limit int) error {

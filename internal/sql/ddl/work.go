@@ -158,8 +158,7 @@ func (b *tableBuilder) keepsColumnValues() bool {
 	// MySQL moves rows between partitions in a transaction that older snapshots do not see.
 	changesPartitions := b.change.Partitioning != nil || b.change.PartitionChange != nil
 	// An engine other than InnoDB shows older snapshots its latest rows.
-	setsEngine := slices.ContainsFunc(b.change.Options, func(option catalog.TableOption) bool { return option.Name == "ENGINE" })
-	return b.work.KeepsPrimaryKeys && !setsEngine && b.table.Primary.Name == b.old.Primary.Name &&
+	return b.work.KeepsPrimaryKeys && !b.setsOption("ENGINE") && b.table.Primary.Name == b.old.Primary.Name &&
 		!b.work.NumbersRows && !b.removesAllRows && !changesPartitions && b.change.RenameTo == nil
 }
 

@@ -132,7 +132,8 @@ func (e evaluator) newSession(settings ddl.Session) *Session {
 	session.refreshSettings()
 	session.values.TimeZone, session.settings.fixedTime = cmp.Or(settings.TimeZone, session.values.TimeZone), settings.Time
 	session.values.DivisionScaleIncrement = *cmp.Or(settings.DivisionScaleIncrement, &session.values.DivisionScaleIncrement)
-	session.values.DefaultWeekFormat = settings.DefaultWeekFormat
+	session.values.DefaultWeekFormat, session.values.CheckTimeZone = settings.DefaultWeekFormat, settings.CheckTimeZone
+	session.values.BlockEncryptionMode = cmp.Or(settings.BlockEncryptionMode, session.values.BlockEncryptionMode)
 	return session
 }
 

@@ -31,13 +31,15 @@ func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 		AutoIncrementIncrement: s.settings.writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.writes.AutoIncrementOffset,
 		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
 		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
+		BlockEncryptionMode: s.values.BlockEncryptionMode, OverridesEncryptionMode: s.overridesGlobal(ctx, "block_encryption_mode"),
 	}
 }
 
-// overridesGlobal reports whether the session's value of a numeric variable differs from the global one.
+// overridesGlobal reports whether the session's value of a variable differs from the global one.
 func (s *Session) overridesGlobal(ctx *expression.Context, name string) bool {
-	global, err := s.ReadVariable(ctx, name, true)
-	return err != nil || fmt.Sprint(global) != fmt.Sprint(s.getNumber(name))
+	global, globalErr := s.ReadVariable(ctx, name, true)
+	own, err := s.ReadVariable(ctx, name, false)
+	return cmp.Or(globalErr, err) != nil || fmt.Sprint(global) != fmt.Sprint(own)
 }
 
 func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (Result, error) {
@@ -114,6 +116,11 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 	records, err := s.locks.RunCommitHook(epoch)
 	if err != nil {
 		return nil, err
+	}
+	if limits, err := (&replicaRules{session: s}).getSourceLimits(); err != nil {
+		return nil, err
+	} else if limits != nil {
+		statement.Session.CheckTimeZone = limits.CheckTimeZone
 	}
 	checkSourceSyntax := s.newSourceSyntaxCheck(ctx, epoch, classification.Object)
 	request := schemachange.Request{

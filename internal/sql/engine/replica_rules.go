@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -19,6 +20,8 @@ type replicaRules struct {
 	trial *Session
 	// lastOffset is the last fixed zone that findTimeZone returned, or nil.
 	lastOffset *time.Location
+	// lastWriterSettings is the last result of findWriterSettings.
+	lastWriterSettings logentry.RowSettings
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte
@@ -52,22 +55,28 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly && !isKeylessUpdate {
 		return logging, nil
 	}
+	limits, err := r.getSourceLimits()
 	if dependencies.HasExpressions {
 		if r.sessionMode != s.settings.sqlMode {
 			// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
 			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(s.settings.sqlMode), "NO_BACKSLASH_ESCAPES")
 		}
 		logging.Before.SQLMode, logging.After.SQLMode = r.loggedMode, r.loggedMode
-		logging.Before.TimeZone, logging.After.TimeZone = r.selectTimeZones(table, dependencies, before, after)
+		beforeZone, afterZone := r.selectTimeZones(table, dependencies, before, after)
+		logging.Before.TimeZone, logging.After.TimeZone = formatLoggedZone(beforeZone), formatLoggedZone(afterZone)
+		if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, beforeZone) {
+			if logging.Before = cmp.Or(r.findWriterSettings(table, before, limits), logging.Before); after == nil {
+				logging.After = logging.Before
+			}
+		}
 	}
-	limits, err := r.getSourceLimits()
 	// Without a key, MySQL updates the first row whose 32-bit hash equals that of the before image. For a delete it compares the rows.
 	logging.SplitsUpdate = logging.Before != logging.After || isKeylessUpdate && limits != nil
 	if limits != nil {
 		err = cmp.Or(limits.CheckRow(dependencies, &s.values.Settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
 	}
-	if limits != nil && err == nil && after != nil && dependencies.UsesEncryption {
-		err = limits.CheckEncryptionMode(table, s.getText("block_encryption_mode"))
+	if limits != nil && err == nil && after != nil && dependencies.ConvertsTimeZone && limits.TimeZones != nil {
+		err = r.checkConvertedZones(table, after, limits)
 	}
 	return logging, err
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -19,28 +21,28 @@ import (
 const minZoneOffset, maxZoneOffset, zoneOffsetStep = -12 * 3600, 14 * 3600, 15 * 60
 
 // selectTimeZones returns the logged time_zone of each image. They differ only if no zone serves both. An absent image is nil.
-func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeName, afterName string) {
+func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeZone, afterZone *time.Location) {
 	if hasZoneDependentKey(table) {
 		// A replica finds an index entry only in the zone that wrote it, so the zone must follow from the row alone.
-		findName := func(row, other rowcodec.Row) string {
-			return formatLoggedZone(r.searchTimeZones(table, choose(row != nil, row, other), r.session.engine.getGlobalTimeZone()))
+		findZone := func(row, other rowcodec.Row) *time.Location {
+			return r.searchTimeZones(table, choose(row != nil, row, other), r.session.engine.getGlobalTimeZone())
 		}
-		return findName(before, after), findName(after, before)
+		return findZone(before, after), findZone(after, before)
 	}
-	afterZone := r.session.values.TimeZone
+	afterZone = r.session.values.TimeZone
 	mayBeCascade := before != nil && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
 	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
 		afterZone = r.findTimeZone(table, after)
 	} else if isNamed {
 		afterZone = getZoneOfRow(table, nil, afterZone)
 	}
-	beforeZone := afterZone
+	beforeZone = afterZone
 	if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, afterZone) {
 		if beforeZone = r.findTimeZone(table, before); after == nil || r.reproducesRow(table, after, beforeZone) {
 			afterZone = beforeZone
 		}
 	}
-	return formatLoggedZone(beforeZone), formatLoggedZone(afterZone)
+	return beforeZone, afterZone
 }
 
 func formatLoggedZone(zone *time.Location) string {
@@ -91,6 +93,43 @@ func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row, p
 	return preferredOffset
 }
 
+// valueModes are the groups of modes that can change a computed value.
+var valueModes = [][]string{
+	{"TIME_TRUNCATE_FRACTIONAL"}, {"NO_ZERO_DATE", "NO_ZERO_IN_DATE"}, {"ALLOW_INVALID_DATES"}, {"NO_UNSIGNED_SUBTRACTION"}, {"PAD_CHAR_TO_FULL_LENGTH"},
+}
+
+// findWriterSettings returns settings that reproduce row with another sql_mode than the session's, or in any named zone, or else
+// the zero value. limits may be nil.
+func (r *replicaRules) findWriterSettings(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) logentry.RowSettings {
+	trySettings := func(zoneName, mode string) bool {
+		zone, isValid := sqlvalue.ParseTimeZone(zoneName)
+		if !isValid || limits != nil && limits.CheckTimeZone(zoneName) != nil || !r.reproducesRowInMode(table, row, zone, sqlvalue.ParseMode(mode)) {
+			return false
+		}
+		r.lastWriterSettings = logentry.RowSettings{TimeZone: formatLoggedZone(zone), SQLMode: mode}
+		return true
+	}
+	tryOtherMode := func(names []string) bool {
+		mode := ddl.RemoveModes(r.loggedMode, names...)
+		if mode == r.loggedMode {
+			mode = strings.TrimPrefix(mode+","+strings.Join(names, ","), ",")
+		}
+		return slices.ContainsFunc([]*time.Location{r.session.values.TimeZone, r.session.engine.getGlobalTimeZone()}, func(zone *time.Location) bool {
+			return trySettings(formatLoggedZone(getZoneOfRow(table, row, zone)), mode)
+		})
+	}
+	if trySettings(r.lastWriterSettings.TimeZone, r.lastWriterSettings.SQLMode) || slices.ContainsFunc(valueModes, tryOtherMode) {
+		return r.lastWriterSettings
+	}
+	dependsOnZone := func(column catalog.Column) bool {
+		return column.Generated != nil && table.MayDependOnTimeZone(column.Generated.Expression)
+	}
+	if slices.ContainsFunc(table.Columns, dependsOnZone) && slices.ContainsFunc(sqlvalue.ListTimeZoneNames(), func(name string) bool { return trySettings(name, r.loggedMode) }) {
+		return r.lastWriterSettings
+	}
+	return logentry.RowSettings{}
+}
+
 func (e *Engine) getGlobalTimeZone() *time.Location {
 	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(SettingRecordPrefix+"time_zone")), "UTC"))
 	return zone
@@ -112,12 +151,33 @@ func getZoneOfRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) *
 
 // reproducesRow reports whether row has its stored generated values, and passes its checks, in zone.
 func (r *replicaRules) reproducesRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) bool {
+	return r.reproducesRowInMode(table, row, zone, r.session.values.Mode)
+}
+
+func (r *replicaRules) getTrialSession() *Session {
 	if r.trial == nil {
 		r.trial = r.session.engine.NewSession(SessionOptions{})
 	}
-	s := r.trial
+	return r.trial
+}
+
+// checkConvertedZones refuses a row for which CONVERT_TZ gets a zone that the old source lacks.
+func (r *replicaRules) checkConvertedZones(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) (err error) {
+	s := r.getTrialSession()
+	s.values.CheckTimeZone = func(name string) error {
+		err = cmp.Or(err, limits.CheckTimeZone(name))
+		return err
+	}
+	r.reproducesRow(table, row, r.session.values.TimeZone)
+	s.values.CheckTimeZone = nil
+	return err
+}
+
+func (r *replicaRules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone *time.Location, mode sqlvalue.Mode) bool {
+	s := r.getTrialSession()
 	s.statement.catalog, s.values.Settings, s.diagnostics = r.session.statement.catalog, r.session.values.Settings, diagnostics{}
-	s.values.TimeZone, s.values.Mode.Strict = zone, false
+	mode.Strict = false
+	s.values.TimeZone, s.values.Mode = zone, mode
 	s.values.ClearCache()
 	defer s.values.Memory.Reset()
 	ctx, computed := s.NewContext(context.Background()), slices.Clone(row)

@@ -90,6 +90,8 @@ type Context struct {
 	ReportWarning func(Warning)
 	// CheckMemory fails if the statement may not allocate byteCount more bytes. It may be nil.
 	CheckMemory func(byteCount int) error
+	// CheckTimeZone fails if CONVERT_TZ may not use a zone. It may be nil.
+	CheckTimeZone func(name string) error
 
 	// HasReadInvalidDate is set by WarnInvalidDate, and HasReadClock by GetNow.
 	HasReadInvalidDate, HasReadClock bool

@@ -25,6 +25,9 @@ var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, er
 	return loaders
 })
 
+// ListTimeZoneNames returns the names of all zones.
+func ListTimeZoneNames() []string { return strings.Fields(zoneNames) }
+
 // ParseTimeZone parses a value of time_zone, ignoring case. SYSTEM is UTC, so that all nodes agree whatever their hosts use.
 func ParseTimeZone(name string) (zone *time.Location, isValid bool) {
 	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {

@@ -90,6 +90,8 @@ type TableChange struct {
 	OrderColumns []string
 	// ValidatesRows is WITH VALIDATION.
 	ValidatesRows bool
+	// ForcesRebuild is FORCE.
+	ForcesRebuild bool
 	// Algorithm is the upper-case value of the ALGORITHM clause.
 	Algorithm string
 	// ForbidsLock is true for LOCK=NONE.

@@ -219,7 +219,9 @@ func (p *parser) parseAlterClause() {
 		p.recordServerOption()
 	case p.Accept("discard", "tablespace"), p.Accept("import", "tablespace"):
 		p.statement.Unsupported = "DISCARD or IMPORT TABLESPACE"
-	case p.acceptAlgorithmOrLock(), p.Accept("force"), p.Accept("disable", "keys"), p.Accept("enable", "keys"):
+	case p.Accept("force"):
+		p.statement.Table.ForcesRebuild = true
+	case p.acceptAlgorithmOrLock(), p.Accept("disable", "keys"), p.Accept("enable", "keys"):
 	case p.acceptTableOption():
 		for p.acceptTableOption() {
 		}
