@@ -96,6 +96,7 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 		}
 	}
 	if err == nil {
+		defer t.streamProgress.BeginCutover()()
 		err = t.waitForLowLag(ctx)
 	}
 	if err == nil {

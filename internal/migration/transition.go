@@ -66,8 +66,6 @@ func checkLag(status Status, waitTime time.Duration) error {
 		return errRecopying
 	case status.Stream == nil || !status.Stream.Connected:
 		return errors.New("the stream is not connected. " + status.RetryError)
-	case !status.IsCaughtUp() && len(status.Stream.BlockingConnectionIDs) > 0:
-		return fmt.Errorf("the lag is %.1f s, because the stream waits for the table locks of connections %v; wait for them or KILL them", status.Stream.LagSeconds, status.Stream.BlockingConnectionIDs)
 	case !status.IsCaughtUp() || (status.Stream.LagSeconds > preferredLag.Seconds() && waitTime < preferenceTime):
 		return fmt.Errorf("the lag is %.1f s; run `transload migrate wait` first", status.Stream.LagSeconds)
 	default:

@@ -99,5 +99,15 @@ func TestTableLocksOutlastNeitherRetentionNorFreeze(t *testing.T) {
 	output, err := waitForCutover()
 	require.NoError(t, err, output)
 	k.requireSameData()
+
+	k.RunCLI("migrate", "rollback")
+	k.writeEntries(k.source, 1)
+	k.waitUntilApplied()
+	requireLocksLost(t, holder)
+
+	holder = k.holdLock(lockGlobally)
+	k.writeEntries(k.source, 1)
+	k.RunCLI("migrate", "cutover")
+	k.requireSameData()
 	requireLocksLost(t, holder)
 }

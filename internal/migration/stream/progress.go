@@ -9,12 +9,13 @@ import (
 
 // Progress holds the counters of successive Followers. The zero value is ready for use.
 type Progress struct {
-	isConnected      atomic.Bool
-	transactionCount atomic.Uint64
-	byteCount        atomic.Uint64
-	commitTimeMicros atomic.Int64
-	retryError       atomic.Pointer[string]
-	sourceGTIDSet    atomic.Pointer[gtid.Set]
+	isConnected         atomic.Bool
+	transactionCount    atomic.Uint64
+	byteCount           atomic.Uint64
+	commitTimeMicros    atomic.Int64
+	retryError          atomic.Pointer[string]
+	sourceGTIDSet       atomic.Pointer[gtid.Set]
+	cutoverRequestCount atomic.Int32
 }
 
 // Measurement is a reading of Progress. The counts cover committed transactions only.
@@ -45,6 +46,12 @@ func (p *Progress) Measure() Measurement {
 
 // SetSourceGTIDSet tells the Followers what the source has executed. Without it, a Follower knows of no backlog beyond Options.Until.
 func (p *Progress) SetSourceGTIDSet(executed gtid.Set) { p.sourceGTIDSet.Store(&executed) }
+
+// BeginCutover tells the Followers not to wait for table locks until end is called.
+func (p *Progress) BeginCutover() (end func()) {
+	p.cutoverRequestCount.Add(1)
+	return func() { p.cutoverRequestCount.Add(-1) }
+}
 
 func (p *Progress) setRetryError(err error) { p.retryError.Store(new(err.Error())) }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-const freezeCheckInterval = 2 * time.Millisecond
+const cutoverCheckInterval = 2 * time.Millisecond
 
 // tableIDSet has the IDs of the tables whose rows a commit changes.
 type tableIDSet map[uint32]bool
@@ -65,7 +65,7 @@ func (f *Follower) lockTables(ctx context.Context, commitTime time.Time, tableID
 	})
 }
 
-// waitForLockTimeout returns nil once a cutover has frozen the writes, or the stream has waited as long as it would for a build.
+// waitForLockTimeout returns nil once a cutover needs the stream, or the stream has waited as long as it would for a build.
 func (f *Follower) waitForLockTimeout(ctx context.Context, commitTime time.Time) error {
 	lagContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -74,8 +74,8 @@ func (f *Follower) waitForLockTimeout(ctx context.Context, commitTime time.Time)
 		// Successive holders get no minimum time each, which would let the lag grow without bound.
 		f.waitForLagLimit(lagContext, commitTime, 0)
 	}()
-	for f.epoch.State().Gate.Mode != logentry.GateFrozen && lagContext.Err() == nil {
-		_ = poll.Sleep(lagContext, freezeCheckInterval) // The loop's condition handles the cancellation.
+	for f.epoch.State().Gate.Mode != logentry.GateFrozen && f.options.Progress.cutoverRequestCount.Load() == 0 && lagContext.Err() == nil {
+		_ = poll.Sleep(lagContext, cutoverCheckInterval) // The loop's condition handles the cancellation.
 	}
 	if ctx.Err() == nil {
 		f.options.Logger.Warn("the stream revokes table locks, because a cutover has begun or the source could purge its binlog", "connection_ids", f.options.Locks.ListStreamBlockers())
