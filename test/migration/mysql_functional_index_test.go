@@ -54,7 +54,7 @@ func TestIndexesOnExpressionsAreTakenOver(t *testing.T) {
 	session := k.openSession(k.connect(k.Leader()))
 	for _, table := range []string{"loaded", "streamed"} {
 		lookup := "SELECT id FROM " + table + " WHERE " + code + " = 'c'"
-		require.Contains(t, queryValue(t, session, "EXPLAIN "+lookup), "by_code")
+		require.Contains(t, queryValue(t, session, "EXPLAIN FORMAT=TREE "+lookup), "by_code")
 		require.Equal(t, "1", queryValue(t, session, lookup))
 		require.Equal(t, "1", queryValue(t, session, "SELECT id FROM "+table+" FORCE INDEX (by_day) ORDER BY TO_DAYS(at) DIV 7 DESC LIMIT 1"))
 		_, err := session.ExecContext(t.Context(), "INSERT INTO "+table+` VALUES (4, '{"code": "C"}', NULL)`)

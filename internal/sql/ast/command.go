@@ -166,6 +166,8 @@ type Explain struct {
 	Query *Query
 	// Analyzes is true for EXPLAIN ANALYZE.
 	Analyzes bool
+	// IsTree is true for FORMAT=TREE, which ANALYZE implies.
+	IsTree bool
 }
 
 // GetDiagnostics is GET DIAGNOSTICS.

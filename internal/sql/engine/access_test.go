@@ -172,7 +172,7 @@ func TestPlansUseIndexes(t *testing.T) {
 		{"DELETE FROM orders WHERE id IN (SELECT id FROM (SELECT id FROM orders WHERE customer = 5) x)", "[PRIMARY]", "full scan"},
 	} {
 		t.Run(test.query, func(t *testing.T) {
-			plan := client.MustExecute("EXPLAIN " + test.query).String()
+			plan := client.MustExecute("EXPLAIN FORMAT=TREE " + test.query).String()
 			if !strings.Contains(plan, test.expected) || strings.Contains(plan, test.unexpected) {
 				t.Errorf("expected %s and no %s in:\n%s", test.expected, test.unexpected, plan)
 			}

@@ -9,6 +9,8 @@ import (
 
 const viewNotExplainable = 1345
 
+const explainColumns = "id-,select_type,table,partitions,type,possible_keys,key,key_len,ref,rows-,filtered-,Extra"
+
 func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast.Explain) (err error) {
 	query := command.Query
 	if command.Analyzes && (query.Writes || query.Locks || query.Into != nil) {
@@ -17,7 +19,7 @@ func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast
 	// The plan stays out of the cache, because Instrument modifies it.
 	inner := *f
 	inner.reusesPlans, inner.isExplained = false, true
-	var text string
+	columns, rows := "EXPLAIN", []expression.Row(nil)
 	explainPlan := func(planned *queryPlan) error {
 		if planned.hidesTrees {
 			return sqlerror.New(viewNotExplainable, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
@@ -30,7 +32,11 @@ func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast
 			}
 			trees = []executor.Operator{planned.root.Root}
 		}
-		text = executor.Explain(planned.rowEstimates, trees...)
+		if command.IsTree {
+			rows = []expression.Row{{executor.Explain(planned.rowEstimates, trees...)}}
+		} else {
+			columns, rows = explainColumns, executor.ExplainTables(planned.rowEstimates, trees...)
+		}
 		return nil
 	}
 	if command.Analyzes {
@@ -48,5 +54,5 @@ func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast
 	if err != nil {
 		return err
 	}
-	return s.sendListing(f, "EXPLAIN", expression.Row{text})
+	return s.sendListing(f, columns, rows...)
 }

@@ -16,7 +16,7 @@ func TestExplainShowsEstimatedAndActualRows(t *testing.T) {
 		INSERT INTO o WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) SELECT i, i % 20 FROM n;
 		INSERT INTO c SELECT DISTINCT c FROM o`)
 	const query = "SELECT o.id FROM c JOIN o ON o.c = c.id WHERE c.id IN (1, 2, 3)"
-	require.Contains(t, client.MustExecute("EXPLAIN "+query).String(), "LookupJoin (rows=30)\n")
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE "+query).String(), "LookupJoin (rows=30)\n")
 	client.MustExecute("PREPARE p FROM 'EXPLAIN ANALYZE " + query + "'")
 	for range 2 {
 		text := client.MustExecute("EXECUTE p").String()
@@ -34,4 +34,15 @@ func TestExplainShowsEstimatedAndActualRows(t *testing.T) {
 	}
 	client.MustExecute("COMMIT")
 	client.RequireRows("SELECT COUNT(*) FROM o", "199")
+}
+
+func TestExplainHasTheColumnsOfMySQL(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	createSequence(client)
+	client.MustExecute("CREATE TABLE keyless (s VARCHAR(10), KEY (s), KEY ((LOWER(s)))); INSERT INTO keyless SELECT i FROM n")
+	client.RequireRows("EXPLAIN SELECT * FROM n", "1,SIMPLE,n,NULL,ALL,NULL,NULL,NULL,NULL,1000,100,NULL")
+	client.RequireRows("EXPLAIN SELECT * FROM n WHERE i BETWEEN 1 AND 20", "1,SIMPLE,n,NULL,range,PRIMARY,PRIMARY,4,NULL,20,100,NULL")
+	client.RequireRows("EXPLAIN SELECT * FROM keyless WHERE s = '7'", "1,SIMPLE,keyless,NULL,ref,s,s,43,NULL,1,100,NULL")
+	client.RequireRows("EXPLAIN SELECT 1", "1,SIMPLE,NULL,NULL,NULL,NULL,NULL,NULL,NULL,NULL,NULL,No tables used")
+	require.Contains(t, client.MustExecute("EXPLAIN SELECT (SELECT 1 FROM keyless WHERE LOWER(s) = 'a')").String(), "2,SUBQUERY,keyless,NULL,")
 }

@@ -29,7 +29,7 @@ func TestIndexServesStoredFunctionWithoutSideEffects(t *testing.T) {
 		"DETERMINISTIC BEGIN INSERT INTO calls VALUES (x); RETURN 2; END": true,
 	} {
 		client.MustExecute("CREATE FUNCTION f(x INT) RETURNS INT " + definition)
-		assert.Equal(t, expectsScan, strings.Contains(client.MustExecute("EXPLAIN SELECT n FROM t WHERE id = f(1)").String(), "full scan"), definition)
+		assert.Equal(t, expectsScan, strings.Contains(client.MustExecute("EXPLAIN FORMAT=TREE SELECT n FROM t WHERE id = f(1)").String(), "full scan"), definition)
 		client.RequireRows("SELECT n FROM t WHERE id = f(1)", "3")
 		if !expectsScan {
 			client.RequireRows("SELECT n FROM t WHERE id = f(2)", "4")

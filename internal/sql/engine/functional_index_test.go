@@ -72,8 +72,8 @@ func TestFunctionalIndexAgreesWithFullScan(t *testing.T) {
 			client.MustExecute(expand("SET sql_mode = ''; CREATE INDEX k ON t (a " + pick(random, "ASC", "DESC") + ", b)"))
 			client.MustExecute("UPDATE t SET n = 1 - n, s = REVERSE(s), j = JSON_SET(j, '$.other', id) WHERE id % 3 = " + pick(random, "0", "1", "2"))
 			client.MustExecute("SET sql_mode = " + pick(random, "''", "DEFAULT"))
-			require.Regexp(t, `\bk\b`, client.MustExecute(expand("EXPLAIN SELECT id FROM t FORCE INDEX (k) WHERE a IS NULL")).String())
-			require.NotContains(t, client.MustExecute(expand("EXPLAIN SELECT id FROM t ORDER BY a DESC LIMIT 1")).String(), "Sort")
+			require.Regexp(t, `\bk\b`, client.MustExecute(expand("EXPLAIN FORMAT=TREE SELECT id FROM t FORCE INDEX (k) WHERE a IS NULL")).String())
+			require.NotContains(t, client.MustExecute(expand("EXPLAIN FORMAT=TREE SELECT id FROM t ORDER BY a DESC LIMIT 1")).String(), "Sort")
 			generator := conditionGenerator{random, [2][]string{strings.Split(first.probes+"|NULL", "|"), strings.Split(second.probes+"|NULL", "|")}}
 			for range 30 {
 				for _, query := range []string{
@@ -96,8 +96,8 @@ func TestFunctionalIndexIsUsedOnlyWhereTheSessionComputesItsKeys(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP, n INT, KEY by_day ((DATE(at))), KEY by_third ((n / 3)), KEY by_digits ((HEX(n))))")
 	client.MustExecute("INSERT INTO t VALUES (1, '2024-01-01 23:00:00', 10)")
-	require.Contains(t, client.MustExecute("EXPLAIN SELECT id FROM t WHERE DATE(at) = '2024-01-01'").String(), "by_day")
-	require.Contains(t, client.MustExecute("EXPLAIN SELECT id FROM (SELECT id, HEX(n) AS digits FROM t) d WHERE digits = 'a'").String(), "by_digits")
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE SELECT id FROM t WHERE DATE(at) = '2024-01-01'").String(), "by_day")
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE SELECT id FROM (SELECT id, HEX(n) AS digits FROM t) d WHERE digits = 'a'").String(), "by_digits")
 	client.RequireRows("SELECT id FROM t FORCE INDEX (by_third) WHERE n / 3 > 3.3333", "1")
 	client.MustExecute("SET time_zone = '+02:00', collation_connection = utf8mb4_bin")
 	client.RequireRows("SELECT id FROM t FORCE INDEX (by_day) WHERE DATE(at) = '2024-01-02'", "1")
@@ -109,7 +109,7 @@ func TestIndexOnCastServesUnquotedJSON(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, j JSON, KEY by_name ((CAST(j ->> '$' AS CHAR(3)) COLLATE utf8mb4_bin)))")
 	client.MustExecute(`INSERT IGNORE INTO t VALUES (1, '"abce"'), (2, '"abcd"'), (3, '"abc"'), (4, '"ABC"')`)
-	require.Contains(t, client.MustExecute("EXPLAIN SELECT id FROM t WHERE j ->> '$' = 'abcd'").String(), "by_name")
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE SELECT id FROM t WHERE j ->> '$' = 'abcd'").String(), "by_name")
 	client.RequireRows("SELECT id FROM t WHERE j ->> '$' = 'abcd'", "2")
 	client.RequireRows("SELECT id FROM t FORCE INDEX (by_name) WHERE j ->> '$' > 'abc' ORDER BY j ->> '$'", "2; 1")
 }
@@ -131,11 +131,11 @@ func TestIndexStoredWithoutEntriesIsNotRead(t *testing.T) {
 	for _, statement := range []string{"INSERT INTO t VALUES (2, 2)", "ALTER TABLE t ADD other INT"} {
 		client.MustExecute(statement)
 		client.RequireRows(lookup, "1")
-		require.NotContains(t, client.MustExecute("EXPLAIN "+lookup).String(), "by_next")
+		require.NotContains(t, client.MustExecute("EXPLAIN FORMAT=TREE "+lookup).String(), "by_next")
 	}
 	client.MustExecute("ALTER TABLE t DROP INDEX by_next, ADD INDEX by_next ((n + 1))")
 	client.RequireRows(lookup, "1")
-	require.Contains(t, client.MustExecute("EXPLAIN "+lookup).String(), "by_next")
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE "+lookup).String(), "by_next")
 }
 
 func TestFunctionalIndexIsBuiltBesideWriters(t *testing.T) {

@@ -93,6 +93,7 @@ func TestTimeoutInterruptsQuadraticFunctions(t *testing.T) {
 	client.MustExecute("SET max_execution_time = 50")
 	client.RequireError("SELECT JSON_CONTAINS(CONCAT('[', REPEAT('0,', 30000), '1]'), CONCAT('[', REPEAT('1,', 30000), '1]'))", 3024)
 	client.RequireError("SELECT LOCATE(CONCAT(REPEAT('a', 50000), 'b'), REPEAT('a', 2000000))", 3024)
+	client.RequireError("SELECT REPEAT('a', 100000) LIKE CONCAT('%', REPEAT('a', 20000), 'b')", 3024)
 }
 
 type panickingWriter struct{ discardingWriter }

@@ -104,6 +104,18 @@ func TestWritesOfMoreRowsThanFitInMemory(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+func TestJoinedWritesSpillOrChargeTheirKeys(t *testing.T) {
+	client := enginetest.Start(t, func(config *engine.Config) {
+		config.MemoryLimit, config.SpillDirectory = 2*smallMemoryLimit, t.TempDir()
+	}).Connect(t)
+	createSequence(client)
+	client.MustExecute("CREATE TABLE t (id VARBINARY(900) PRIMARY KEY, v INT, w INT); CREATE TABLE u (id INT PRIMARY KEY, v INT)")
+	client.MustExecute("INSERT INTO t SELECT RPAD(a.i * 10 + b.i, 900, 'x'), 0, 0 FROM n a, n b WHERE b.i <= 6; INSERT INTO u VALUES (1, 0), (2, 0)")
+	client.MustExecute("UPDATE t, u SET t.v = t.v + 1; UPDATE t, u SET t.v = t.v + 1, u.v = u.v + 1")
+	client.RequireRows("SELECT MIN(t.v), MAX(t.v), MIN(u.v), MAX(u.v) FROM t, u", "2,2,1,1")
+	client.RequireError("UPDATE t a JOIN t b USING (id) SET a.v = 3, b.w = 3", 3170)
+}
+
 func TestSpilledResultsEqualThoseInMemory(t *testing.T) {
 	directory := t.TempDir()
 	spilling := enginetest.Start(t, func(config *engine.Config) {

@@ -16,7 +16,7 @@ func TestPartitionsUnderAnEarlierSnapshot(t *testing.T) {
 		"(PARTITION p0 VALUES LESS THAN (TO_DAYS('2024-02-01')), PARTITION p1 VALUES LESS THAN (TO_DAYS('2024-03-01')))")
 	client.MustExecute("INSERT INTO t VALUES (1, '2024-01-09', 0), (2, '2024-02-09', 0)")
 	for _, clause := range []string{"PARTITION (p0)", "PARTITION (p1)", "WHERE day > '2024-02-05'"} {
-		require.Contains(t, client.MustExecute("EXPLAIN SELECT * FROM t "+clause).String(), "[<partitions>]")
+		require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE SELECT * FROM t "+clause).String(), "[<partitions>]")
 	}
 	reader.MustExecute("START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	client.MustExecute("ALTER TABLE t ADD PARTITION (PARTITION p2 VALUES LESS THAN MAXVALUE)")

@@ -139,7 +139,8 @@ func TestIndexPlansAgreeWithScans(t *testing.T) {
 		template := expandPlanQuery(random, planQueryTemplates[round%len(planQueryTemplates)])
 		query := planQuerySymbol.ReplaceAllString(template, "")
 		reference := planQuerySymbol.ReplaceAllStringFunc(planIndexHint.ReplaceAllString(template, ""), func(symbol string) string { return barriers[symbol] })
-		plan := indexed.MustExecute("EXPLAIN " + query).String()
+		indexed.MustExecute("EXPLAIN " + query)
+		plan := indexed.MustExecute("EXPLAIN FORMAT=TREE " + query).String()
 		plans.WriteString(plan)
 		if round < 2*len(planQueryTemplates) {
 			require.Regexp(t, `^.* loops=1\)\n`, indexed.MustExecute("EXPLAIN ANALYZE "+query).String(), query)
@@ -154,7 +155,7 @@ func TestIndexPlansAgreeWithScans(t *testing.T) {
 func TestSubqueriesUnderOrUseIndexes(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute(planTableColumns + planTableIndexes + "; " + generatePlanRows(rand.New(rand.NewPCG(7, 8))))
-	const query = "EXPLAIN SELECT a FROM t WHERE c IN (SELECT b FROM t WHERE id = 1) OR id IN (SELECT b FROM t WHERE %s)"
+	const query = "EXPLAIN FORMAT=TREE SELECT a FROM t WHERE c IN (SELECT b FROM t WHERE id = 1) OR id IN (SELECT b FROM t WHERE %s)"
 	require.Contains(t, client.MustExecute(fmt.Sprintf(query, "c = 5")).String(), "[c,PRIMARY]")
 	require.NotContains(t, client.MustExecute(fmt.Sprintf(query, "id > 5")).String(), "[c,PRIMARY]")
 	// No row reaches the subquery, which would overflow.

@@ -126,6 +126,7 @@ func TestLoadDataLocal(t *testing.T) {
 		{"assignments", "INTO TABLE t (@s, id) SET s = UPPER(@s)", "a\t1\nb\t2\n", "1,A; 2,B"},
 		{"missing and surplus fields", "INTO TABLE t", "1\n2\tb\tc\n", "1,NULL; 2,b"},
 		{"duplicates are skipped", "INTO TABLE t", "1\ta\n1\tb\n", "1,a"},
+		{"surplus field in an unterminated line", "REPLACE INTO TABLE t", "1\ta\tb", "1,a"},
 		{"duplicates are replaced", "REPLACE INTO TABLE t", "1\ta\n1\tb\n", "1,b"},
 		{"default of a column", "INTO TABLE t (id, @s) SET s = IF(@s = '', DEFAULT(s), @s)", "1\ta\n2\t\n", "1,a; 2,NULL"},
 		{"character set", "INTO TABLE t CHARACTER SET latin1", "1\t\xe9\n", "1,é"},

@@ -87,11 +87,15 @@ func (c *cursor) parseShowCreate() ast.Command {
 func (c *cursor) parseDescribe() ast.Command {
 	c.Advance()
 	analyzes := c.Accept("analyze")
-	if c.Accept("format", "=") && c.parseLowercaseIdentifier() != "tree" {
-		c.Fail(sqlerror.NewUnsupported("EXPLAIN FORMAT other than TREE"))
+	isTree := analyzes
+	if c.Accept("format", "=") {
+		format := c.parseLowercaseIdentifier()
+		if isTree = format == "tree"; !isTree && (analyzes || format != "traditional") {
+			c.Fail(sqlerror.NewUnsupported("EXPLAIN FORMAT other than TREE and, without ANALYZE, TRADITIONAL"))
+		}
 	}
 	if c.IsAt("select", "with", "(", "table", "insert", "replace", "update", "delete") {
-		return &ast.Explain{Query: c.parseQuery(), Analyzes: analyzes}
+		return &ast.Explain{Query: c.parseQuery(), Analyzes: analyzes, IsTree: isTree}
 	}
 	if analyzes {
 		c.FailSyntax()

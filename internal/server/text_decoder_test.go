@@ -1,0 +1,15 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/catalog"
+)
+
+func TestIntroducerKeepsTheBytesOfAdjacentStrings(t *testing.T) {
+	latin1, _ := catalog.LookupDefaultCollation("latin1")
+	decoder := textDecoder{client: latin1, connection: latin1}
+	require.Equal(t, "SELECT _binary'a' '\xe9', 'a' 'é'", decoder.decodeStatements("SELECT _binary'a' '\xe9', 'a' '\xe9'"))
+}
