@@ -11,3 +11,17 @@ Found by an independent model's test (`load_data_replace_accepts_short_lines.py`
 **Test.** The script, now in test/repro/regression.
 
 **Cost.** None measured; no format changes.
+
+## An unterminated last line
+
+**Symptom.** Its surplus field gave error 1262, where MySQL has no warning.
+
+**Cause.** MySQL ends at the end of the file before it reports the truncation.
+
+**Fix.** `ReadLine` does the same.
+
+**Siblings.** A short last line, and a trailing field terminator.
+
+**Test.** `TestLoadDataLocal`.
+
+**Cost.** No format changes. Speed was not measured.

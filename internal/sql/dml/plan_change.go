@@ -13,7 +13,7 @@ import (
 
 func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change, isSorted, mayRepeat := &rowChange{ignoresErrors: bound.Ignores}, false, false
-	bound.Input = interleaveCascades(bound)
+	bound.Input = interleaveDeletion(bound)
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
 		_, isSort := node.(*plan.Sort)
@@ -79,12 +79,13 @@ func (c *rowChange) assignsSearchedKey() bool {
 }
 
 // extractEarlyValues replaces each assigned value with a subquery on a table of the UPDATE by a column, and returns the definitions of
-// those columns. MySQL materializes such a subquery first, so the value is evaluated for all rows before the first write.
+// those columns. MySQL materializes such a subquery first, so the value is evaluated for all rows before the first write. So is
+// a volatile value for a table that MySQL cannot read first.
 func (p *writePlanner) extractEarlyValues(bound *plan.Change) (definitions []plan.Definition) {
 	var assigned []*plan.Column
 	for _, table := range bound.Targets {
 		for i, a := range table.Assignments {
-			if a.Value != nil && readsTableOf(a.Value, bound.Input) {
+			if a.Value != nil && (readsTableOf(a.Value, bound.Input) || expression.IsVolatile(a.Value) && followsStraightJoin(bound.Input, table.Scan)) {
 				if expression.ListColumns(a.Value).Intersects(expression.NewColumnSet(assigned...)) {
 					p.err = sqlerror.NewUnsupported("a value that reads a column assigned earlier and has a subquery on a table of the UPDATE")
 				}
@@ -95,6 +96,14 @@ func (p *writePlanner) extractEarlyValues(bound *plan.Change) (definitions []pla
 		}
 	}
 	return definitions
+}
+
+func followsStraightJoin(input plan.Node, scan *plan.Scan) (isFound bool) {
+	plan.VisitNodes(input, func(node plan.Node) {
+		join, isJoin := node.(*plan.Join)
+		isFound = isFound || isJoin && join.IsStraight && plan.ListDefinedColumns(join.Right).Contains(scan.Output[0].ID)
+	})
+	return isFound
 }
 
 // readsTableOf reports whether a subquery of value reads a table that is a target in input.

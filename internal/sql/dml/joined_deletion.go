@@ -8,13 +8,15 @@ import (
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// MySQL deletes each row of the first table of a join before it reads the next, so a cascade can remove the partner of a later row.
+// MySQL deletes each row of the first table of a join before it reads the next, so a cascade can remove the partner of a later row,
+// and a stored function sees the earlier deletions.
 
-// interleaveCascades returns the input of change. If that is a DELETE whose target MySQL must read first, and whose cascades can reach
-// the partners of other rows, the result repeats the join for each row of the target.
-func interleaveCascades(change *plan.Change) plan.Node {
+// interleaveDeletion returns the input of change. If that is a DELETE whose target MySQL must read first, and whose join can
+// see its earlier rows, the result repeats the join for each row of the target.
+func interleaveDeletion(change *plan.Change) plan.Node {
 	target := change.Targets[0].Scan
-	if len(change.Targets) > 1 || change.Targets[0].Assignments != nil || !cascadesToOtherPartners(change.Input, target) {
+	if len(change.Targets) > 1 || change.Targets[0].Assignments != nil || isReadTwice(change.Input, target) ||
+		!cascadesToOtherPartners(change.Input, target) && !callsOnlyUncachedFunctions(change.Input) {
 		return change.Input
 	}
 	var conditions []plan.Expression
@@ -27,7 +29,7 @@ func interleaveCascades(change *plan.Change) plan.Node {
 	return plan.AddFilter(target, append(conditions, &expression.Exists{Query: query}))
 }
 
-// cascadesToOtherPartners reports whether input reads target once, and joins one of its children by other columns than the foreign key.
+// cascadesToOtherPartners reports whether input joins a child of target by other columns than the foreign key.
 func cascadesToOtherPartners(input plan.Node, target *plan.Scan) (isFound bool) {
 	var joined expression.ColumnSet
 	for _, condition := range plan.ListTreeExpressions(input) {
@@ -37,17 +39,36 @@ func cascadesToOtherPartners(input plan.Node, target *plan.Scan) (isFound bool) 
 			joined = joined.Union(expression.NewColumnSet(leftColumn, rightColumn))
 		}
 	}
-	isReadTwice := false
 	plan.VisitNodes(input, func(node plan.Node) {
 		if child, isScan := node.(*plan.Scan); isScan && child != target {
-			isReadTwice = isReadTwice || child.Table == target.Table
 			isFound = isFound || slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
 				return hasAction(key) && key.ReferencedDatabase == target.Table.Database && key.ReferencedTable == target.Table.Name &&
 					!joined.Contains(child.Output[key.Columns[0]].ID)
 			})
 		}
 	})
-	return isFound && !isReadTwice
+	return isFound
+}
+
+func isReadTwice(input plan.Node, target *plan.Scan) (isFound bool) {
+	plan.VisitAllNodes(input, func(node plan.Node) {
+		scan, isScan := node.(*plan.Scan)
+		isFound = isFound || isScan && scan != target && scan.Table == target.Table
+	})
+	return isFound
+}
+
+// callsOnlyUncachedFunctions reports whether input calls a stored function, and none that is DETERMINISTIC.
+func callsOnlyUncachedFunctions(input plan.Node) bool {
+	hasCall, hasDeterministicCall := false, false
+	for _, root := range plan.ListTreeExpressions(input) {
+		expression.Visit(root, func(e plan.Expression) {
+			if function, isFunction := e.(*expression.Function); isFunction && function.Definition.IsStored {
+				hasCall, hasDeterministicCall = true, hasDeterministicCall || function.Definition.IsDeterministic
+			}
+		})
+	}
+	return hasCall && !hasDeterministicCall
 }
 
 // removeFirstTable returns node with the columns of target as outer columns, and moves the filters on target alone to conditions. It
