@@ -245,7 +245,7 @@ func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (convert
 	if converted.Type = dateTimeParameterTypes[1]; c == contextDate && (!date.HasTime || !isValid) {
 		converted = sqlvalue.Value{Type: sqlvalue.TypeDate}
 		if hasValue {
-			date.Fields.Hour, date.Fields.Minute, date.Fields.Second, date.Fields.Microsecond = 0, 0, 0, 0
+			date.Hour, date.Minute, date.Second, date.Microsecond = 0, 0, 0, 0
 			converted.Datum = sqlvalue.NewDateTime(date.Fields)
 		}
 	}
