@@ -89,7 +89,17 @@ type CutoverRequest struct {
 	// AttemptNumber, unless it is zero, is Status.AttemptNumber from before the first call. If that attempt
 	// has been aborted, a repeated call reports it and does not begin another.
 	AttemptNumber uint64 `json:"attempt_number,omitempty"`
+	RepeatedCall
 }
+
+// RepeatedCall keeps a change of leader from restarting the wait before a freeze.
+type RepeatedCall struct {
+	// ElapsedTime is the time since the first call.
+	ElapsedTime time.Duration `json:"elapsed_time,omitempty"`
+}
+
+// SetElapsedTime precedes each repeated call.
+func (c *RepeatedCall) SetElapsedTime(elapsedTime time.Duration) { c.ElapsedTime = elapsedTime }
 
 // CutoverResult describes a completed cutover.
 type CutoverResult struct {
@@ -126,6 +136,7 @@ type RollbackRequest struct {
 	Timeout time.Duration `json:"timeout,omitempty"`
 	// AttemptNumber is as in CutoverRequest.
 	AttemptNumber uint64 `json:"attempt_number,omitempty"`
+	RepeatedCall
 }
 
 // Status describes the migration. It never contains a password.

@@ -64,10 +64,10 @@ func (m *Manager) Cutover(ctx context.Context, request CutoverRequest) (result C
 
 // beginCutover makes every check that is possible without a freeze, and then commits the attempt.
 func (t *term) beginCutover(ctx context.Context, checked record, request CutoverRequest) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, fmt.Errorf("timeout of %s expired before the cutover could begin", request.Timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout-request.ElapsedTime, fmt.Errorf("timeout of %s expired before the cutover could begin", request.Timeout))
 	defer cancel()
 	exclusions, err := preflight.MergeExclusions(checked.Exclusions, request.Exclusions)
-	if err != nil {
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	checked.Exclusions = exclusions

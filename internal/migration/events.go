@@ -227,7 +227,13 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 	states, err := conn.ListEvents(ctx, slices.Compact(databases))
 	for _, onSource := range states {
 		event := state.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
-		if event == nil || event.Schedule.Status == catalog.EventDisabledOnReplica {
+		if event == nil {
+			continue
+		}
+		if event.Schedule.Status == catalog.EventDisabledOnReplica {
+			if current.Fence.hasDisabled(onSource) && preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name) {
+				statements = append(statements, listStatusStatements(conn, onSource, catalog.EventEnabled))
+			}
 			continue
 		}
 		progress, err := events.ReadProgress(state, event)

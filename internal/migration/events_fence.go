@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
@@ -27,12 +25,12 @@ const (
 	eventFenceNote   = "The source has an event that the cutover could not disable and that a restart may run, so " + schemaFenceEffect
 )
 
-// planEventFence returns nil if disableSourceEvents can keep a restart from running each event that the cluster takes over.
+// planEventFence returns nil if disableSourceEvents can keep a restart from running each event of the migrated databases.
 func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current record, method fence) (*schemaFence, error) {
 	if !method.StopsEventScheduler || conn.Dialect() != source.MySQL8 {
 		return nil, nil
 	}
-	enabled, err := listTransferredEvents(ctx, conn, current)
+	enabled, err := listMigratedEnabledEvents(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
@@ -63,16 +61,12 @@ func mayAlterEvent(ctx context.Context, conn *source.Conn, event source.EventSta
 	return false, err
 }
 
-// listTransferredEvents returns the source's events that the cluster runs after the cutover.
-func listTransferredEvents(ctx context.Context, conn *source.Conn, current record) ([]source.EventState, error) {
+func listMigratedEnabledEvents(ctx context.Context, conn *source.Conn, current record) ([]source.EventState, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
-	enabled, err := listEnabledEvents(ctx, conn, databases)
-	return slices.DeleteFunc(enabled, func(event source.EventState) bool {
-		return preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)
-	}), err
+	return listEnabledEvents(ctx, conn, databases)
 }
 
 // disableSourceEvents is idempotent. It fails for an event that stays enabled and that planEventFence has not seen.
@@ -81,7 +75,7 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 	if current.Fence.IsExternal || session.Dialect() != source.MySQL8 || !t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 		return nil
 	}
-	enabled, err := listTransferredEvents(ctx, session.Conn, current)
+	enabled, err := listMigratedEnabledEvents(ctx, session.Conn, current)
 	if err != nil || len(enabled) == 0 {
 		return err
 	}

@@ -1,8 +1,13 @@
 package migration
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -10,6 +15,30 @@ import (
 
 var errUnfinishedRollback = errors.New("this cluster was restored or recovered during a rollback, so the source may be fenced and lack its writes; " +
 	"keep the cluster with `transload migrate promote`, or run `transload migrate resume`, which requires that the source has every transaction")
+
+var errLeftoverFence = errors.New("the source has every write, but the rollback ended before it had removed the fence; " +
+	"run RESET PERSIST IF EXISTS super_read_only and SET GLOBAL read_only = OFF there")
+
+// addEventRemedy adds to cause the statements of finishRollback that make the source's events run again. It only reads from the source.
+func (t *term) addEventRemedy(ctx context.Context, current record, cause error) error {
+	var restorations [][]string
+	conn, err := source.Connect(ctx, current.Source)
+	if err == nil {
+		defer conn.Close()
+		restorations, _, err = listEventRestorations(ctx, conn, t.machine.State(), current)
+	}
+	if err != nil {
+		return fmt.Errorf("%w. Its events may be disabled, and could not be read: %w", cause, err)
+	}
+	statements := slices.Concat(restorations...)
+	if current.Fence.StopsEventScheduler {
+		statements = append(statements, "SET GLOBAL event_scheduler = ON")
+	}
+	if len(statements) == 0 {
+		return cause
+	}
+	return fmt.Errorf("%w. For its events, then run: %s", cause, strings.Join(statements, "; "))
+}
 
 // detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
 // original, which may have moved on to any later phase. Such a cluster has a new server UUID.

@@ -30,7 +30,10 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 	}
 	var warnings []string
 	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		if err := t.beginRollback(ctx, timeout, request.AttemptNumber); err != nil {
+		// The wait for the source and the comparisons each have timeout.
+		checkContext, cancel := context.WithTimeoutCause(ctx, 2*timeout-request.ElapsedTime, fmt.Errorf("timeout of %s expired", timeout))
+		defer cancel()
+		if err := t.beginRollback(ctx, checkContext, timeout, request.AttemptNumber); err != nil {
 			return err
 		}
 		current, err := t.waitForAttemptEnd(ctx)
@@ -44,23 +47,25 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 	return status, err
 }
 
-func (t *term) beginRollback(ctx context.Context, timeout time.Duration, attemptNumber uint64) error {
+func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Duration, attemptNumber uint64) error {
 	checked, err := readRecord(t.machine.State())
 	if err != nil {
 		return err
 	}
-	if needsAttempt, err := checked.needsRollbackAttempt(attemptNumber); !needsAttempt {
+	if needsAttempt, err := checked.needsRollbackAttempt(attemptNumber); errors.Is(err, errLeftoverFence) {
+		return t.addEventRemedy(checkContext, checked, err)
+	} else if !needsAttempt {
 		return err
 	}
 	t.rollbackWaiterCount.Add(1)
 	defer t.rollbackWaiterCount.Add(-1)
 	throttle := t.startCommitThrottle(ctx, checked.Source, timeout)
 	defer throttle.stop()
-	err = t.waitForReverseStream(ctx, checked, timeout, throttle)
+	err = t.waitForReverseStream(checkContext, checked, timeout, throttle)
 	if errors.Is(err, errSuperseded) {
 		return nil // A concurrent request began an attempt, and this one joins it.
 	} else if err == nil {
-		err = t.checkTablesBeforeFreeze(ctx, checked, timeout)
+		err = t.checkTablesBeforeFreeze(checkContext, checked, timeout)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)

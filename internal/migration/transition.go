@@ -112,8 +112,7 @@ func (r *record) needsRollbackAttempt(attemptNumber uint64) (bool, error) {
 	case r.HasUnfinishedRollback:
 		return false, fmt.Errorf("cannot roll back: %w", errUnfinishedRollback)
 	case r.Phase == PhaseRolledBack && r.HasLeftoverFence && !r.Fence.IsExternal:
-		return false, errors.New("the source has every write, but the rollback ended before it had removed the fence; " +
-			"run RESET PERSIST IF EXISTS super_read_only and SET GLOBAL read_only = OFF there")
+		return false, errLeftoverFence
 	case r.hasRollbackFence():
 		return false, nil
 	case r.Phase != PhaseCompleted:

@@ -157,6 +157,18 @@ func TestRestartedOldSourceRunsNoEvent(t *testing.T) {
 	k.waitForCondition(k.source, "(SELECT server FROM runs ORDER BY id DESC LIMIT 1) <=> @@server_uuid")
 }
 
+func TestExcludedEventIsDisabledOnTheOldSourceUntilARollback(t *testing.T) {
+	const query = "SELECT STATUS = 'ENABLED' FROM information_schema.EVENTS"
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
+	k.follow("--exclude", "event:shop.idle")
+	k.RunCLI("migrate", "cutover")
+	require.Equal(t, "0", queryValue(t, k.source, query))
+	require.Equal(t, "0", queryValue(t, k.connect(k.Leader()), query))
+	k.RunCLI("migrate", "rollback")
+	require.Equal(t, "1", queryValue(t, k.source, query))
+}
+
 func TestEventThatCannotBeDisabledGetsASchemaFence(t *testing.T) {
 	k, server := newRestartableTakeover(t, 1)
 	// These settings delay the persisted fence at a start.

@@ -81,7 +81,7 @@ func (o Operation[Request, Response]) CallNode(ctx context.Context, endpoint sql
 
 // Call runs o on the leader, following changes of leadership.
 func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, request Request) (Response, error) {
-	for {
+	for startTime := time.Now(); ; {
 		status, err := client.WaitForLeader(ctx)
 		if err != nil {
 			return *new(Response), err
@@ -99,6 +99,9 @@ func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, 
 		}
 		if err := poll.Sleep(ctx, retryDelay); err != nil {
 			return response, err
+		}
+		if repeated, isTimed := any(&request).(interface{ SetElapsedTime(time.Duration) }); isTimed {
+			repeated.SetElapsedTime(time.Since(startTime))
 		}
 	}
 }

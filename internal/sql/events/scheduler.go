@@ -141,8 +141,12 @@ func (s *scheduler) planDispatch(state *statemachine.State, now int64) ([]logent
 		}
 	}
 	if string(state.Record(clusterRecordName)) != state.ClusterID {
-		// The cluster is new, or restored from a backup. The original may have run any earlier time.
-		writes, err := SkipUntil(state, now-1, func(string) bool { return true })
+		// The cluster is new, or restored from a backup. The original may have run any time until now.
+		lastSkippedTime := now
+		if state.Record(clusterRecordName) == nil {
+			lastSkippedTime--
+		}
+		writes, err := SkipUntil(state, lastSkippedTime, func(string) bool { return true })
 		return append(writes, logentry.RecordWrite{Name: clusterRecordName, Value: []byte(state.ClusterID)}), err
 	}
 	writes := listObsoleteRecords(state, s.events)

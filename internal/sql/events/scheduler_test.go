@@ -40,7 +40,7 @@ func TestDispatch(t *testing.T) {
 		expectedCursor int64
 	}{
 		{name: "a failover", expectedRuns: []int64{start, start + 1, start + 2}, expectedCursor: start + 2},
-		{name: "a restored backup", change: logentry.Transaction{Identity: &logentry.Identity{ClusterID: "restored"}}, expectedCursor: start + 1},
+		{name: "a restored backup", change: logentry.Transaction{Identity: &logentry.Identity{ClusterID: "restored"}}, expectedCursor: start + 2},
 		{name: "a migration", change: logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}}, expectedRuns: []int64{start}, expectedCursor: start},
 		{name: "a dropped event", change: logentry.Transaction{Catalog: &catalog.Change{BaseVersion: 1, DropObjects: []catalog.ObjectKey{event.Key()}}}},
 		{name: "a disabled event", expectedCursor: start, change: logentry.Transaction{
@@ -63,6 +63,8 @@ func TestDispatch(t *testing.T) {
 				commitTransaction(logentry.Transaction{Records: writes})
 			}
 			commitTransaction(logentry.Transaction{Catalog: &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutObjects: []*catalog.Object{event}}})
+			commitTransaction(logentry.Transaction{Identity: &logentry.Identity{ClusterID: "original"}})
+			dispatchAt(start) // The first tick of a cluster only records its ID.
 			dispatchAt(start)
 			commitTransaction(c.change)
 			s.executor, s.workers = fixedSetting{isOn: !c.isOff}, map[uint32][]worker{event.Schedule.ID: make([]worker, c.workerCount)}
