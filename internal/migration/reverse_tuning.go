@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -198,13 +199,17 @@ type reverseTuner struct {
 	// isRelaxed says that this session has applied relaxedSettings. An earlier one may have ended halfway.
 	isRelaxed   bool
 	lastLagTime time.Time
+	// failedAt is the source's GTID set at the last failure of its parallel workers.
+	failedAt gtid.Set
 }
 
 // adaptSettings follows each measurement of the reverse stream.
 func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, status *ReverseStreamStatus) error {
 	current, err := readRecord(r.term.machine.State())
-	if err != nil || !current.canRelaxSource() || !status.Running {
+	if err != nil || !current.canRelaxSource() {
 		return err
+	} else if !status.Running {
+		return r.recoverWorkers(ctx, expected, current)
 	}
 	if r.needsFasterApply(current, status) || current.isSourceRelaxed() && !r.isRelaxed {
 		r.lastLagTime = time.Now()
@@ -228,6 +233,36 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, statu
 	}
 	r.isRelaxed = !r.isRelaxed
 	r.term.logger.Info("the old source's settings have changed", "is_relaxed", r.isRelaxed, "lag_transactions", status.LagTransactions)
+	return nil
+}
+
+// recoverWorkers keeps the leader's workers from stopping a MySQL 5.7 source, on which they can fail where one thread would not.
+// They get a new channel, whose relay log has no gaps. If they fail again without progress, one thread continues.
+func (r *reverseTuner) recoverWorkers(ctx context.Context, expected, current record) error {
+	if current.getOriginalValues()[workerCountVariable] != "0" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	stream := channel{r.session.Conn, reverseChannel}
+	if state, err := r.term.readReverseChannel(ctx, stream); err != nil || state.applierError == "" {
+		return err
+	}
+	if workerCount, err := r.session.ReadVariable(ctx, workerCountVariable); err != nil || workerCount == "0" {
+		return err
+	}
+	if err := stream.remove(ctx); err != nil {
+		return err
+	}
+	executed, err := r.session.ReadExecutedGTIDSet(ctx)
+	if err == nil && executed.Equal(r.failedAt) {
+		err = r.session.applySettings(ctx, current.getOriginalValues())
+	}
+	if r.failedAt = executed; err != nil {
+		return err
+	}
+	// An error would end this session and forget failedAt. The next measurement finds it again.
+	r.term.logger.Warn("the old source's workers have failed, so its channel was created again", "has_started", r.term.startReverseStream(ctx, r.session, expected) == nil)
 	return nil
 }
 

@@ -92,14 +92,23 @@ func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
 	for _, crashesSource := range []bool{false, true} {
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only", "--timeout", "2m")
 		k.makeSourceLag()
-		waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "2m")
+		blocker := k.openSession(k.source)
+		clustertest.Execute(t, blocker, "LOCK TABLES totals READ")
+		clustertest.Execute(t, k.connect(k.Leader()), "CREATE INDEX added ON totals (id)", "DROP INDEX added ON totals")
+		waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "100s")
 		k.waitForCondition(k.source, "@@slave_parallel_workers > 0")
 		require.Equal(t, "1,1", queryValue(t, k.source, syncSettingsQuery))
 		if crashesSource {
 			server.AddOptions("--super-read-only=ON")
 			server.Kill()
 			require.NoError(t, server.Restart(t.Context()))
+		} else {
+			const blockedWorker = " FROM information_schema.PROCESSLIST WHERE USER = 'system user' AND STATE = 'Waiting for table metadata lock'"
+			k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
+			k.waitForCondition(k.source, "COUNT(*) > 0"+blockedWorker)
+			k.execute("KILL " + queryValue(t, k.source, "SELECT MIN(ID)"+blockedWorker))
 		}
+		discardSession(blocker)
 		k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 		output, err := waitForRollback()
 		require.NoError(t, err, output)
