@@ -10,9 +10,12 @@
 
 **Replaced.** The first fix sent an `ALTER EVENT` for each event through the reverse stream, since a replica disables what it alters. That missed `--no-reverse-stream`, and [changed their character sets](bug-rollback-changes-event-character-set.md).
 
-**Still open.** An event stays enabled if the account may not name its definer, or if its database's collation has changed, because `ALTER EVENT` would then change its meaning:
-`test/repro/open/loss/event_runs_on_restarted_source_without_definer_privilege.py`. So do all events while a node runs an earlier release. Refusing the cutover would stop every account without `SYSTEM_USER` that migrates an event of `root`.
+**Events that cannot be disabled.** The account may not name the definer, or the database's collation has changed, so that `ALTER EVENT` would change the event's meaning, or a node runs an earlier release.
+The cutover then also makes the migrated databases read-only, which MySQL keeps in its data dictionary. It is refused only if it can do neither. Refusing at once would stop every account without `SYSTEM_USER`
+that migrates an event of `root`. That fence ends the sessions that keep a table in use. Events named with `--exclude` are now disabled too.
 
-**Test.** `TestRestartedOldSourceRunsNoEvent`, `TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler`.
+**Not covered.** Events of databases that are not migrated, and a cutover that 443ddc7 completed. Altering its events afterward would need a moment without `super_read_only`.
+
+**Test.** `TestEventThatCannotBeDisabledGetsASchemaFence`, `TestExcludedEventIsDisabledOnTheOldSourceUntilARollback`, `TestRestartedOldSourceRunsNoEvent`, `TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler`.
 
 **Cost.** One statement for each event before the fence, during which proxied clients wait.

@@ -6,6 +6,13 @@
 
 **Cause.** The table is one query and one multiset, which starts over after any interruption. `verify` always had that limit, but a cutover did not need it.
 
-**Still open.** No fix was tried. An offset is valid only within one snapshot, and each class of row hashes costs the source a whole scan. The requirement stays, because the bug before it lost rows.
+**Fix.** Both sides hold the rows in nearly the order of their insertion. Every 1,024 rows the comparison checks whether the sums of their hashes are equal, and then saves the cluster's key.
+The next snapshot counts the cluster's rows up to that key, and the source skips as many. If the remainders differ, the whole table is compared, so a changed order reports no false difference.
 
-**Test.** `test/repro/open/progress/keyless_comparison_keeps_no_progress.py`.
+**Rejected.** Classes of row hashes would cost the source a whole scan each.
+
+**Limits.** The source's skip must fit between two interruptions, as in the load. A table with partitions, or one that is hashed for a slow link, still starts over.
+
+**Test.** `TestComparisonOfATableWithoutAKeyResumes`.
+
+**Cost.** A field in the saved progress, which earlier releases ignore.

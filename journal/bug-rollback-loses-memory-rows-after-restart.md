@@ -6,8 +6,17 @@
 
 **Cause.** Only the restart of a relaxed source caused a comparison.
 
-**Fix.** Any restart does; see [bug-rollback-ignores-failed-applier.md](bug-rollback-ignores-failed-applier.md). The rollback then refuses until the table is replaced on the cluster.
+**Fix.** Any restart does; see [bug-rollback-ignores-failed-applier.md](bug-rollback-ignores-failed-applier.md). By itself that refused the rollback, which an independent model's review judged a weaker promise.
+So the cluster now logs each MEMORY table again, as one transaction with a `TRUNCATE` and its rows. The stream is the only route that passes the fence and fires no trigger.
 
-**Test.** `test/repro/regression/rollback_loses_memory_rows_after_restart.py`.
+- The backlog may update lost rows, so the applier is `IDEMPOTENT` until it has the refill. All tables are compared afterward.
+- MySQL logs its own `TRUNCATE` when it first opens such a table. The cluster would apply that after the rollback, so it records those GTIDs and skips them.
+- MySQL 5.7.20 gives that statement the applier's GTID, and logs the rows without one. No stream can pass them, so the leader starts a new binlog file.
 
-**Cost.** See there.
+**Wrong at first.** A table whose engine came from `default_storage_engine` got its `TRUNCATE` without its rows. The comparison refused that rollback.
+
+**Not covered.** While a member runs an earlier release, there is no refill, and the rollback is refused. A MyISAM table that a crash has damaged is refused too.
+
+**Test.** `TestRollbackRefillsMemoryTablesAfterARestart`.
+
+**Cost.** The table's writers wait while it is read. Other readers of the cluster's binlog see the `TRUNCATE` and the inserts. A restart during the freeze aborts that attempt.
