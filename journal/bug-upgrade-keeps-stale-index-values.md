@@ -8,7 +8,7 @@ Found by an independent model's test (`upgrade_keeps_stale_index_values.py`).
 
 **Fix.** A record holds that version. After an upgrade, the leader scans each table with such an index, and rebuilds it online if a key differs.
 
-**Siblings and limits.** Until then the earlier values are served; hiding all such indexes meanwhile would turn lookups into scans after every upgrade. A rebuild that finds a duplicate is logged and leaves the index as it is.
+**Siblings and limits.** [Statements wait for that check](bug-stale-index-values-before-rebuild.md). A rebuild that finds a duplicate is logged and leaves the index as it is.
 
 **Test.** `test/repro/regression/upgrade_keeps_stale_index_values.py`.
 

@@ -21,6 +21,11 @@ func (t *Table) HasStoredValue(position int) bool {
 		slices.ContainsFunc(t.Indexes, func(index *Index) bool { return index.HasColumn(position) })
 }
 
+// IsIndexOnExpression reports whether index has a computed key or a virtual column.
+func (t *Table) IsIndexOnExpression(index *Index) bool {
+	return index.HasComputedKey() || slices.ContainsFunc(index.Parts, func(part IndexPart) bool { return t.Columns[part.Column].IsVirtual() })
+}
+
 // HasUnstoredColumn reports whether HasStoredValue is false for any column.
 func (t *Table) HasUnstoredColumn() bool {
 	for position := range t.Columns {

@@ -45,6 +45,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
 		s.variableTypes.plannedQuery, s.variableTypes.program = query, f.program
+		stateBeforePlan := s.engine.config.Pipeline.Machine().State()
 		planned, err := s.getPlan(ctx, f, query)
 		s.variableTypes.plannedQuery, s.variableTypes.program = nil, nil
 		if query.Writes && errors.Is(err, commit.ErrNotLeader) && s.isReadOnlyHere() {
@@ -70,6 +71,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		}
 		outerTables := s.usedTables
 		if err := cmp.Or(checkNestedTables(planned, outerTables), s.checkTableLocks(planned)); err != nil {
+			return err
+		}
+		if err := s.waitForComputedKeys(ctx, planned, stateBeforePlan); err != nil {
 			return err
 		}
 		if err := s.lockObjects(ctx, planned); err != nil {

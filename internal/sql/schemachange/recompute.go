@@ -11,12 +11,15 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 var (
+	// ErrRebuildDeferred is the error of RecomputeKeys for stale keys in a table that is not writable.
+	ErrRebuildDeferred  = errors.New("the indexes on expressions can be rebuilt only once their table is writable")
 	errStaleKey         = errors.New("a stored key differs from the value of its expression")
 	errSessionDependent = errors.New("a stored value may depend on the settings of its writer")
 )
@@ -75,6 +78,9 @@ func RecomputeKeys(ctx context.Context, epoch *commit.Epoch, request Request, ta
 		return false, nil
 	} else if err != nil || !isStale {
 		return false, err
+	}
+	if epoch.State().Gate.GetMode(table.Database) != logentry.GateOpen {
+		return false, ErrRebuildDeferred
 	}
 	_, err = Execute(ctx, epoch, request)
 	return err == nil, err

@@ -25,6 +25,9 @@ func (e *Epoch) SupportsEntryFormat(version byte) bool {
 	return e.pipeline.log.SupportsEntryFormat(version)
 }
 
+// SupportsEntryFormat is Epoch.SupportsEntryFormat on any node.
+func (p *Pipeline) SupportsEntryFormat(version byte) bool { return p.log.SupportsEntryFormat(version) }
+
 // needsExtendedCatalog reports whether change, which may be nil, needs logentry.ExtendedCatalogFormatVersion.
 func needsExtendedCatalog(change *catalog.Change) bool {
 	isEvent := func(object *catalog.Object) bool { return object.Kind == catalog.ObjectEvent }

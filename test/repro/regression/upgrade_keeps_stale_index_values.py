@@ -1,31 +1,30 @@
-"""UPG-1, DDL-4: after an upgrade, the leader rebuilds an index that holds values of an earlier release's functions."""
+"""UPG-1, DDL-4: after an upgrade, no query or unique check uses an index that holds values of an earlier release's functions."""
 import contextlib
 import os
 import signal
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
+import pymysql
 
-INSERT = "INSERT INTO d.t (id, due, reported) VALUES ({}, '2020-01-01', '2020-01-01 10:00:00')"
+from harness import TRANSLOAD, Cluster, expect, run_scenario
+
+INSERT = "INSERT INTO d.{} (id, due, reported) VALUES ({}, '2020-01-01', '2020-01-01 10:00:00')"
 
 
 def scenario() -> None:
-    cluster = Cluster(1, binary=os.environ["TRANSLOAD_4E7F83E"])
-    node = cluster.nodes[0]
-    node.query("CREATE DATABASE d",
-               "CREATE TABLE d.t (id INT PRIMARY KEY, due DATE, reported VARCHAR(30), is_on_time INT AS (due = reported), KEY (is_on_time))")
-    if not IS_CONTROL:
-        node.query(INSERT.format(1))
-    node.kill(signal.SIGTERM)
-    node.command[0] = TRANSLOAD
+    cluster = Cluster(3, binary=os.environ["TRANSLOAD_4E7F83E"])
+    columns = "id INT PRIMARY KEY, due DATE, reported VARCHAR(30), is_on_time INT AS (due = reported)"
+    cluster.nodes[0].query("CREATE DATABASE d", f"CREATE TABLE d.t ({columns}, KEY (is_on_time))", f"CREATE TABLE d.u ({columns}, UNIQUE (is_on_time))",
+                           INSERT.format("t", 1), INSERT.format("u", 1))
+    for node in cluster.nodes:
+        node.kill(signal.SIGTERM)
+        node.command[0] = TRANSLOAD
     cluster.start()
-    if IS_CONTROL:
-        node.query(INSERT.format(1))
-    node.query(INSERT.format(2))
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: IS_CONTROL or "rebuilt the indexes" in node.log_path.read_text(), "the rebuild", 20)
-    rows = node.query("SELECT id, is_on_time, due = reported FROM d.t ORDER BY id")
-    found = node.query("SELECT id FROM d.t WHERE is_on_time = 1 ORDER BY id")
-    expect(found == [(1,), (2,)], f"the search finds {found} of two equal rows; (id, column, expression) = {rows}")
+    for node in cluster.nodes:
+        found = node.query("SELECT id FROM d.t WHERE is_on_time = 1")
+        expect(found == [(1,)], f"the search on {node.address} finds {found}")
+    with contextlib.suppress(pymysql.IntegrityError):
+        cluster.nodes[0].query(INSERT.format("u", 2))
+        expect(False, "the unique index accepted a duplicate")
 
 
 run_scenario(scenario)
