@@ -8,6 +8,6 @@ Found by a developer, as a gap in [the fix for tables with a key](bug-json-read-
 
 **What failed.** A query that notices KILL: JSON_TABLE and every wildcard extraction, even of one level, ran on past MAX_EXECUTION_TIME.
 
-**Cost and limit.** Each of those queries skips all earlier rows. So the method starts at 250,000 values, or 1,024 on 5.7, and applies to tables up to 256 MiB. A larger table uses it only where 5.7 cannot list the types, and on MySQL 8 keeps the query that delays DDL for about 3 s per million values of one document.
+**Cost and limit.** Each of those queries skips all earlier rows. So the method starts at 1 MiB and 250,000 values in tables up to 256 MiB, and wherever 5.7 cannot list the types. On MySQL 8, a larger table keeps the query that delays DDL for about 3 s per million values of one document.
 
 **Test.** `TestLargeDocumentsWithoutKeyKeepTheirTypes`.

@@ -129,7 +129,7 @@ func TestCascadesThroughTwoSecondaryKeys(t *testing.T) {
 	// The index on code precedes that on number in each definition, but InnoDB has it last in orders_added.
 	for suffix, definition := range map[string][]string{
 		"added":   {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL)", "ALTER TABLE orders_$ ADD UNIQUE (code)"},
-		"created": {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL UNIQUE)"},
+		"créé日": {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL UNIQUE)"},
 	} {
 		for _, statement := range append(definition,
 			"CREATE TABLE shipments_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT, FOREIGN KEY (code) REFERENCES orders_$ (code) ON DELETE CASCADE, "+
@@ -139,8 +139,12 @@ func TestCascadesThroughTwoSecondaryKeys(t *testing.T) {
 			k.execute(strings.ReplaceAll(statement, "$", suffix))
 		}
 	}
+	// Two deletes have one result in either order.
+	k.execute("CREATE TABLE users (id INT PRIMARY KEY, tenant INT NOT NULL, code INT NOT NULL, email INT, UNIQUE (tenant, email))", "ALTER TABLE users ADD UNIQUE (tenant, code)",
+		"CREATE TABLE permits (id INT PRIMARY KEY, tenant INT, code INT, email INT, FOREIGN KEY (tenant, code) REFERENCES users (tenant, code) ON DELETE CASCADE ON UPDATE CASCADE, "+
+			"FOREIGN KEY (tenant, email) REFERENCES users (tenant, email) ON DELETE CASCADE ON UPDATE CASCADE)", "INSERT INTO users VALUES (1, 1, 1, 1)", "INSERT INTO permits TABLE users")
 	k.follow()
-	k.execute("DELETE FROM orders_created")
+	k.execute("DELETE FROM orders_créé日", "DELETE FROM users")
 	k.requireCaughtUp()
 	require.Zero(t, k.Status().Migration.RecopyCount)
 	k.execute("DELETE FROM orders_added")

@@ -29,10 +29,13 @@ func TestLargeDocumentsKeepTheirTypes(t *testing.T) {
 
 func TestLargeDocumentsWithoutKeyKeepTheirTypes(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("SET GLOBAL log_output = 'TABLE'", "SET GLOBAL general_log = ON")
 		const large = "CAST(CONCAT('[', REPEAT('null,', 300000), 'null]') AS JSON)"
 		k.execute("CREATE TABLE documents (number INT, body JSON)", "INSERT INTO documents VALUES (1, '[1]'), (2, JSON_ARRAY(1.5, "+large+")), "+
-			"(3, JSON_ARRAY(1.5)), (4, JSON_ARRAY(1.5e0, "+large+"))")
+			"(3, JSON_ARRAY(1.5)), (4, JSON_ARRAY(1.5e0, "+large+"))",
+			"CREATE TABLE requests (body JSON)", "INSERT INTO requests VALUES (JSON_ARRAY(REPEAT('1,', 5000)))")
 		k.follow()
+		require.Equal(t, "0", queryValue(t, k.source, "SELECT COUNT(*) FROM mysql.general_log WHERE argument LIKE 'SELECT %`body`%`requests`%LIMIT 1 OFFSET 0'"))
 		// With statistics, the second read takes the types by their learned paths.
 		k.execute("ANALYZE TABLE documents")
 		k.RunCLI("migrate", "verify")

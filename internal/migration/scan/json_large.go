@@ -22,12 +22,11 @@ const (
 )
 
 // In a table that is not ordered, each of those queries skips all earlier rows. The limits are therefore higher, and
-// apply only up to maximumSkippedTableBytes. In a larger table, only maximumMySQL57JSONValueCount does.
+// apply only up to maximumSkippedTableBytes. maximumMySQL57JSONValueCount applies at any size.
 const (
-	maximumSkippedTableBytes          = 256 << 20
-	maximumUnorderedJSONBytes         = 1 << 20
-	maximumUnorderedValueCount        = 250_000
-	maximumUnorderedMySQL57ValueCount = 1024
+	maximumSkippedTableBytes   = 256 << 20
+	maximumUnorderedJSONBytes  = 1 << 20
+	maximumUnorderedValueCount = 250_000
 )
 
 // formatValueCountBound returns SQL for an upper bound on the number of values below the root. Each follows a comma or starts a container.
@@ -37,10 +36,11 @@ func formatValueCountBound(column string) string {
 
 // formatUnorderedJSONTypes is formatSmallJSONTypes with the limits of a table that is not ordered.
 func formatUnorderedJSONTypes(column string, dialect source.Dialect) string {
-	isLarge := fmt.Sprintf("JSON_STORAGE_SIZE(%s) > %d AND %s > %d", column, maximumUnorderedJSONBytes, formatValueCountBound(column), maximumUnorderedValueCount)
+	sizeFunction := "JSON_STORAGE_SIZE"
 	if dialect == source.MySQL57 {
-		isLarge = fmt.Sprintf("LENGTH(%s) > %d OR %s > %d", column, 256*maximumUnorderedMySQL57ValueCount, formatValueCountBound(column), maximumUnorderedMySQL57ValueCount)
+		sizeFunction = "LENGTH"
 	}
+	isLarge := fmt.Sprintf("%s(%s) > %d AND %s > %d", sizeFunction, column, maximumUnorderedJSONBytes, formatValueCountBound(column), maximumUnorderedValueCount)
 	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, dialect))
 }
 

@@ -90,7 +90,7 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 	actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool {
 		return slices.ContainsFunc(action.parentColumns, func(position int) bool { return before[position] == nil })
 	})
-	if err := r.checkActionOrder(parent, actions); err != nil {
+	if err := r.checkActionOrder(parent, after == nil, actions); err != nil {
 		return err
 	}
 	for _, action := range actions {

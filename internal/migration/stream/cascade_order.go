@@ -13,21 +13,26 @@ import (
 // InnoDB runs actions index by index. It appends a new index to its list, whereas the definition has unique indexes first,
 // and MySQL 8 changes to the definition's order whenever it loads the table again. The binlog shows neither order.
 
+type parentChange struct {
+	parent   *catalog.Table
+	isDelete bool
+}
+
 // checkActionOrder invalidates the children of parent if the result of actions depends on an order that is not known.
-func (r *rowResolver) checkActionOrder(parent *catalog.Table, actions []referentialAction) error {
+func (r *rowResolver) checkActionOrder(parent *catalog.Table, isDelete bool, actions []referentialAction) error {
 	if len(actions) < 2 || r.tracksAutoIncrement {
 		return nil
 	}
-	pairs, isCached := r.unorderedForeignKeys[parent]
+	pairs, isCached := r.unorderedForeignKeys[parentChange{parent, isDelete}]
 	if !isCached {
-		if pairs = r.listConflictingForeignKeys(parent); len(pairs) > 0 {
+		if pairs = r.listConflictingForeignKeys(parent, isDelete); len(pairs) > 0 {
 			if isKnown, err := r.hasDefinedIndexOrder(parent); err != nil {
 				return err
 			} else if isKnown {
 				pairs = nil
 			}
 		}
-		r.unorderedForeignKeys[parent] = pairs
+		r.unorderedForeignKeys[parentChange{parent, isDelete}] = pairs
 	}
 	for _, pair := range pairs {
 		due := slices.DeleteFunc(slices.Clone(actions), func(action referentialAction) bool { return !slices.Contains(pair[:], action.ForeignKey) })
@@ -42,14 +47,16 @@ func (r *rowResolver) checkActionOrder(parent *catalog.Table, actions []referent
 }
 
 // listConflictingForeignKeys returns the pairs of foreign keys to different secondary keys of parent whose order may affect the result.
-func (r *rowResolver) listConflictingForeignKeys(parent *catalog.Table) (pairs [][2]*catalog.ForeignKey) {
-	for _, changed := range []columnSet{nil, func(int) bool { return true }} {
-		actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool { return parent.Primary.StartsWith(action.parentColumns) })
-		for i, first := range actions {
-			for _, second := range actions[:i] {
-				if !slices.Equal(first.parentColumns, second.parentColumns) && hasConflict(r.listReachableActions(first), r.listReachableActions(second)) {
-					pairs = append(pairs, [2]*catalog.ForeignKey{first.ForeignKey, second.ForeignKey})
-				}
+func (r *rowResolver) listConflictingForeignKeys(parent *catalog.Table, isDelete bool) (pairs [][2]*catalog.ForeignKey) {
+	var changed columnSet
+	if !isDelete {
+		changed = func(int) bool { return true }
+	}
+	actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool { return parent.Primary.StartsWith(action.parentColumns) })
+	for i, first := range actions {
+		for _, second := range actions[:i] {
+			if !slices.Equal(first.parentColumns, second.parentColumns) && hasConflict(r.listReachableActions(first), r.listReachableActions(second)) {
+				pairs = append(pairs, [2]*catalog.ForeignKey{first.ForeignKey, second.ForeignKey})
 			}
 		}
 	}
@@ -71,7 +78,10 @@ func (r *rowResolver) listReachableActions(first referentialAction) []referentia
 
 func hasConflict(first, second []referentialAction) bool {
 	return slices.ContainsFunc(first, func(a referentialAction) bool {
-		return slices.ContainsFunc(second, func(b referentialAction) bool { return a.updatesKeyOf(b) || b.updatesKeyOf(a) })
+		return slices.ContainsFunc(second, func(b referentialAction) bool {
+			isSameAction := a.ForeignKey == b.ForeignKey && a.setsNull && b.setsNull
+			return !isSameAction && (a.updatesKeyOf(b) || b.updatesKeyOf(a))
+		})
 	})
 }
 

@@ -47,8 +47,8 @@ type rowResolver struct {
 	// cascadeRecords commit with the current transaction, and recordedForeignKeys need no further one; see recordFirstCascade.
 	cascadeRecords      []logentry.RecordWrite
 	recordedForeignKeys map[*catalog.ForeignKey]bool
-	// unorderedForeignKeys caches, by parent, the pairs that checkActionOrder refuses.
-	unorderedForeignKeys map[*catalog.Table][][2]*catalog.ForeignKey
+	// unorderedForeignKeys caches, by parent and kind of change, the pairs that checkActionOrder refuses.
+	unorderedForeignKeys map[parentChange][][2]*catalog.ForeignKey
 	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
 	mixedKeyCheckTables map[ddl.Name]bool
 	// expressions caches the results of compileExpression for generated columns.
@@ -78,7 +78,7 @@ func newRowResolver(options Options) *rowResolver {
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
 	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
-	r.recordedForeignKeys, r.unorderedForeignKeys = map[*catalog.ForeignKey]bool{}, map[*catalog.Table][][2]*catalog.ForeignKey{}
+	r.recordedForeignKeys, r.unorderedForeignKeys = map[*catalog.ForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
 }
 
 // beginTransaction precedes each attempt to resolve a transaction.
