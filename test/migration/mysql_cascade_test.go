@@ -128,7 +128,7 @@ func TestCascadesThroughTwoSecondaryKeys(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	// The index on code precedes that on number in each definition, but InnoDB has it last in orders_added.
 	for suffix, definition := range map[string][]string{
-		"added":   {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL)", "ALTER TABLE orders_$ ADD UNIQUE (code)"},
+		"added": {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL)", "ALTER TABLE orders_$ ADD UNIQUE (code)"},
 		"créé日": {"CREATE TABLE orders_$ (id INT PRIMARY KEY, number INT UNIQUE, code INT NOT NULL UNIQUE)"},
 	} {
 		for _, statement := range append(definition,

@@ -27,6 +27,9 @@ func TestProgramsOfOtherClientCharacterSets(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
 		createPrograms := func(suffix string) {
 			k.execute(listEncodedProgramStatements("latin1", "\xe9", suffix)...)
+			const literals = "CONCAT(HEX(_utf8mb4'\xc3\xa9''' 'x'), HEX(_binary'\xff'), HEX(_latin1'\xe9'), HEX(_utf8'\xc3\xa9'))"
+			k.execute("SET NAMES latin1", "CREATE VIEW bytes_"+suffix+" AS SELECT "+literals+" AS value",
+				"CREATE FUNCTION get_bytes_"+suffix+"() RETURNS TEXT DETERMINISTIC RETURN "+literals)
 			k.execute(listEncodedProgramStatements("koi8r", "\xd6", suffix)...)
 			k.execute(listEncodedProgramStatements("sjis", "\x82\xa0", suffix)...)
 		}
@@ -36,7 +39,8 @@ func TestProgramsOfOtherClientCharacterSets(t *testing.T) {
 		k.waitUntilApplied()
 		k.RunCLI("migrate", "verify")
 		for _, query := range []string{
-			"ROUTINE_NAME, DEFINER, ROUTINE_COMMENT, ROUTINE_DEFINITION) FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE()",
+			"ROUTINE_NAME, DEFINER, ROUTINE_COMMENT, ROUTINE_DEFINITION) FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_COMMENT <> ''",
+			"l.value, s.value, get_bytes_loaded(), get_bytes_streamed()) FROM bytes_loaded l, bytes_streamed s",
 			"TRIGGER_NAME, DEFINER, EVENT_OBJECT_TABLE, ACTION_STATEMENT) FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = DATABASE()",
 			"EVENT_NAME, DEFINER, EVENT_COMMENT, EVENT_DEFINITION) FROM information_schema.EVENTS",
 			"TABLE_NAME, DEFINER) FROM information_schema.VIEWS WHERE TABLE_SCHEMA = DATABASE()",

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -25,11 +26,14 @@ type TextPart struct {
 // characteristicsPattern matches what MySQL prints between the parameters and the body of a routine. It escapes the line breaks in strings.
 var characteristicsPattern = regexp.MustCompile(`^\).*\n(    .*\n)*`)
 
-// SplitLoggedText returns the parts of a statement in MySQL's binlog.
+// SplitLoggedText returns the parts of a statement in MySQL's binlog. Only the definition of a view or stored program has several.
 func SplitLoggedText(text string, mode lexer.Mode) []TextPart {
 	cursor := lexer.NewCursor(text, mode)
 	if cursor.Accept("CREATE", "USER") || cursor.Accept("ALTER", "USER") || cursor.Accept("GRANT") {
 		return []TextPart{newPrintedPart(text)}
+	}
+	if cursor.Accept("ALTER", "EVENT") || cursor.Accept("ALTER", "DEFINER") {
+		return splitText(text, mode, "ALTER")
 	}
 	for isPrinted := cursor.Accept("CREATE", "DEFINER") || cursor.Accept("CREATE", "ALGORITHM") || cursor.Accept("CREATE", "OR", "REPLACE", "ALGORITHM") ||
 		cursor.Accept("ALTER", "ALGORITHM"); isPrinted && !cursor.IsAtEnd(); cursor.Advance() {
@@ -45,9 +49,11 @@ func SplitLoggedText(text string, mode lexer.Mode) []TextPart {
 	return []TextPart{{Text: text}}
 }
 
-// splitShownText returns the parts of the result of SHOW CREATE for a stored program.
+// splitShownText returns the parts of the result of SHOW CREATE for a view or stored program.
 func splitShownText(kind catalog.ObjectKind, text string, mode lexer.Mode, dialect Dialect) []TextPart {
 	switch {
+	case kind == catalog.ObjectView:
+		return []TextPart{{Text: text}}
 	case kind == catalog.ObjectEvent:
 		return splitText(text, mode, "DO")
 	case kind == catalog.ObjectTrigger && dialect == MySQL57:
@@ -89,7 +95,30 @@ func splitRoutineText(text string, mode lexer.Mode) []TextPart {
 	return parts
 }
 
-// restorePrintedClauses corrects a stored program whose whole text the source has converted from characterSet.
+// ConvertIntroducedLiterals returns text, which is in the client's character set, with hexadecimal literals in place of the
+// non-ASCII strings that have an introducer. Their bytes must survive the conversion of text to UTF-8.
+func ConvertIntroducedLiterals(text string, mode lexer.Mode) string {
+	var result strings.Builder
+	copiedOffset := 0
+	for cursor := lexer.NewCursor(text, mode); cursor.Token.Kind != lexer.End; {
+		introducer := cursor.Advance()
+		characterSet, hasPrefix := strings.CutPrefix(introducer.Text, "_")
+		if _, isSupported := catalog.LookupDefaultCollation(strings.ToLower(characterSet)); !hasPrefix || !isSupported {
+			continue
+		}
+		value := ""
+		for cursor.Token.Kind == lexer.String {
+			value += cursor.Advance().Unquote(mode)
+		}
+		if !sqlvalue.IsASCII(value) {
+			fmt.Fprintf(&result, "%s X'%X' ", text[copiedOffset:introducer.EndOffset()], value)
+			copiedOffset = cursor.Previous.EndOffset()
+		}
+	}
+	return result.String() + text[copiedOffset:]
+}
+
+// restorePrintedClauses corrects a view or stored program whose whole text the source has converted from characterSet.
 func (c *Conn) restorePrintedClauses(ctx context.Context, definition *Definition, characterSet string, sqlColumn int) error {
 	if strings.HasPrefix(characterSet, "utf8") || characterSet == "binary" || (sqlvalue.IsASCII(definition.SQL) && !strings.Contains(definition.SQL, "?")) {
 		return nil
@@ -107,7 +136,7 @@ func (c *Conn) restorePrintedClauses(ctx context.Context, definition *Definition
 	for _, part := range splitShownText(catalog.ObjectKind(definition.Kind), row[sqlColumn], mode, c.Dialect()) {
 		if !part.IsUTF8 && !sqlvalue.IsASCII(part.Text) {
 			// With bytes that are not valid, the source's own conversion stays.
-			if part.Text, err = c.ConvertToUTF8(ctx, part.Text, characterSet); err != nil || part.Text == "" {
+			if part.Text, err = c.ConvertToUTF8(ctx, ConvertIntroducedLiterals(part.Text, mode), characterSet); err != nil || part.Text == "" {
 				return err
 			}
 		}

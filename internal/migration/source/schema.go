@@ -227,7 +227,7 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if columns.collation > 0 {
 		definition.Collation = row[columns.collation]
 	}
-	if columns.sqlMode > 0 && c.Capabilities().HasInexactText {
+	if columns.collation > 0 && c.Capabilities().HasInexactText {
 		return c.restorePrintedClauses(ctx, definition, row[columns.collation-1], columns.sql) // That column is character_set_client.
 	}
 	if definition.Kind == KindTable && c.Capabilities().HasInexactText {

@@ -55,7 +55,8 @@ func (f *Follower) readCollationName(ctx context.Context, id uint16) (string, er
 	return row[0], nil
 }
 
-// convertMixedText returns statement in UTF-8 if the source has printed a part of it in another character set than the client's.
+// convertMixedText returns statement in UTF-8 if the source has printed a part of it in another character set than the client's,
+// or if it defines a program with a literal that has its own.
 func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.Statement) (*binlog.Statement, error) {
 	collation := catalog.Collation(statement.ClientCollation)
 	if f.options.replay != nil || collation == 0 || collation == catalog.CollationBinary || (collation.IsSupported() && strings.HasPrefix(collation.CharsetName(), "utf8")) {
@@ -64,7 +65,14 @@ func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.State
 	mode := lexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
 	mode.IsShiftJIS = collation.IsSupported() && slices.Contains([]string{"sjis", "cp932"}, collation.CharsetName())
 	parts := source.SplitLoggedText(statement.SQL, mode)
-	if !slices.ContainsFunc(parts, func(part source.TextPart) bool { return part.IsUTF8 && !sqlvalue.IsASCII(part.Text) }) {
+	isMixed := false
+	for index, part := range parts {
+		if !part.IsUTF8 && len(parts) > 1 {
+			parts[index].Text = source.ConvertIntroducedLiterals(part.Text, mode)
+		}
+		isMixed = isMixed || parts[index] != part || (part.IsUTF8 && !sqlvalue.IsASCII(part.Text))
+	}
+	if !isMixed {
 		return statement, nil
 	}
 	converted := *statement
