@@ -45,8 +45,9 @@ test-repro:
 
 # The long fault run, and the planted bugs that its checkers must catch.
 SEEDS ?= 200
+EXTENDED_SEEDS ?= 12
 test-faults:
-	go test $(TEST_FLAGS) -timeout 0 -v -tags plantedbugs ./test/faults -seeds $(SEEDS)
+	go test $(TEST_FLAGS) -timeout 0 -v -tags plantedbugs,$(if $(MYSQL_PREFIX),mysql) ./test/faults -seeds $(SEEDS) -extended-seeds $(EXTENDED_SEEDS)
 
 lint:
 	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs,repro ./...

@@ -39,6 +39,8 @@ type recorder struct {
 	transactions []history.ListTransaction
 	// errors are failures that the documentation does not allow.
 	errors []error
+	// isErrorExpected, if not nil, allows further errors for a request that began at start.
+	isErrorExpected func(err error, start time.Duration) bool
 }
 
 // runClient alternates register operations and list transactions on one node until ctx ends.
@@ -92,7 +94,7 @@ func (r *recorder) recordRegisterOperation(ctx context.Context, pool *sql.DB, op
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
-	r.errors = append(r.errors, checkErrorIsAllowed(operation.Address, err))
+	r.recordError(operation.Address, err, operation.Start)
 	return operation.Value
 }
 
@@ -146,7 +148,14 @@ func (r *recorder) recordListTransaction(ctx context.Context, pool *sql.DB, tran
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.transactions = append(r.transactions, transaction)
-	r.errors = append(r.errors, checkErrorIsAllowed(transaction.Address, err))
+	r.recordError(transaction.Address, err, transaction.Start)
+}
+
+// recordError requires r.mutex.
+func (r *recorder) recordError(address string, err error, start time.Duration) {
+	if r.isErrorExpected == nil || !r.isErrorExpected(err, start) {
+		r.errors = append(r.errors, checkErrorIsAllowed(address, err))
+	}
 }
 
 // parseList turns a damaged element into 0, which no client appends.

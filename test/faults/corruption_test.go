@@ -34,7 +34,7 @@ func (n *nemesis) injectCorruption(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(n.corruptedNodes) < largestMinority {
+	if len(n.corruptedNodes) < len(n.Nodes)/2 {
 		n.corruptedNodes = append(n.corruptedNodes, victim)
 	} else {
 		victim = n.corruptedNodes[0]

@@ -24,11 +24,11 @@ const nodeCount = 5
 type environment struct {
 	*clustertest.Cluster
 	// links[from][to] carries the connections that node from dials to node to.
-	links              [nodeCount][nodeCount]*proxy.Proxy
+	links              [localcluster.MaximumNodeCount][localcluster.MaximumNodeCount]*proxy.Proxy
 	failpointDirectory string
 }
 
-func startEnvironment(t *testing.T, nodeArguments ...string) *environment {
+func startEnvironment(t *testing.T, nodeCount int, nodeArguments ...string) *environment {
 	e := &environment{Cluster: clustertest.New(t, nodeCount, nodeArguments...), failpointDirectory: t.TempDir()}
 	for from, node := range e.Nodes {
 		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+e.failpointDirectory)
@@ -63,21 +63,21 @@ func (e *environment) setCondition(senders, receivers []int, condition proxy.Con
 
 // setBoundaryCondition applies condition in both directions between nodes and all others.
 func (e *environment) setBoundaryCondition(nodes []int, condition proxy.Condition) {
-	e.setCondition(nodes, listOtherNodes(nodes), condition)
-	e.setCondition(listOtherNodes(nodes), nodes, condition)
+	e.setCondition(nodes, e.listOtherNodes(nodes), condition)
+	e.setCondition(e.listOtherNodes(nodes), nodes, condition)
 }
 
 func (e *environment) dropConnections(nodes []int) {
 	for _, inside := range nodes {
-		for _, outside := range listOtherNodes(nodes) {
+		for _, outside := range e.listOtherNodes(nodes) {
 			e.links[inside][outside].DropConnections()
 			e.links[outside][inside].DropConnections()
 		}
 	}
 }
 
-func listOtherNodes(nodes []int) (others []int) {
-	for index := range nodeCount {
+func (e *environment) listOtherNodes(nodes []int) (others []int) {
+	for index := range e.Nodes {
 		if !slices.Contains(nodes, index) {
 			others = append(others, index)
 		}
@@ -120,7 +120,7 @@ func (e *environment) waitUntilWhole(ctx context.Context) (leaderIndex int, err 
 		isNotVoter := func(member consensus.MemberStatus) bool {
 			return member.Role != consensus.RoleLeader && member.Role != consensus.RoleFollower
 		}
-		if len(status.Nodes) != nodeCount || slices.ContainsFunc(status.Nodes, isNotVoter) {
+		if len(status.Nodes) != len(e.Nodes) || slices.ContainsFunc(status.Nodes, isNotVoter) {
 			return fmt.Errorf("the cluster is not whole: %+v", status.Nodes)
 		}
 		leaderIndex = slices.IndexFunc(e.Nodes, func(node *localcluster.Process) bool { return node.Address == status.Leader })

@@ -38,7 +38,7 @@ func (r *run) createEvents(ctx context.Context) error {
 	for index := range r.eventSchedule.EventCount {
 		statements = append(statements, fmt.Sprintf(createEventFormat, index, eventCount, r.eventSchedule.Start+index, sourceUUID[0]))
 	}
-	return sqlclient.Execute(ctx, pool, statements...)
+	return sqlclient.Execute(ctx, pool, append(statements, r.SourceStatements...)...)
 }
 
 func (r *run) readEventRuns(ctx context.Context, node sqlclient.Endpoint) (runs []history.EventRun, err error) {

@@ -83,7 +83,7 @@ func (i injection) partition(ctx context.Context, victims []int) error {
 }
 
 func (i injection) partitionOneWay(ctx context.Context, victims []int) error {
-	senders, receivers := victims, listOtherNodes(victims)
+	senders, receivers := victims, i.listOtherNodes(victims)
 	if i.variant {
 		senders, receivers = receivers, senders
 	}
@@ -134,18 +134,19 @@ func (i injection) restoreOldDiskInPartition(ctx context.Context, victims []int)
 // restoreDecidingOldDisk lets three nodes acknowledge writes, then leaves only the two others and an old disk of one
 // of the three. They are a majority without those writes, so they must elect no leader.
 func (i injection) restoreDecidingOldDisk(ctx context.Context, victims []int) error {
-	victims = i.moveCorruptedNodes(victims, 2)
-	return i.restoreDecidingOldDisks(ctx, victims[:2], victims[2:3], victims[3:], electionAllowance)
+	return i.restoreDecidingOldDisks(ctx, victims, 1, electionAllowance)
 }
 
 // restoreTwoDecidingOldDisks leaves four nodes without the writes, whose only copy is on the fifth. A wrong election
 // would follow a poll that itself waits until the others have given up the old leader, so it gets more time.
 func (i injection) restoreTwoDecidingOldDisks(ctx context.Context, victims []int) error {
-	victims = i.moveCorruptedNodes(victims, 1)
-	return i.restoreDecidingOldDisks(ctx, victims[:1], victims[1:3], victims[3:], 3*electionAllowance)
+	return i.restoreDecidingOldDisks(ctx, victims, 2, 3*electionAllowance)
 }
 
-func (i injection) restoreDecidingOldDisks(ctx context.Context, holders, restored, outsiders []int, outage time.Duration) error {
+func (i injection) restoreDecidingOldDisks(ctx context.Context, victims []int, oldDiskCount int, outage time.Duration) error {
+	quorum := len(victims)/2 + 1
+	victims = i.moveCorruptedNodes(victims, quorum-oldDiskCount)
+	holders, restored, outsiders := victims[:quorum-oldDiskCount], victims[quorum-oldDiskCount:quorum], victims[quorum:]
 	for _, index := range restored {
 		if err := errors.Join(i.saveDisk(ctx, index), i.Nodes[index].WaitUntilServing(ctx)); err != nil {
 			return err

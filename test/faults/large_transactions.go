@@ -33,7 +33,8 @@ var selectBlockVersion = fmt.Sprintf(`SELECT IF(MIN(version) = MAX(version) AND 
 
 // largeRecorder runs a client that rewrites a whole table in each transaction, and clients that read it. The table is one register.
 type largeRecorder struct {
-	epoch time.Time
+	epoch          time.Time
+	hasFixedPauses bool
 
 	mutex      sync.Mutex
 	operations []history.RegisterOperation
@@ -53,10 +54,10 @@ func (r *largeRecorder) runReader(ctx context.Context, endpoint sqlclient.Endpoi
 	}
 }
 
-// timeOperation records operation, and returns its duration, or zero if it failed.
+// timeOperation records operation, and returns its duration, or zero if it failed or the pauses are fixed.
 func (r *largeRecorder) timeOperation(endpoint sqlclient.Endpoint, operation history.RegisterOperation) time.Duration {
 	start := time.Now()
-	if r.recordOperation(endpoint, operation) != nil {
+	if r.recordOperation(endpoint, operation) != nil || r.hasFixedPauses {
 		return 0
 	}
 	return time.Since(start)

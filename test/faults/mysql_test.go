@@ -19,6 +19,19 @@ func TestMySQLTakeoverAndRollbackUnderFaults(t *testing.T) { runMySQLTakeovers(t
 // This source forgets SET PERSIST when it restarts, so its fence also makes the databases read-only.
 func TestMySQLWithoutOptionFilesUnderFaults(t *testing.T) { runMySQLTakeovers(t, mysqltest.NoDefaults) }
 
+func TestExtendedMySQLTakeoverAndRollback(t *testing.T) {
+	runExtendedSeeds(t, func(t *testing.T, seed uint64, faults faultSet) {
+		server := mysqltest.Start(t)
+		source := newMySQLSource(server)
+		// MySQL's own MyISAM tables do not survive a crash.
+		source.kill = func(context.Context) error {
+			server.Shutdown()
+			return nil
+		}
+		require.NoError(t, runTakeover(t, seed, faults, source))
+	})
+}
+
 func runMySQLTakeovers(t *testing.T, options ...string) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

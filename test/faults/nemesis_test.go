@@ -25,13 +25,18 @@ const (
 	roundsPerPhase       = 3
 	minimumFaultDuration = 100 * time.Millisecond
 	maximumFaultDuration = 2 * time.Second
-	largestMinority      = nodeCount / 2
 )
 
 // faultSet has the faults of a run. Each phase has roundsPerPhase rounds of faults and one of corruptionFaults.
-type faultSet struct{ faults, corruptionFaults []fault }
+type faultSet struct {
+	faults, corruptionFaults []fault
+	// nodeCount is zero for the default.
+	nodeCount int
+	// isExtended selects an extendedInjector.
+	isExtended bool
+}
 
-var fullFaultSet = faultSet{allFaults, corruptionFaults}
+var fullFaultSet = faultSet{faults: allFaults, corruptionFaults: corruptionFaults}
 
 // nemesis draws faults from a seed. The seed fixes the faults and their durations; which node leads does not follow from it.
 type nemesis struct {
@@ -93,7 +98,7 @@ func (n *nemesis) injectRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	order := n.random.Perm(nodeCount)
+	order := n.random.Perm(len(n.Nodes))
 	if n.random.IntN(3) > 0 {
 		position := slices.Index(order, leaderIndex)
 		order[0], order[position] = order[position], order[0]
@@ -102,7 +107,7 @@ func (n *nemesis) injectRound(ctx context.Context) error {
 	victimCount, drawn := 0, n.random.Perm(len(n.faults))
 	for position, faultIndex := range drawn[:min(2, len(drawn))] {
 		fault := n.faults[faultIndex]
-		if position > 0 && victimCount+fault.victimCount > largestMinority {
+		if position > 0 && victimCount+fault.victimCount > len(n.Nodes)/2 {
 			break
 		}
 		victims := order[victimCount : victimCount+fault.victimCount]
@@ -152,7 +157,7 @@ func (n *nemesis) disturbAttemptAt(ctx context.Context, phase migration.Phase, n
 		} else {
 			err = injection.hold(ctx)
 		}
-		return errors.Join(err, n.forEachNode(listOtherNodes(nil), func(node *localcluster.Process) error { return node.Signal(syscall.SIGCONT) }), n.Up(ctx))
+		return errors.Join(err, n.forEachNode(n.listOtherNodes(nil), func(node *localcluster.Process) error { return node.Signal(syscall.SIGCONT) }), n.Up(ctx))
 	})
 	return group.Wait()
 }

@@ -23,12 +23,12 @@ func TestTwoOldDisksDoNotDecideAnElection(t *testing.T) {
 
 // checkDecidingOldDisk injects the fault under traffic, and checks one of the nodes that it had cut off.
 func checkDecidingOldDisk(t *testing.T, inject func(injection, context.Context, []int) error, nodeArguments ...string) error {
-	environment, ctx := startEnvironment(t, nodeArguments...), clustertest.NewContext(t)
+	environment, ctx := startEnvironment(t, nodeCount, nodeArguments...), clustertest.NewContext(t)
 	dataset := workload.NewDataset(1, 1<<20)
 	require.NoError(t, dataset.Populate(ctx, environment.Nodes[0].Endpoint, nil))
 	leaderIndex, err := environment.waitUntilWhole(ctx)
 	require.NoError(t, err)
-	victims := slices.Insert(listOtherNodes([]int{leaderIndex}), 0, leaderIndex)
+	victims := slices.Insert(environment.listOtherNodes([]int{leaderIndex}), 0, leaderIndex)
 
 	ledger := workload.NewLedger(dataset)
 	run := dataset.Start(ctx, ledger, workload.Options{Endpoints: environment.Endpoints()[leaderIndex : leaderIndex+1], ClientCount: 4, Rate: 100})

@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/proxy"
 )
 
 // mutation replaces the only occurrence of original in a source file, for one build. An empty original adds the file.
@@ -59,7 +61,7 @@ func requireTestFails(t *testing.T, packagePath, testName string, mutations ...m
 
 func selectFault(name string) faultSet {
 	isOther := func(fault fault) bool { return fault.name != name }
-	return faultSet{slices.DeleteFunc(slices.Clone(allFaults), isOther), slices.DeleteFunc(slices.Clone(corruptionFaults), isOther)}
+	return faultSet{faults: slices.DeleteFunc(slices.Clone(allFaults), isOther), corruptionFaults: slices.DeleteFunc(slices.Clone(corruptionFaults), isOther)}
 }
 
 func requireViolation(t *testing.T, expectedPattern, faultName string) {
@@ -119,7 +121,25 @@ func TestPlantedResumeFromReadPosition(t *testing.T) {
 				return set
 			}
 			`})
-	requireViolation(t, "migration has stopped|is missing|not the earlier|never existed", "partition one")
+	// A partition triggers the bug only if it deposes the leader and loses the entries that it has appended meanwhile.
+	deposeLeader := func(i injection, ctx context.Context, _ []int) error {
+		leaderIndex, err := i.waitUntilWhole(ctx)
+		if err != nil {
+			return err
+		}
+		leader := []int{leaderIndex}
+		i.setBoundaryCondition(leader, blocked)
+		defer i.setBoundaryCondition(leader, proxy.Condition{})
+		defer i.dropConnections(leader)
+		return poll.WaitUntil(ctx, func() error {
+			status, err := admin.GetStatus.CallNode(ctx, i.Nodes[i.listOtherNodes(leader)[0]].Endpoint, admin.Empty{})
+			if err == nil && (status.Leader == "" || status.Leader == i.Nodes[leaderIndex].Address) {
+				return errors.New("no other node leads")
+			}
+			return err
+		})
+	}
+	requireViolationUnder(t, "migration has stopped|is missing|not the earlier|never existed", faultSet{faults: []fault{{"depose the leader", 1, deposeLeader}}})
 }
 
 func TestPlantedReadWithoutReadIndex(t *testing.T) {

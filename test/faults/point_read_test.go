@@ -84,7 +84,7 @@ func (h *counterHistory) waitForProgress(ctx context.Context) error {
 }
 
 func checkPointReads(t *testing.T) error {
-	environment := startEnvironment(t)
+	environment := startEnvironment(t, nodeCount)
 	ctx, stop := context.WithCancel(clustertest.NewContext(t))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,12 +42,28 @@ type proxiedRun struct {
 	recorder *recorder
 	// moveCount counts the moves that sessions with state have survived.
 	moveCount atomic.Int64
+	// switchEnd is the time since recorder.epoch from which no session can have missed the last cutover or rollback.
+	switchEnd atomic.Int64
+}
+
+// isInterruptedBySwitch reports whether the fence may have interrupted a request, or ended its connection.
+// Only an extended run requires that the request overlaps a switch.
+func (r *proxiedRun) isInterruptedBySwitch(err error, start time.Duration) bool {
+	const errorSessionEnded = 1152
+	return slices.Contains([]uint16{errorSessionEnded, sqlerror.QueryInterrupted}, sqlclient.GetErrorNumber(err)) &&
+		(*extendedSeedCount == 0 || int64(start) < r.switchEnd.Load())
+}
+
+// endSwitch is called once every node serves again after a switch.
+func (r *proxiedRun) endSwitch() {
+	r.switchEnd.CompareAndSwap(math.MaxInt64, int64(time.Since(r.recorder.epoch)))
 }
 
 func checkProxiedClients(t *testing.T, seed uint64, steps ...func(*proxiedRun, context.Context) error) error {
 	const password = "proxied-password"
 	nemesis, source := startNemesis(t, seed, faultSet{faults: allFaults}, startMySQLSource(t))
 	r := &proxiedRun{nemesis: nemesis, recorder: &recorder{epoch: time.Now()}}
+	r.recorder.isErrorExpected = r.isInterruptedBySwitch
 	clustertest.Execute(t, clustertest.Connect(t, r.source.Endpoint, ""), "CREATE DATABASE checks", createCellsTable,
 		"INSERT INTO checks.cells VALUES "+formatRows("(%d, 0, '')", 2*keyCount), "CREATE USER app IDENTIFIED BY '"+password+"'", "GRANT ALL ON checks.* TO app")
 	r.RunCLI("migrate", "start", "--source", source.FormatURL())
@@ -74,11 +91,6 @@ func checkProxiedClients(t *testing.T, seed uint64, steps ...func(*proxiedRun, c
 	}
 	stopClients()
 	clients.Wait()
-	// A transaction that outlasts the drain is interrupted by the fence, or ends with its connection.
-	r.recorder.errors = slices.DeleteFunc(r.recorder.errors, func(err error) bool {
-		const errorSessionEnded = 1152
-		return slices.Contains([]uint16{errorSessionEnded, sqlerror.QueryInterrupted}, sqlclient.GetErrorNumber(err))
-	})
 	t.Logf("summary after %s: %d register operations, %d list transactions, %d moves of sessions, %v", time.Since(r.recorder.epoch).Round(time.Second),
 		len(r.recorder.operations), len(r.recorder.transactions), r.moveCount.Load(), r.counts)
 	if r.moveCount.Load() == 0 {
@@ -115,6 +127,7 @@ func (r *proxiedRun) runSessionClient(ctx context.Context, node sqlclient.Endpoi
 
 // switchWrites repeats the cutover or rollback as an operator would, since a fault may abort an attempt.
 func (r *proxiedRun) switchWrites(ctx context.Context, phase migration.Phase) error {
+	r.switchEnd.Store(math.MaxInt64)
 	return poll.WaitUntil(ctx, func() (err error) {
 		if phase == migration.PhaseCuttingOver {
 			_, err = admin.CutOver.Call(ctx, r.Admin(), migration.CutoverRequest{SkipsReverseVerification: true})
@@ -151,6 +164,7 @@ var switchPhases = []migration.Phase{migration.PhaseCuttingOver, migration.Phase
 func (r *proxiedRun) switchWithoutFollower(ctx context.Context) error {
 	for _, phase := range switchPhases {
 		leaderIndex, err := r.waitUntilWhole(ctx)
+		r.endSwitch()
 		if err := errors.Join(err, r.waitForCommits(ctx)); err != nil {
 			return err
 		}
@@ -169,6 +183,7 @@ func (r *proxiedRun) switchWithFailingLeader(ctx context.Context) error {
 	for index := range attemptFailpoints[migration.PhaseCuttingOver] {
 		for _, phase := range switchPhases {
 			_, err := r.waitUntilWhole(ctx)
+			r.endSwitch()
 			if err == nil && index == 0 {
 				err = r.injectRound(ctx)
 			}

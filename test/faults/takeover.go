@@ -54,7 +54,11 @@ type Takeover struct {
 	HasSchemaFence bool
 	// IsMySQL57 adds the confirmations that a takeover from MySQL 5.7.20 needs.
 	IsMySQL57 bool
-	Injector  Injector
+	// SourceStatements create further objects in the database jobs before the load.
+	SourceStatements []string
+	// HasFixedLargePauses keeps the clients with large transactions from slowing down with the cluster.
+	HasFixedLargePauses bool
+	Injector            Injector
 }
 
 // Result counts what was checked.
@@ -95,7 +99,7 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 		Takeover: t, client: admin.NewClient(t.Nodes), dataset: dataset, ledger: workload.NewLedger(dataset),
 		recorder: &recorder{epoch: time.Now()}, claims: &claimRecorder{epoch: time.Now()},
 		sampler:  &sampler{dataset: dataset, pause: cmp.Or(t.SamplePause, defaultSamplePause)},
-		counters: &counterChecker{counters: make([]counter, len(t.Nodes))}, large: &largeRecorder{epoch: time.Now()},
+		counters: &counterChecker{counters: make([]counter, len(t.Nodes))}, large: &largeRecorder{epoch: time.Now(), hasFixedPauses: t.HasFixedLargePauses},
 	}
 	if err := dataset.Populate(ctx, t.Source, nil); err != nil {
 		return Result{}, err

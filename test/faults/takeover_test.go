@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,7 @@ func startUpstreamSource(t *testing.T) sourceServer {
 func startNemesis(t *testing.T, seed uint64, faults faultSet, source sourceServer) (*nemesis, sqlclient.Endpoint) {
 	nemesis := &nemesis{
 		// The small retention makes nodes that were away need snapshots.
-		environment:      startEnvironment(t, "--log-retention=16MiB"),
+		environment:      startEnvironment(t, cmp.Or(faults.nodeCount, nodeCount), "--log-retention=16MiB"),
 		source:           source,
 		random:           rand.New(rand.NewPCG(seed, 0)),
 		faultSet:         faults,
@@ -79,12 +80,20 @@ func runTakeover(t *testing.T, seed uint64, faults faultSet, source sourceServer
 	if source.addOptionFileFence != nil {
 		injector = source.addOptionFileFence(nemesis)
 	}
-	result, runError := Takeover{
+	takeover := Takeover{
 		Source: nemesis.source.Endpoint, RollBack: source.canReplicate, HasSchemaFence: source.hasSchemaFence,
 		SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
 		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, LoadDuration: 12 * time.Second, Injector: injector,
 		IsMySQL57: source.addOptionFileFence != nil,
-	}.Run(ctx)
+	}
+	extended := newExtendedInjector(nemesis, seed)
+	if faults.isExtended {
+		takeover.Injector, takeover.SourceStatements, takeover.HasFixedLargePauses = extended, createTokenObjects, true
+	}
+	result, runError := takeover.Run(ctx)
+	if extended.stopClients(); runError == nil && faults.isExtended {
+		runError = extended.tokens.checkFinalState(ctx, takeover.Nodes[0])
+	}
 	summary, err := json.Marshal(struct {
 		Result
 		Counts map[string]int

@@ -142,10 +142,19 @@ func TestMySQL57RefusesUnsupportedSources(t *testing.T) {
 
 // A restart of the fenced source starts its scheduler too.
 func TestMySQL57EventStartedUnderTheFenceIsNotRepeated(t *testing.T) {
-	k := newMySQLTakeover(t, 1, mysqltest.MySQL57, "--event-scheduler=ON")
+	t.Parallel()
+	for delaySeconds := 15; !checkEventStartedUnderTheFence(t, delaySeconds); delaySeconds *= 2 {
+		require.Less(t, delaySeconds, 120, "the event was due before the rollback had frozen the cluster")
+	}
+}
+
+// checkEventStartedUnderTheFence returns false, and checks nothing, if the rollback has not frozen the cluster within delaySeconds.
+func checkEventStartedUnderTheFence(t *testing.T, delaySeconds int) bool {
+	k := newTakeover(t, mysqltest.Start(t, mysqltest.MySQL57, "--event-scheduler=ON").Endpoint, 1)
 	k.execute("CREATE TABLE runs (id INT AUTO_INCREMENT PRIMARY KEY)")
 	k.follow()
-	k.execute("CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL 15 SECOND DO BEGIN DO GET_LOCK('gate', 60); INSERT INTO runs VALUES (); END")
+	k.execute(fmt.Sprintf("CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL %d SECOND DO BEGIN DO GET_LOCK('gate', 60); INSERT INTO runs VALUES (); END",
+		delaySeconds))
 	gate := k.openSession(k.source)
 	clustertest.Execute(t, gate, "DO GET_LOCK('gate', 0)")
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
@@ -153,7 +162,8 @@ func TestMySQL57EventStartedUnderTheFenceIsNotRepeated(t *testing.T) {
 	waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "2m")
 	k.waitForFailpoint("rollback-after-drain")
 	if queryValue(t, k.source, "SELECT STARTS > NOW() + INTERVAL 1 SECOND FROM information_schema.EVENTS") != "1" {
-		t.Skip("the event was due before the rollback had frozen the cluster")
+		clustertest.Restart(t, k.Nodes[0]) // This lets the rollback end.
+		return false
 	}
 	k.execute("SET GLOBAL event_scheduler = ON")
 	clustertest.WaitUntil(t, func() error {
@@ -167,6 +177,7 @@ func TestMySQL57EventStartedUnderTheFenceIsNotRepeated(t *testing.T) {
 	cluster := k.connect(k.Leader())
 	clustertest.Execute(t, cluster, "DO SLEEP(2)")
 	require.Equal(t, "1", queryValue(t, cluster, "SELECT COUNT(*) FROM runs"))
+	return true
 }
 
 func TestMySQL57StatementsThatFailPartly(t *testing.T) {
