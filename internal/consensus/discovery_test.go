@@ -307,3 +307,23 @@ func TestRemovedFounderWithAnEmptyDiskIsAddedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestOldDiskOfAShrunkClusterWaitsInAPartition(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	survivor, others := cluster.nodes[0], cluster.nodes[1:]
+	for _, node := range others {
+		require.NoError(t, survivor.retryAfterTimeout((*Node).RemoveMember, node.config.PeerAddress))
+		node.wipe()
+	}
+	cluster.requireConverged(survivor)
+	oldDisk := survivor.copyDisk()
+	cluster.startNodes(others...)
+	cluster.addOthers(survivor)
+	survivor.cutPower(nil)
+	survivor.disk = oldDisk
+	cluster.setPartition(survivor)
+	cluster.startNodes(survivor)
+	survivor.waitForReason("every other voter to answer")
+	cluster.setPartition()
+	cluster.requireConverged(cluster.nodes...)
+}

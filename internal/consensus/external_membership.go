@@ -15,8 +15,16 @@ import (
 const membershipRefreshInterval = 24 * time.Hour
 
 func (s *store) getMembershipFile() witness.MembershipFile {
-	return witness.NewMembershipFile([]string{s.settings.WitnessDirectory, s.settings.persistentDirectory},
-		append([]string{s.settings.Directory, s.settings.PeerAddress}, s.settings.InitialPeers...)...)
+	return witness.NewMembershipFile([]string{s.settings.WitnessDirectory, s.settings.persistentDirectory}, s.settings.Directory, s.settings.PeerAddress)
+}
+
+// readPreviousConfiguration returns the configuration of an empty node's earlier directory, or nil. Other initial peers
+// than those of that time select a cluster by themselves.
+func (s *store) readPreviousConfiguration() *membership.Configuration {
+	if stored := s.getMembershipFile().Read(); slices.Equal(stored.InitialPeers, s.settings.InitialPeers) {
+		return stored.Configuration
+	}
+	return nil
 }
 
 // listAddedVoters returns the peer addresses of the other voters of configuration, which may be nil, that are no initial peers.
@@ -34,18 +42,20 @@ func (s *store) listAddedVoters(configuration *membership.Configuration) (addres
 
 // listPreviousVoters returns the addresses that must answer before an empty node forms a cluster, besides its initial peers.
 func (s *store) listPreviousVoters() []string {
-	return s.listAddedVoters(s.getMembershipFile().Read().Configuration)
+	return s.listAddedVoters(s.readPreviousConfiguration())
 }
 
 func (s *store) writeExternalMembership(configuration *membership.Configuration) {
 	var err error
-	if file := s.getMembershipFile(); len(s.listAddedVoters(configuration)) == 0 {
+	// After a removal, an old directory takes a silent initial peer for a removed one; see hasSilentFuturePeer.
+	mayIgnoreInitialPeers := len(configuration.RemovedIDs) > 0 && hasOtherVoter(configuration, s.settings.PeerAddress)
+	if file := s.getMembershipFile(); len(s.listAddedVoters(configuration)) == 0 && !mayIgnoreInitialPeers {
 		err = file.Remove()
 	} else {
-		err = file.Write(witness.Membership{Configuration: configuration, Incarnation: s.identity.Incarnation})
+		err = file.Write(witness.Membership{Configuration: configuration, Incarnation: s.identity.Incarnation, InitialPeers: s.settings.InitialPeers})
 	}
 	if err != nil {
-		s.settings.Logger.Warn("cannot store the membership outside the data directory; name every member in --peers", "error", err)
+		s.settings.Logger.Warn("cannot store the membership outside the data directory", "error", err)
 	}
 }
 

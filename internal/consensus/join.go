@@ -72,7 +72,7 @@ func (n *Node) chooseOwnCluster(result peerStatusSet) *membership.Configuration 
 		member, _ := candidate.FindByAddress(n.config.PeerAddress)
 		return member.HasJoined()
 	})
-	stored := n.getMembershipFile().Read().Configuration
+	stored := n.readPreviousConfiguration()
 	remembered := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
 		return stored != nil && !n.config.TrustDisk && (candidate.ClusterID == stored.ClusterID || slices.Contains(candidate.Predecessors, stored.ClusterID))
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,9 +58,9 @@ func TestFileCorruptedAfterItsImportIsNotReplicated(t *testing.T) {
 
 func TestFileThatFailsValidationIsDownloadedAgain(t *testing.T) {
 	cluster := startTestCluster(t, 3, func(node *testNode) {
-		var hasFailed atomic.Bool
+		var failedPaths sync.Map
 		node.config.ValidateBulkFile = func(filesystem vfs.FS, path string) error {
-			if hasFailed.Swap(true) {
+			if _, hasFailed := failedPaths.LoadOrStore(path, true); hasFailed {
 				return nil
 			}
 			return errors.Join(diskfile.ErrCorrupt, overwriteFirstByte(filesystem, path))

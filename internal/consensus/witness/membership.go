@@ -17,10 +17,11 @@ import (
 // DefaultPersistentDirectory returns a directory for the current user that survives a reboot.
 func DefaultPersistentDirectory() string { return fmt.Sprintf("/var/tmp/transload-%d", os.Getuid()) }
 
-// Membership is a committed configuration, and the incarnation of the node that had adopted it.
+// Membership is a committed configuration, and the incarnation and initial peers of the node that had adopted it.
 type Membership struct {
 	Configuration *membership.Configuration `json:"configuration"`
 	Incarnation   uint64                    `json:"incarnation"`
+	InitialPeers  []string                  `json:"initial_peers"`
 }
 
 // MembershipFile stores a Membership in each of several directories. Unlike a Witness, it is found by the node's
