@@ -10,6 +10,6 @@ Found by an independent model's test (`load_data_remaining_differences.py`).
 
 **Siblings.** `collation_database`, and the value `binary`.
 
-**Test.** The `TestLoadData` tests in internal/sql/engine.
+**Test.** The `TestLoadDataLocal` tests in internal/sql/engine.
 
 **Cost.** No format changes. Speed was not measured.

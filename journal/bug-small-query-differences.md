@@ -26,4 +26,4 @@ Found by an independent model's test (`small_query_differences.py`).
 
 **Test.** merged_calls.txt, stored_value_types.txt and joined_cascades.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 
-**Cost.** As in MySQL, a view's function runs for each joined row, and such a `DELETE` uses nested loops.
+**Cost.** As in MySQL, a view's function runs for each joined row, and such a `DELETE` uses nested loops. A join of 20,000 rows with such a view of 1,000 took 0.7 to 0.9 s instead of 0.06 s, in two runs on a busy host.

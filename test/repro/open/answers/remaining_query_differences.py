@@ -1,0 +1,39 @@
+"""SQL-1: a statement gets MySQL's outcome or error 1235.
+
+Trigger: each of STATEMENTS, whose comment has the cause. Control: a valid statement.
+"""
+import pymysql
+
+from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
+
+SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT, b BIT(8))", "INSERT INTO t VALUES (1, 2, 1)",
+          "CREATE TABLE u (id INT)", "CREATE FUNCTION clear_rows() RETURNS INT DETERMINISTIC BEGIN DELETE FROM u; RETURN 1; END",
+          "PREPARE delete_row FROM 'DELETE FROM t WHERE id = 77 + ?'", "SET @empty = ''"]
+STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
+    # MySQL only warns while it computes the key of a lookup, and fails if that finds a row. Here the key itself fails.
+    "EXECUTE delete_row USING @empty",
+    # MySQL keeps the aggregate as an integer in its temporary table.
+    "SELECT MAX(NULLIF(b, n)) FROM t GROUP BY n",
+    # Error 1746 is reported only when the function runs, and only for a stored table.
+    "CREATE TABLE copied SELECT clear_rows() AS n FROM u",
+    "CREATE TEMPORARY TABLE copied SELECT clear_rows() AS n",
+    # Error 1093 considers one level of derived tables.
+    "UPDATE t JOIN (SELECT id FROM u WHERE id IN (SELECT id FROM (SELECT id FROM t) a)) b USING (id) SET n = 3",
+]
+
+
+def run_statement(server: Server, statement: str) -> object:
+    try:
+        return server.query(*SCHEMA, statement)
+    except pymysql.MySQLError as error:
+        return error.args[0]
+
+
+def scenario() -> None:
+    mysql, node = MySQL(), Cluster(1).nodes[0]
+    outcomes = [(statement, run_statement(node, statement), run_statement(mysql, statement)) for statement in STATEMENTS]
+    differences = [f"{statement} gives {actual}, and {expected} in MySQL" for statement, actual, expected in outcomes if actual not in (expected, 1235)]
+    expect(not differences, "\n".join(differences))
+
+
+run_scenario(scenario)
