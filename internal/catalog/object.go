@@ -51,6 +51,8 @@ type Object struct {
 	Timing string `json:",omitempty"`
 	Event  string `json:",omitempty"`
 	Order  int    `json:",omitempty"`
+	// CreateTime is in Unix seconds, or 0 if it is unknown.
+	CreateTime int64 `json:",omitempty"`
 	// Schedule is set for an event.
 	Schedule *Schedule `json:",omitempty"`
 }

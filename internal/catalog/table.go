@@ -14,6 +14,8 @@ type Table struct {
 	Name     string
 	// Version increases with every change of the definition.
 	Version uint32
+	// CreateTime is in Unix seconds, or 0 if it is unknown.
+	CreateTime int64 `json:",omitempty"`
 	// IndexChanges is the last series of versions that differ only in secondary indexes; see GetRowsVersion.
 	IndexChanges VersionRange `json:",omitzero"`
 	Columns      []Column

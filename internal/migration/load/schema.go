@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -230,6 +232,7 @@ func (l *loader) selectLockedCopies(currentStage stage) func(ddl.Name) bool {
 // commitSchema marks as retriable the refusal that a client causes by changing an account or another
 // database after the transaction was planned.
 func (l *loader) commitSchema(ctx context.Context, transaction *logentry.Transaction) error {
+	schemachange.SetCreateTime(l.epoch, transaction.Catalog, time.Now())
 	err := l.epoch.Commit(ctx, transaction)
 	if errors.Is(err, statemachine.ErrConditionFailed) {
 		return fmt.Errorf("%w: %w", err, source.ErrRetry)

@@ -40,7 +40,7 @@ const sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@sessio
 
 // dial returns an authenticated connection with the source's default session settings. ctx bounds
 // only the attempt to connect.
-func dial(ctx context.Context, config Config, isCompressed bool) (*client.Conn, error) {
+func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn, err error) {
 	tlsConfig, err := config.NewTLSConfig()
 	if err != nil {
 		return nil, err
@@ -53,6 +53,13 @@ func dial(ctx context.Context, config Config, isCompressed bool) (*client.Conn, 
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	defer func() {
+		// The library indexes a greeting without checking its length.
+		if cause := recover(); cause != nil {
+			socket.Close()
+			err = fmt.Errorf("connect to source %s: malformed handshake: %v: %w", config, cause, ErrRetry)
+		}
+	}()
 	network, librarySocket, handshake := "tcp", socket, &handshakeSocket{Conn: socket, tlsConfig: tlsConfig}
 	if isCompressed {
 		if librarySocket = handshake; tlsConfig != nil {

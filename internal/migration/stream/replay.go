@@ -52,7 +52,7 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 		return ReplayResult{}, err
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
-	err = runWhileConnected(ctx, New(epoch, options))
+	err = runWhileConnected(ctx, New(epoch, options), time.Minute)
 	if errors.Is(err, ErrPurged) || isRefusal(err) {
 		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
@@ -63,9 +63,8 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	return result, epoch.Commit(ctx, &logentry.Transaction{Gate: &backup.Gate})
 }
 
-// runWhileConnected is follower.Run, which retries without end, until the source has been unreachable for a minute.
-func runWhileConnected(ctx context.Context, follower *Follower) error {
-	const reconnectTimeout = time.Minute
+// runWhileConnected is follower.Run, which retries without end, until the source has been unreachable for reconnectTimeout.
+func runWhileConnected(ctx context.Context, follower *Follower, reconnectTimeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {

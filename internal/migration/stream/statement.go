@@ -228,6 +228,7 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 	if isMigrated {
 		var result *ddl.Result
 		if _, result, err = r.planDDL(ctx, id, statement); err == nil {
+			schemachange.SetCreateTime(r.epoch, result.Change, statement.Time)
 			return result.Change, nil
 		}
 	}

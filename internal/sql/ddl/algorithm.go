@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/convert"
@@ -88,7 +89,21 @@ func (b *tableBuilder) checkMethod() {
 		b.deferForClient(unsupportedMethod, "ALGORITHM=%s is not supported. Reason: the change needs a table copy. Try ALGORITHM=COPY.", algorithm)
 	case b.change.ForbidsLock:
 		b.deferForClient(unsupportedMethod, "LOCK=NONE is not supported. Reason: COPY algorithm requires a lock. Try LOCK=SHARED.")
+	case b.renamesForeignKeyColumn():
+		b.deferForClient(unsupportedMethod, "ALGORITHM=COPY is not supported. Reason: Columns participating in a foreign key are renamed. Try ALGORITHM=INPLACE.")
 	}
+}
+
+func (b *tableBuilder) renamesForeignKeyColumn() bool {
+	isKept := func(key *catalog.ForeignKey) bool {
+		return !slices.ContainsFunc(b.change.DropConstraints, func(dropped syntax.ConstraintName) bool { return strings.EqualFold(dropped.Name, key.Name) })
+	}
+	for position, source := range b.sources {
+		if source != NewColumn && !strings.EqualFold(b.old.Columns[source].Name, b.table.Columns[position].Name) && slices.ContainsFunc(b.listForeignKeys(source), isKept) {
+			return true
+		}
+	}
+	return false
 }
 
 func countIndexes(table *catalog.Table, kind catalog.IndexKind) (count int) {

@@ -89,10 +89,18 @@ func (b *tableBuilder) planReplayableRows() {
 }
 
 func (b *tableBuilder) isInForeignKey(oldPosition int) bool {
-	return slices.ContainsFunc(b.old.ForeignKeys, func(key *catalog.ForeignKey) bool { return slices.Contains(key.Columns, oldPosition) }) ||
-		slices.ContainsFunc(b.catalog.ReferencingForeignKeys(b.old), func(reference catalog.Reference) bool {
-			return containsName(reference.ForeignKey.ReferencedColumns, b.old.Columns[oldPosition].Name)
-		})
+	return len(b.listForeignKeys(oldPosition)) > 0
+}
+
+// listForeignKeys returns those that have a column of the old table on either side.
+func (b *tableBuilder) listForeignKeys(oldPosition int) []*catalog.ForeignKey {
+	keys := slices.DeleteFunc(slices.Clone(b.old.ForeignKeys), func(key *catalog.ForeignKey) bool { return !slices.Contains(key.Columns, oldPosition) })
+	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
+		if containsName(reference.ForeignKey.ReferencedColumns, b.old.Columns[oldPosition].Name) {
+			keys = append(keys, reference.ForeignKey)
+		}
+	}
+	return keys
 }
 
 // onlyRenamesColumns reports whether the statement changes nothing that would make MySQL copy the table.

@@ -63,8 +63,10 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	if s.changesTemporaryTables(&classification) {
 		return s.executeTemporaryDDL(ctx, f, session, statement.Text, &classification)
 	}
-	if err := s.checkColumnDefinitions(session, statement.Text); err != nil {
-		return Result{}, err
+	if s.InTransaction() {
+		if err := s.checkColumnDefinitions(session, statement.Text); err != nil {
+			return Result{}, err
+		}
 	}
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return Result{}, err

@@ -95,9 +95,6 @@ var columnDefinitionErrors = []uint16{1063, 1101, 1294, 1425, 1426, 1427, 1439}
 
 // checkColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
 func (s *Session) checkColumnDefinitions(session ddl.Session, text string) error {
-	if !s.InTransaction() {
-		return nil
-	}
 	session.Evaluate = nil
 	_, err := ddl.Plan(s.engine.config.Pipeline.Machine().State().Catalog, session, text)
 	if slices.ContainsFunc(columnDefinitionErrors, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {

@@ -4,16 +4,26 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/types/scalar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// definitionTime is shown as the creation time of every object, which the catalog does not record.
+// definitionTime is shown for an unknown creation time.
 var definitionTime = sqlvalue.NewDateTime(sqlvalue.Fields{Year: 1970, Month: 1, Day: 1, Second: 1})
+
+// convertCreateTime returns a CreateTime of the catalog in the session's zone.
+func (s *Session) convertCreateTime(seconds int64) sqlvalue.DateTime {
+	if seconds == 0 {
+		return definitionTime
+	}
+	return sqlvalue.NewDateTime(scalar.NewDateTime(time.Unix(seconds, 0).In(s.values.TimeZone)))
+}
 
 func newInformationSchema() map[string]systemTableDefinition {
 	return map[string]systemTableDefinition{

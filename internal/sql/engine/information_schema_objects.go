@@ -53,7 +53,7 @@ func describeTriggers(l *listing, table *catalog.Table) {
 	for _, trigger := range l.schema.Triggers(table) {
 		if counts[trigger.Timing+trigger.Event]++; canReadDefinition(l.access, trigger) {
 			l.add("def", table.Database, trigger.Name, trigger.Event, "def", table.Database, table.Name, counts[trigger.Timing+trigger.Event], nil,
-				trigger.Body, "ROW", trigger.Timing, nil, nil, "OLD", "NEW", definitionTime, trigger.SQLMode, formatDefiner(trigger), "utf8mb4",
+				trigger.Body, "ROW", trigger.Timing, nil, nil, "OLD", "NEW", l.convertCreateTime(trigger.CreateTime), trigger.SQLMode, formatDefiner(trigger), "utf8mb4",
 				trigger.Collation.Name(), l.schema.GetProgramCollation(trigger).Name())
 		}
 	}
@@ -76,7 +76,7 @@ func describeRoutine(l *listing, routine *program) error {
 	returnType, err := l.describeDeclaredType(routine, routine.ReturnType)
 	l.add(slices.Concat([]any{object.Name, "def", object.Database, object.Name, string(object.Kind)}, returnType, []any{
 		"SQL", choose[any](canReadDefinition(l.access, object), routine.BodyText, nil), nil, "SQL", "SQL", choose(routine.IsDeterministic, "YES", "NO"),
-		routine.DataAccess, nil, formatSecurity(object), definitionTime, definitionTime, object.SQLMode, routine.Comment, formatDefiner(object),
+		routine.DataAccess, nil, formatSecurity(object), l.convertCreateTime(object.CreateTime), l.convertCreateTime(object.CreateTime), object.SQLMode, routine.Comment, formatDefiner(object),
 		"utf8mb4", object.Collation.Name(), l.schema.GetProgramCollation(object).Name(),
 	})...)
 	return err

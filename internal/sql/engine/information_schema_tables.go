@@ -59,7 +59,7 @@ func describeTable(l *listing, table *catalog.Table) {
 		nextValue = lazyValue(func() (uint64, error) { return l.getNextAutoIncrement(table) })
 	}
 	l.add("def", table.Database, table.Name, "BASE TABLE", table.Engine, 10, formatRowFormat(table), lazyValue(getRowCount), lazyValue(getAverageLength),
-		lazyValue(getDataLength), 0, lazyValue(getIndexLength), 0, nextValue, definitionTime, nil, nil, table.Collation.Name(), nil,
+		lazyValue(getDataLength), 0, lazyValue(getIndexLength), 0, nextValue, l.convertCreateTime(table.CreateTime), nil, nil, table.Collation.Name(), nil,
 		formatCreateOptions(table), table.Comment)
 }
 
@@ -87,7 +87,7 @@ func formatCreateOptions(table *catalog.Table) string {
 }
 
 func describeViewAsTable(l *listing, view *catalog.Object) {
-	l.add("def", view.Database, view.Name, "VIEW", nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, definitionTime, nil, nil, nil, nil, nil, "VIEW")
+	l.add("def", view.Database, view.Name, "VIEW", nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, l.convertCreateTime(view.CreateTime), nil, nil, nil, nil, nil, "VIEW")
 }
 
 // describeType returns the columns from DATA_TYPE to COLUMN_TYPE.
@@ -317,7 +317,7 @@ func describePartitions(l *listing, table *catalog.Table) {
 	if partitioning == nil {
 		rowCount := lazyValue(func() (uint64, error) { return l.engine.statistics.EstimateRowCount(table) })
 		size := lazyValue(func() (uint64, error) { return l.engine.statistics.EstimateIndexSize(table.Primary) })
-		l.add("def", table.Database, table.Name, nil, nil, nil, nil, nil, nil, nil, nil, nil, rowCount, 0, size, nil, 0, 0, definitionTime, nil, nil, nil, "", "", nil)
+		l.add("def", table.Database, table.Name, nil, nil, nil, nil, nil, nil, nil, nil, nil, rowCount, 0, size, nil, 0, 0, l.convertCreateTime(table.CreateTime), nil, nil, nil, "", "", nil)
 		return
 	}
 	method := choose(partitioning.Linear, "LINEAR ", "") + partitioning.Method + choose(partitioning.Columns != nil && partitioning.Method != "KEY", " COLUMNS", "")
@@ -331,6 +331,6 @@ func describePartitions(l *listing, table *catalog.Table) {
 			tuples = append(tuples, fmt.Sprintf(choose(len(tuple) > 1 && partitioning.Method == "LIST", "(%s)", "%s"), strings.Join(tuple, ",")))
 		}
 		l.add("def", table.Database, table.Name, partition.Name, nil, i+1, nil, method, nil, cmp.Or(partitioning.Expression, catalog.JoinIdentifiers(partitioning.Columns, ",")),
-			nil, choose[any](tuples != nil, strings.Join(tuples, ","), nil), nil, nil, nil, nil, nil, nil, definitionTime, nil, nil, nil, partition.Comment, "default", nil)
+			nil, choose[any](tuples != nil, strings.Join(tuples, ","), nil), nil, nil, nil, nil, nil, nil, l.convertCreateTime(table.CreateTime), nil, nil, nil, partition.Comment, "default", nil)
 	}
 }

@@ -96,6 +96,9 @@ func (s *Session) prepareSet(ctx *expression.Context, statement *Statement, set 
 // prepareDDL reports the errors in the syntax of statement, and those in the query of a new view or table.
 func (s *Session) prepareDDL(ctx *expression.Context, statement *ast.DDL) error {
 	classification, err := ddl.Classify(s.newDDLSession(ctx), statement.Text)
+	if err == nil && classification.Object == ddl.ObjectTable {
+		err = s.checkColumnDefinitions(s.newDDLSession(ctx), statement.Text)
+	}
 	if err != nil || classification.Select == "" {
 		return err
 	}

@@ -253,7 +253,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
 	row = expression.Row{object.Name, object.SQLMode, choose[any](canReadDefinition(l.access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), l.schema.GetProgramCollation(object).Name()}
 	if kind == catalog.ObjectTrigger {
-		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), definitionTime), nil
+		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), s.convertCreateTime(object.CreateTime)), nil
 	}
 	title := show.Kind[:1] + strings.ToLower(show.Kind[1:])
 	return title + ",sql_mode,Create " + title + commonNames, row, nil

@@ -318,6 +318,7 @@ func (e *execution) isOutdated(condition logentry.RecordWrite) bool {
 
 func (e *execution) newTransaction(p plan) *logentry.Transaction {
 	transaction, change := e.Base, *p.Change
+	SetCreateTime(e.epoch, &change, e.Session.Time)
 	change.ReleaseIDs, transaction.Files = e.reservedIDs, e.files
 	transaction.Catalog, transaction.Counters = &change, slices.Clone(transaction.Counters)
 	for _, counter := range p.Counters {

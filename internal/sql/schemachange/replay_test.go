@@ -61,7 +61,7 @@ var unreplayableStatements = []string{
 	"CREATE TABLE t (s char(9) AS (substr('', 'a', 1)))",
 	"CREATE TABLE t (a text, s char(9) AS (left(a, 'a')))",
 	"CREATE VIEW w AS SELECT 1 AS ``",
-	"ALTER TABLE child RENAME COLUMN a TO parent_id, MODIFY b char(1)",
+	"ALTER TABLE child RENAME COLUMN a TO parent_id, ADD added int",
 	"DROP INDEX link ON child",
 	"DROP INDEX covering ON child",
 	"CREATE VIEW w AS SELECT parent.id FROM parent LEFT JOIN child USING (id) WITH CHECK OPTION",

@@ -129,6 +129,9 @@ func (l *Literal) format() string {
 		return l.Text
 	case l.keyword != "":
 		return l.keyword + "'" + expressionStringEscaper.Replace(l.Text) + "'"
+	case !utf8.ValidString(l.Text) && strings.HasPrefix(l.Collation.CharsetName(), "utf8"):
+		// Drivers send binary data as a plain literal. With an introducer for UTF-8 it would be invalid.
+		return "_binary 0x" + hex.EncodeToString([]byte(l.Text))
 	case !utf8.ValidString(l.Text):
 		return "_" + l.Collation.CharsetName() + " 0x" + hex.EncodeToString([]byte(l.Text))
 	default:

@@ -103,7 +103,8 @@ func (p *parser) parseAlter() {
 		p.parseAlterTable()
 	case p.AcceptAny("database", "schema") != "":
 		s.Object, s.Names = ObjectDatabase, []Name{{}}
-		if p.IsAt("default", "character", "collate", "read") || (p.IsAt("charset", "encryption") && !p.Peek().Is("default")) {
+		// MySQL takes CHARSET and ENCRYPTION for the name. The binlog of an earlier release may have them as options.
+		if p.IsAt("default", "character", "char", "collate", "read") || p.options.IsTrusted && p.IsAt("charset", "encryption") && !p.Peek().Is("default") {
 			s.Names[0].Database, s.ClausesStart = p.getDefaultDatabase(), p.Previous.EndOffset()
 		} else {
 			s.Names[0].Database = p.parseDatabaseName()

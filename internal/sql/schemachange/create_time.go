@@ -1,0 +1,30 @@
+package schemachange
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// SetCreateTime records createTime in the definitions that a planned change adds, if every member stores it. change may be nil.
+func SetCreateTime(epoch *commit.Epoch, change *catalog.Change, createTime time.Time) {
+	if change == nil || !epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		return
+	}
+	schema := epoch.State().Catalog
+	for _, table := range change.PutTables {
+		if schema.TableByID(table.ID) == nil {
+			table.CreateTime = createTime.Unix()
+		}
+	}
+	for _, object := range change.PutObjects {
+		if old := schema.Object(object.Kind, object.Database, object.Name); old == nil {
+			object.CreateTime = cmp.Or(object.CreateTime, createTime.Unix())
+		} else if object.CreateTime != old.CreateTime {
+			object.CreateTime = old.CreateTime
+		}
+	}
+}
