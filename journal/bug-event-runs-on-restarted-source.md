@@ -14,7 +14,7 @@
 The cutover then also makes the migrated databases read-only, which MySQL keeps in its data dictionary. It is refused only if it can do neither. Refusing at once would stop every account without `SYSTEM_USER`
 that migrates an event of `root`. That fence ends the sessions that keep a table in use. Events named with `--exclude` are now disabled too.
 
-**Not covered.** Events of databases that are not migrated, and a cutover that 443ddc7 completed. Altering its events afterward would need a moment without `super_read_only`.
+**Not covered.** A cutover that 443ddc7 completed. Altering its events afterward would need a moment without `super_read_only`.
 
 **Test.** `TestEventThatCannotBeDisabledGetsASchemaFence`, `TestExcludedEventIsDisabledOnTheOldSourceUntilARollback`, `TestRestartedOldSourceRunsNoEvent`, `TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler`.
 

@@ -9,7 +9,7 @@ per second while the clients committed 175, so the lag grew from 6,000 to 32,000
 
 **Fix.** While a rollback waits:
 
-- The leader limits client commits to a fifth of the source's rate, unless the lag is low, would end by itself within half of `--timeout`, or the source applies nothing. The limit also covers the comparisons before the freeze.
+- The leader limits client commits to a fifth of the source's rate, unless the lag is low, would end by itself within half of `--timeout`, or is [too long](bug-futile-rollback-stalls-all-commits.md). The limit also covers the comparisons before the freeze.
 - MySQL 5.7 gets 32 workers, which share their syncs. On the same disk it then applied 130 to 230 transactions per second instead of 20 to 35. After a restart of such a source the leader
   creates the channel anew, since 5.7 recovers workers from a relay log that it does not sync.
 

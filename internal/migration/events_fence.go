@@ -25,23 +25,34 @@ const (
 	eventFenceNote   = "The source has an event that the cutover could not disable and that a restart may run, so " + schemaFenceEffect
 )
 
-// planEventFence returns nil if disableSourceEvents can keep a restart from running each event of the migrated databases.
+// planEventFence returns nil if disableSourceEvents can keep a restart from running each event.
 func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current record, method fence) (*schemaFence, error) {
-	if !method.StopsEventScheduler || conn.Dialect() != source.MySQL8 {
+	if method.IsExternal || conn.Dialect() != source.MySQL8 {
 		return nil, nil
 	}
-	enabled, err := listMigratedEnabledEvents(ctx, conn, current)
+	if value, err := conn.ReadVariable(ctx, "event_scheduler"); err != nil || value == "DISABLED" {
+		return nil, err
+	}
+	databases, err := conn.ListDatabases(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	enabled, err := listEnabledEvents(ctx, conn, databases)
 	if err != nil {
 		return nil, err
 	}
 	for _, event := range enabled {
+		isMigrated := current.IncludesDatabase(event.Database)
 		if mayAlter, err := mayAlterEvent(ctx, conn, event); err != nil {
 			return nil, err
-		} else if mayAlter && event.HasPresentDatabaseCollation && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		} else if isMigrated && mayAlter && event.HasPresentDatabaseCollation && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 			continue
 		}
 		schemas, err := prepareSchemaFence(ctx, conn, current)
 		if errors.Is(err, errNoSchemaFence) {
+			if !isMigrated || !method.StopsEventScheduler {
+				continue // It may never run, or never write to a migrated database.
+			}
 			err = fmt.Errorf("a restart of the source could run event %s after the cutover, because that cannot disable it, and %w. Grant the source account ALTER, "+
 				"on MySQL 8.0.22 or later; or grant it SET_ANY_DEFINER (SET_USER_ID in 8.0) and SYSTEM_USER, and create the event again if the collation "+
 				"of its database has changed; or disable the event, and enable it on the cluster afterward", event.QualifiedName(), errNoSchemaFence)

@@ -1,12 +1,15 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/logentry"
@@ -63,6 +66,22 @@ func (request PromoteRequest) checkConfirmation(guarantee fenceGuarantee, mayHav
 	}
 }
 
+// waitForReceivedTransactions returns once the stream of a lost source has stopped advancing. A promotion discards the rest.
+func (t *term) waitForReceivedTransactions(ctx context.Context) error {
+	const idleTime = 250 * time.Millisecond
+	for isAdvancing := t.machine.State().Gate.Mode.AcceptsUpstream(); isAdvancing; {
+		before := t.machine.State().UpstreamGTIDSet()
+		if err := cmp.Or(poll.Sleep(ctx, idleTime), t.epoch.Barrier(ctx)); err != nil {
+			return err
+		}
+		isAdvancing = !t.machine.State().UpstreamGTIDSet().Equal(before)
+	}
+	if ids := t.manager.config.Transactions.ListStreamBlockers(); len(ids) > 0 {
+		return fmt.Errorf("received transactions of the source wait for the table locks of connection %d; end it with KILL, and repeat the command", ids[0])
+	}
+	return nil
+}
+
 // Promote enables writes on the cluster without the source, which is lost. The migration is then in PhaseCompleted,
 // so the leader fences a source that returns, and reports the transactions that only the source has.
 func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, error) {
@@ -81,6 +100,9 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 				return fmt.Errorf("cannot promote: %w", err)
 			}
+		}
+		if err := t.waitForReceivedTransactions(ctx); err != nil {
+			return fmt.Errorf("cannot promote: %w", err)
 		}
 		mayHaveProxiedSessions := t.mayHaveProxiedSessions(ctx, checked)
 		return t.advancePhase(checked, func(current *record, transaction *logentry.Transaction) error {

@@ -22,6 +22,10 @@ const (
 	throttledShare                                 = 0.2
 	// maxReverseLagSeconds is the apply time of a lag above which the clients are throttled, even below maxReverseLag.
 	maxReverseLagSeconds = 2
+	// maxTimeoutCount is the number of repeated requests within which the source must be able to apply its lag.
+	maxTimeoutCount = 10
+	// minCommitRate bounds the wait of clients that queue for one row.
+	minCommitRate = 5
 )
 
 // reverseSample counts the cluster's transactions that the source had applied at one time, and those that it lacked.
@@ -31,7 +35,7 @@ type reverseSample struct {
 }
 
 // computeCommitLimit returns the clients' commits per second for the rates between two samples, or rate.Inf.
-// A source that applies nothing, or that catches up by itself within half of timeout, causes no limit.
+// A source that a limit would not help in time, or that catches up by itself within half of timeout, causes no limit.
 func computeCommitLimit(first, last reverseSample, timeout time.Duration, isThrottled bool) rate.Limit {
 	seconds := last.time.Sub(first.time).Seconds()
 	applyRate, gainRate := (last.appliedCount-first.appliedCount)/seconds, (first.lagCount-last.lagCount)/seconds
@@ -41,10 +45,10 @@ func computeCommitLimit(first, last reverseSample, timeout time.Duration, isThro
 	} else {
 		maxLag += max(0, gainRate) * timeout.Seconds() / 2
 	}
-	if applyRate <= 0 || last.lagCount <= maxLag {
+	if last.lagCount > applyRate*timeout.Seconds()*maxTimeoutCount || last.lagCount <= maxLag {
 		return rate.Inf
 	}
-	return rate.Limit(applyRate * throttledShare)
+	return rate.Limit(max(applyRate*throttledShare, minCommitRate))
 }
 
 // commitThrottle belongs to one rollback request.

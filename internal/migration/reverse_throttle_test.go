@@ -20,6 +20,8 @@ func TestComputeCommitLimit(t *testing.T) {
 		"lag that shrinks too slowly":      {5000, 9000, 8900, false, 1000},
 		"lag that the limit reduces":       {5000, 9000, 5000, true, 1000},
 		"low lag of a slow source":         {25, 500, 600, false, 5},
+		"lag of many timeouts":             {3, 1400, 1400, true, rate.Inf},
+		"minimum rate":                     {3, 50, 50, true, minCommitRate},
 		"end of the limit":                 {5000, 4400, 400, true, rate.Inf},
 		"applier that is blocked or stops": {0, 9000, 9000, true, rate.Inf},
 	} {

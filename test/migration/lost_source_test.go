@@ -39,3 +39,23 @@ func TestSourceIsLostDuringCutover(t *testing.T) {
 	k.waitForSourceFence()
 	k.requireOnlyClusterWritable()
 }
+
+func TestPromotionKeepsTransactionsThatWaitForATableLock(t *testing.T) {
+	t.Parallel()
+	upstream := clustertest.StartUpstream(t)
+	k := newTakeover(t, upstream.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	cluster := k.connect(k.Nodes[0])
+	holder := k.openSession(cluster)
+	clustertest.Execute(t, holder, "LOCK TABLES entries READ")
+	k.execute("INSERT INTO entries (note) VALUES ('received')")
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.Stream != nil && len(status.Stream.BlockingConnectionIDs) > 0
+	})
+	require.NoError(t, upstream.Kill(t.Context()))
+	k.requireRefusal("wait for the table locks", "migrate", "promote", "--external-fence")
+	clustertest.Execute(t, holder, "UNLOCK TABLES")
+	clustertest.WaitUntil(t, func() error { return cluster.QueryRow("SELECT 1 FROM entries").Scan(new(int)) })
+	k.RunCLI("migrate", "promote", "--external-fence")
+}

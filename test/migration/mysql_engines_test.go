@@ -61,7 +61,7 @@ func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
 	for name, options := range map[string][]string{"8": nil, "5.7": {mysqltest.MySQL57}} {
 		t.Run(name, func(t *testing.T) {
 			k, server := newRestartableTakeover(t, 1, options...)
-			k.execute("CREATE TABLE sessions (id INT PRIMARY KEY, hit_count INT, KEY (hit_count)) ENGINE = MEMORY", "CREATE TABLE unused (id INT) ENGINE = MEMORY",
+			k.execute("CREATE TABLE sessions (id INT AUTO_INCREMENT PRIMARY KEY, hit_count INT, KEY (hit_count)) ENGINE = MEMORY", "CREATE TABLE unused (id INT) ENGINE = MEMORY",
 				"CREATE TRIGGER audit AFTER INSERT ON sessions FOR EACH ROW SET @id = NEW.id", "INSERT INTO sessions VALUES (1, 0), (2, 0), (3, 0)",
 				"CREATE TABLE visits (page VARCHAR(9)) ENGINE = MEMORY", "INSERT INTO visits VALUES ('a'), ('a'), ('b'), (NULL)")
 			k.follow()
@@ -79,6 +79,8 @@ func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
 				require.Equal(t, "14 3", queryValue(t, pool, "SELECT CONCAT(SUM(hit_count), ' ', (SELECT COUNT(*) FROM visits)) FROM sessions"))
 			}
 			k.RunCLI("migrate", "verify")
+			k.execute("INSERT INTO sessions VALUES ()")
+			require.Equal(t, "5", queryValue(t, k.source, "SELECT MAX(id) FROM sessions"))
 		})
 	}
 }
@@ -101,4 +103,18 @@ func TestEachCutoverComparesTablesOutsideInnoDB(t *testing.T) {
 	require.NoError(t, server.Restart(t.Context()))
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, "0", queryValue(t, k.connect(k.Leader()), "SELECT COUNT(*) FROM locks"))
+}
+
+func TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE TABLE carts (id INT PRIMARY KEY) ENGINE = MEMORY")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	cluster := k.connect(k.Leader())
+	server.Kill()
+	clustertest.Execute(t, cluster, "INSERT INTO carts VALUES (1)", "DROP TABLE carts", "CREATE TABLE carts (id INT PRIMARY KEY)", "INSERT INTO carts VALUES (2)")
+	require.NoError(t, server.Restart(t.Context()))
+	k.RunCLI("migrate", "rollback", "--timeout", "50s")
+	k.requireCaughtUp()
+	require.Equal(t, "2", queryValue(t, cluster, "SELECT id FROM carts"))
 }

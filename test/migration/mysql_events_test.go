@@ -305,3 +305,11 @@ func TestRollbackKeepsTheCharacterSetsOfEvents(t *testing.T) {
 		require.Equal(t, expected, queryValue(t, k.source, query))
 	}
 }
+
+func TestEventOfAnotherDatabaseGetsASchemaFence(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE DATABASE jobs", "CREATE EVENT jobs.idle ON SCHEDULE AT '2037-01-01' DO DO 1", "SET GLOBAL event_scheduler = OFF")
+	k.follow("--databases", "shop")
+	k.RunCLI("migrate", "cutover")
+	require.Equal(t, "shop", queryValue(t, k.source, "SELECT SCHEMA_NAME FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS <> ''"))
+}
