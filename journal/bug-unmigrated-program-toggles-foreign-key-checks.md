@@ -6,7 +6,7 @@ Found by a developer, as a sibling of the same bug in migrated programs, and rep
 
 **Fix.** `stream/unmigrated_programs.go` reads those programs from the source when the stream starts, if the migration omits anything and has a cascade. It then follows their CREATE and DROP statements. If such a program has changed or gone while no stream ran, the tables are compared again.
 
-**Remaining.** A program that the account cannot see, and whose CREATE precedes the position, leaves no trace in the binlog or the dictionary. Only `migrate verify` finds its effect.
+**Remaining.** A program that the account cannot see, and whose CREATE precedes the position, leaves no trace in the binlog or the dictionary. Only `migrate verify` finds its effect (`test/repro/open/loss/hidden_trigger_toggles_foreign_key_checks.py`). Distrusting every multi-row change of a parent instead would copy ordinary tables without end.
 
 **Test.** `TestUnmigratedProgramTogglesKeyChecks`.
 
