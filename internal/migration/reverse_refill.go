@@ -228,6 +228,10 @@ func (t *term) logTableAgain(ctx context.Context, id uint32) error {
 	}
 	var future *commit.Future
 	rowCount, err := t.epoch.CountRows(ctx, table)
+	if err == nil && t.exceedsSourceHeap(table, rowCount) {
+		t.logger.Error("a MEMORY table is not refilled, because it exceeds the old source's max_heap_table_size", "table", table.QualifiedName())
+		return nil
+	}
 	if err == nil && rowCount == 0 {
 		future, err = submit(ctx, &logentry.Transaction{Origin: logentry.OriginClient})
 	} else if err == nil {
@@ -240,6 +244,18 @@ func (t *term) logTableAgain(ctx context.Context, id uint32) error {
 		return err
 	}
 	return t.logCounter(ctx, table)
+}
+
+// exceedsSourceHeap reports whether rowCount rows would stop the applier. A restart resets a table's limit to the global one.
+func (t *term) exceedsSourceHeap(table *catalog.Table, rowCount int64) bool {
+	current, err := readRecord(t.machine.State())
+	if err != nil || current.Reverse == nil {
+		return true
+	}
+	onSource := *table
+	onSource.Engine = memoryEngine
+	limit := current.Reverse.Restrictions.GetMaxRowCount(&onSource)
+	return limit > 0 && rowCount > limit
 }
 
 // logCounter restores on a replica the AUTO_INCREMENT value that TRUNCATE has reset.

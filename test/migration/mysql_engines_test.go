@@ -118,3 +118,18 @@ func TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback(t *testing.T
 	k.requireCaughtUp()
 	require.Equal(t, "2", queryValue(t, cluster, "SELECT id FROM carts"))
 }
+
+func TestRefillSkipsATableThatTheSourceCannotHold(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE TABLE sessions (id INT PRIMARY KEY) ENGINE = MEMORY", "INSERT INTO sessions VALUES (1)")
+	k.follow()
+	clustertest.Execute(t, k.openSession(k.source), "SET max_heap_table_size = 67108864, cte_max_recursion_depth = 10000",
+		"CREATE TABLE cache (id INT PRIMARY KEY, content VARBINARY(4000)) ENGINE = MEMORY",
+		"INSERT INTO cache WITH RECURSIVE n AS (SELECT 1 AS id UNION ALL SELECT id + 1 FROM n WHERE id < 8000) SELECT id, 'x' FROM n")
+	k.RunCLI("migrate", "cutover")
+	server.Kill()
+	require.NoError(t, server.Restart(t.Context()))
+	k.waitForCondition(k.source, "COUNT(*) FROM sessions")
+	clustertest.Execute(t, k.connect(k.Leader()), "DROP TABLE cache")
+	k.RunCLI("migrate", "rollback", "--timeout", "50s")
+}
