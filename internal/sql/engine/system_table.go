@@ -97,6 +97,7 @@ type systemTable struct {
 
 func (t systemTable) listRows(ctx *expression.Context, request plan.SystemRequest) ([]expression.Row, error) {
 	session := getSession(ctx)
+	session.statement.hasReadSystemTable = true
 	// Frameworks query each of their tables in turn, which would take quadratic time without this restriction. That of a SHOW
 	// statement has precedence.
 	if session.listed == (ast.Name{}) {

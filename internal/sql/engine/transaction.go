@@ -50,7 +50,8 @@ type statementState struct {
 	hasOutput bool
 	// hasAssignedInsertID is true once the current write has itself evaluated LAST_INSERT_ID(expression).
 	hasAssignedInsertID bool
-	hasCalledFunction   bool
+	// hasCalledFunction refers to stored functions.
+	hasCalledFunction, hasReadSystemTable bool
 }
 
 // InTransaction is SERVER_STATUS_IN_TRANS.
@@ -172,7 +173,8 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 		s.beginUndo()
 		err = s.runRecovering(body)
 		hasOutput := s.statement.hasOutput
-		if next != (characteristics{}) && s.statement.hasCalledFunction && s.transaction != nil && s.current.Autocommit && !s.transaction.HasUsedTable() {
+		if next != (characteristics{}) && s.statement.hasCalledFunction && !s.statement.hasReadSystemTable &&
+			s.transaction != nil && s.current.Autocommit && !s.transaction.HasUsedTable() {
 			s.next = next // In MySQL, only the use of a table starts the transaction that SET TRANSACTION describes.
 		}
 		err = s.endStatement(ctx, err)

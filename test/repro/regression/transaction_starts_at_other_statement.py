@@ -12,7 +12,8 @@ SCHEMA = [
 def read_results(server: Server) -> dict:
     results, connection = {}, server.connect()
     query(connection, *SCHEMA)
-    for statement in "SELECT get_constant()", "SET @a = get_constant()", "SELECT read_row()", "SELECT get_constant() FROM t":
+    for statement in ("SELECT get_constant()", "SET @a = get_constant()", "SELECT read_row()", "SELECT get_constant() FROM t",
+                      "SELECT get_constant() FROM information_schema.schemata"):
         try:
             results[statement] = query(connection, "SET TRANSACTION READ ONLY", statement, "BEGIN", "UPDATE t SET n = 0")
         except pymysql.MySQLError as error:
