@@ -12,3 +12,5 @@ Found in earlier runs of the suite, without output. The consensus tests were the
 No timeout, workload or seed has changed.
 
 **Cost.** After a pause, a node may show a dead peer as reachable for one more second.
+
+The six consensus tests then passed 25 of 25 times on two shared cores with the same pauses.

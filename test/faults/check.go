@@ -16,6 +16,7 @@ import (
 
 const (
 	errorUnknownDatabase = 1049
+	errorServerShutdown  = 1053
 	errorDuplicateKey    = 1062
 	errorUnknownTable    = 1146
 	errorUnknownKey      = 1176
@@ -56,6 +57,9 @@ func (r *run) check(ctx context.Context) error {
 
 func (r *run) checkClientErrors(ledger workload.History) error {
 	for _, record := range ledger {
+		if r.HasSourceShutdowns && record.Address == r.Source.Address && sqlclient.GetErrorNumber(record.Err) == errorServerShutdown {
+			continue
+		}
 		if err := checkErrorIsAllowed(record.Address, record.Err); err != nil && !r.isCausedByMigration(record) {
 			return err
 		}

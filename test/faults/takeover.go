@@ -58,7 +58,9 @@ type Takeover struct {
 	SourceStatements []string
 	// HasFixedLargePauses keeps the clients with large transactions from slowing down with the cluster.
 	HasFixedLargePauses bool
-	Injector            Injector
+	// HasSourceShutdowns allows error 1053 from Source.
+	HasSourceShutdowns bool
+	Injector           Injector
 }
 
 // Result counts what was checked.

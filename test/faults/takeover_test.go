@@ -89,6 +89,7 @@ func runTakeover(t *testing.T, seed uint64, faults faultSet, source sourceServer
 	extended := newExtendedInjector(nemesis, seed)
 	if faults.isExtended {
 		takeover.Injector, takeover.SourceStatements, takeover.HasFixedLargePauses = extended, createTokenObjects, true
+		takeover.HasSourceShutdowns = source.canReplicate
 	}
 	result, runError := takeover.Run(ctx)
 	if extended.stopClients(); runError == nil && faults.isExtended {

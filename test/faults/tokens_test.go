@@ -11,7 +11,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/sqlclient"
@@ -227,4 +230,22 @@ func (r *tokenRecorder) checkFinalState(ctx context.Context, endpoint sqlclient.
 		}
 	}
 	return errors.Join(r.checkState(ctx, endpoint, now, now), findFirstError(r.errors))
+}
+
+func TestEachOutcomeAllowsOnlyItsParts(t *testing.T) {
+	stateTime := time.Now()
+	before, after := stateTime.Add(-time.Second), stateTime.Add(time.Second)
+	for request, expected := range map[tokenRequest][]string{
+		{outcome: workload.Acknowledged, isAtomic: true, start: before, end: before}: {allParts},
+		{outcome: workload.Acknowledged, isAtomic: true, start: before, end: after}:  {"", allParts},
+		{outcome: workload.Acknowledged, isAtomic: true, start: after, end: after}:   {""},
+		{outcome: workload.Refused}:                 {""},
+		{outcome: workload.Unknown, isAtomic: true}: {"", allParts},
+		{outcome: workload.Unknown}:                 {"", "1", allParts},
+	} {
+		actual := slices.DeleteFunc([]string{"", "1", "2", allParts, "1,1,2,2"}, func(parts string) bool {
+			return request.checkParts(parts, stateTime, stateTime) != nil
+		})
+		require.Equal(t, expected, actual, "%+v", request)
+	}
 }
