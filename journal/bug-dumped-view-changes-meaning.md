@@ -6,7 +6,7 @@ Found by an independent model's test (`dumped_view_changes_meaning.py`).
 
 **Cause.** SHOW CREATE VIEW printed text that needs the creator's sql_mode and default database.
 
-**Fix.** It rewrites quotes, backslashes and ||, and qualifies tables and functions. Aliases keep the column names. This happens on output, so it covers existing views.
+**Fix.** It rewrites quotes, backslashes and ||, and qualifies tables and functions. Aliases keep the column names, also those that a view generates for repeated items, which the first fix missed. This happens on output, so it covers existing views.
 
 **Test.** `test/repro/regression/dumped_view_changes_meaning.py`.
 

@@ -114,17 +114,29 @@ func (r *rewriter) applyEdits(text string, tree ast.Node) string {
 		for i := 0; isBlock && i < len(block.Items); i++ {
 			item := block.Items[i]
 			_, isColumn := item.Value.(*ast.ColumnName)
-			// A view replaces an invalid or repeated name.
-			isReplaced := item.Name == "" || utf8.RuneCountInString(item.Name) > maxNameLength || strings.HasSuffix(item.Name, " ") ||
-				slices.ContainsFunc(block.Items[:i], func(other ast.SelectItem) bool { return strings.EqualFold(other.Name, item.Name) })
+			// A view replaces an invalid name.
+			name := getViewColumnName(item.Name, block.Items[:i])
+			isReplaced := item.Name == "" || utf8.RuneCountInString(name) > maxNameLength || strings.HasSuffix(name, " ")
 			isEdited := slices.ContainsFunc(r.edits, func(edit lexer.Edit) bool { return edit.Start >= item.Start && edit.End <= item.End })
 			if isEdited && !item.HasAlias && !isColumn && !isReplaced {
-				aliases = append(aliases, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(item.Name)))
+				aliases = append(aliases, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(name)))
 			}
 		}
 		return true
 	})
 	return lexer.ApplyEdits(text, append(r.edits, aliases...))
+}
+
+// getViewColumnName returns the name that a view gives to an item without an alias, whose text is name.
+func getViewColumnName(name string, earlierItems []ast.SelectItem) string {
+	switch count := len(slices.DeleteFunc(slices.Clone(earlierItems), func(other ast.SelectItem) bool { return !strings.EqualFold(other.Name, name) })); count {
+	case 0:
+		return name
+	case 1:
+		return "Name_exp_" + name
+	default:
+		return fmt.Sprintf("Name_exp_%d_%s", count-1, name)
+	}
 }
 
 // rewriteConcatenation parses the || operators after first, which begins at the offset start, and turns them into CONCAT.

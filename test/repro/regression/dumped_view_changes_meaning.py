@@ -9,7 +9,7 @@ from harness import IS_CONTROL, PASSWORD, Cluster, expect, run_scenario
 VIEWS = [
     "USE live", "CREATE VIEW reports.other_database AS SELECT s FROM t", "CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN 1",
     "CREATE VIEW reports.shadowed AS WITH t AS (SELECT s FROM t), f (n) AS (SELECT n FROM (SELECT 1) f (n)) SELECT s, f(), (SELECT COUNT(*) FROM t) FROM t", "USE reports",
-    "SET sql_mode = 'PIPES_AS_CONCAT'", "CREATE VIEW operators AS SELECT 1||2 * 2, NOT 0||2||(3||4) + 1, -1||2",
+    "SET sql_mode = 'PIPES_AS_CONCAT'", "CREATE VIEW operators AS SELECT 1||2 * 2, NOT 0||2||(3||4) + 1, -1||2, 1||2, 1||2, 1||2",
     "SET sql_mode = 'ANSI'", """CREATE VIEW ansi AS SELECT "s" AS quoted, s || '!' AS joined FROM t""",
     "SET sql_mode = 'NO_BACKSLASH_ESCAPES'", r"CREATE VIEW backslash AS SELECT 'C:\new' AS path"]
 CONTROL_VIEWS = [
