@@ -58,14 +58,6 @@ func (e *RowExpression) CheckConstants(ctx *expression.Context) error {
 	return expression.CheckDefinition(ctx, e.value)
 }
 
-// findCopiedColumn returns the position of the column that is the whole expression, or -1.
-func (e *RowExpression) findCopiedColumn() int {
-	if _, isColumn := e.value.(*plan.Column); isColumn && len(e.inputs) == 1 {
-		return e.inputs[0]
-	}
-	return -1
-}
-
 // Type returns the type of the expression.
 func (e *RowExpression) Type() *sqlvalue.Type { return e.value.Type() }
 

@@ -93,12 +93,6 @@ func (r *Rules) checkConstraints(ctx *expression.Context, before, row rowcodec.R
 }
 
 func (w *Writer) evaluateColumn(ctx *expression.Context, rules *Rules, position int, row rowcodec.Row) (rowcodec.Value, error) {
-	if column := &rules.table.Columns[position]; column.Generated != nil && (column.Type.Kind == catalog.KindDate || column.Type.Kind == catalog.KindDateTime) {
-		// MySQL copies the bytes of a column of the same type, and so applies no sql_mode to a zero date.
-		if input := rules.columns[position].findCopiedColumn(); input >= 0 && rules.table.Columns[input].Type.Equal(&column.Type) {
-			return row[input], nil
-		}
-	}
 	value, t, err := rules.columns[position].Evaluate(ctx, row)
 	if err != nil {
 		return nil, err

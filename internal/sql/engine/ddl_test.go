@@ -22,7 +22,7 @@ func TestExpressionDefaultMayHaveBinaryData(t *testing.T) {
 	client.RequireRows("SELECT DISTINCT HEX(content) FROM t", "FF00")
 }
 
-func TestDDLThatStopsAReplicaIsRejected(t *testing.T) {
+func TestDDLThatMySQLRejectsFails(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute("CREATE TABLE parent (id INT PRIMARY KEY, n INT); CREATE TABLE child (p INT, CONSTRAINT k FOREIGN KEY (p) REFERENCES parent (id))")
 	client.RequireError("ALTER TABLE child RENAME COLUMN p TO q, ALGORITHM = COPY", 1846)
