@@ -18,7 +18,7 @@ Found by an independent model's test (`known_wrong_values.py`).
 
 **Cause.** These rules of MySQL were missing.
 
-**Fix.** A branch keeps its `BIT`, and a stored derived table makes it an integer. The predictions read both options, and whether a join lacks an index. Routines and prepared statements keep the first type of a variable. `INSERT` stores each value before it evaluates the next, and simple equalities are tested first.
+**Fix.** A branch keeps its `BIT`, and a stored derived table makes it an integer. The predictions read both options, and whether a join lacks an index. Routines and prepared statements keep the first type of a variable, with [exceptions](bug-kept-variable-type-changes-value.md). `INSERT` stores each value before it evaluates the next, and simple equalities are tested first.
 
 **Siblings.** `CASE`, `NULLIF`, `COALESCE` and subqueries of a `BIT`. `MAX(NULLIF(bit, ...))` still differs if MySQL groups in a temporary table.
 

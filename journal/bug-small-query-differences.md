@@ -20,9 +20,9 @@ Found by an independent model's test (`small_query_differences.py`).
 
 **Cause.** MySQL merges the view, sorts an ENUM column of a temporary table, and deletes from the first table of a join at once.
 
-**Fix.** planner/merged_call.go, binder/stored_value.go and dml/joined_deletion.go. The last applies only where `STRAIGHT_JOIN` or `LEFT JOIN` fixes the order.
+**Fix.** planner/merged_call.go, binder/stored_value.go and dml/joined_deletion.go. The last applies only where `STRAIGHT_JOIN` or `LEFT JOIN` fixes the order, and [not to all such joins](bug-joined-delete-misses-earlier-deletions.md).
 
-**Siblings.** Nested views, outer and semi joins, CTEs; `SET`, windows and derived tables; stored functions in joined writes.
+**Siblings.** Nested views, outer and semi joins, CTEs; `SET`, windows and derived tables; stored functions in joined updates.
 
 **Test.** merged_calls.txt, stored_value_types.txt and joined_cascades.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 

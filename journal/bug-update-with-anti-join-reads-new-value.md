@@ -10,7 +10,7 @@ Found by an independent model's test.
 
 **Siblings.** 200 combinations of subquery, index and assigned column: each is equal or refused. They include `JSON_TABLE`, `IS TRUE`, `LIMIT` in `EXISTS` and unique lookups.
 
-**What failed.** The first version applied to scalar subqueries too, for which MySQL keeps the single-table path.
+**What failed.** The first version applied to scalar subqueries too, for which MySQL keeps the single-table path. The next gave the old value for any equality on a changed index, which [was wrong](bug-update-with-subquery-stores-old-value.md). So the statement above gets error 1235.
 
 **Test.** buffered_updates.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 

@@ -136,7 +136,10 @@ func (b *block) build(statement *binder) relation {
 	if b.isGrouped() {
 		node = b.addGrouping(statement, node)
 	}
-	node = b.computeItems(plan.AddFilter(b.computeItems(node, beforeHaving), b.having), beforeWindows)
+	if node = plan.AddFilter(b.computeItems(node, beforeHaving), b.having); len(b.having) > 0 {
+		node.(*plan.Filter).IncludesHaving = true
+	}
+	node = b.computeItems(node, beforeWindows)
 	if len(b.windowCalls) > 0 {
 		node = &plan.Window{Input: node, Calls: b.windowCalls}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL runs a single-table UPDATE with IN (subquery) or EXISTS as one of several tables, unless it has ORDER BY or LIMIT. It then buffers the new
@@ -62,23 +63,15 @@ func predictIndexBuffering(target plan.Target, conditions []plan.Expression) buf
 	if slices.ContainsFunc(table.Primary.Parts, isChanged) {
 		return alwaysBuffered
 	}
-	tested, fixed := listTestedColumns(conditions), listFixedColumns(conditions)
-	result, limit := neverBuffered, alwaysBuffered
-	for _, index := range table.ListUserIndexes() {
-		if index.Invisible || index.Parts[0].Expression != "" {
-			continue
-		}
-		switch id := target.Scan.Output[index.Parts[0].Column].ID; {
-		case !tested.Contains(id):
-		case !slices.ContainsFunc(index.Parts, isChanged):
-			limit = bufferedBySomePlans
-		case fixed.Contains(id):
-			result = alwaysBuffered
-		default:
-			result = max(result, bufferedBySomePlans)
-		}
+	// Even for an equality, MySQL scans the table if the value is frequent.
+	tested := listTestedColumns(conditions)
+	if slices.ContainsFunc(table.ListUserIndexes(), func(index *catalog.Index) bool {
+		return !index.Invisible && index.Parts[0].Expression == "" && tested.Contains(target.Scan.Output[index.Parts[0].Column].ID) &&
+			slices.ContainsFunc(index.Parts, isChanged)
+	}) {
+		return bufferedBySomePlans
 	}
-	return min(result, limit)
+	return neverBuffered
 }
 
 // listTestedColumns omits the columns that only a subquery reads or is compared with.
@@ -125,7 +118,10 @@ func predictJoinOrderBuffering(node plan.Node) buffering {
 			return neverBuffered
 		}
 	case *plan.Filter:
-		if isUniqueLookup(node) {
+		if node.IncludesHaving {
+			return neverBuffered
+		}
+		if isUniqueLookup(node) && !slices.ContainsFunc(node.Conditions, convertsTextColumn) {
 			return alwaysBuffered
 		}
 	case *plan.Scan, *plan.Join, *plan.Derived, *plan.JSONTable:
@@ -134,6 +130,20 @@ func predictJoinOrderBuffering(node plan.Node) buffering {
 		return neverBuffered
 	}
 	return predictJoinOrderBuffering(plan.ListInputs(node)[0])
+}
+
+// convertsTextColumn reports whether condition may compare a text column as another type or in another collation, which its index cannot do.
+func convertsTextColumn(condition plan.Expression) bool {
+	_, left, right, isComparison := expression.MatchComparison(condition)
+	if !isComparison {
+		return false
+	}
+	column, value := left.Type(), right.Type()
+	if isConstantOrVariable(left) {
+		column, value = value, column
+	}
+	return column.Class() == sqlvalue.ClassString &&
+		(value.Class() != sqlvalue.ClassString || value.Collation != column.Collation && value.Coercibility <= column.Coercibility)
 }
 
 // isUniqueLookup reports whether filter compares each column of a unique index of its table with a constant.

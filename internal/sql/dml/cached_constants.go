@@ -30,6 +30,7 @@ func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
 func (f *feedback) cacheOwnConstants(node plan.Node) plan.Node {
 	replace := func(conditions []plan.Expression) (replaced []plan.Expression) {
 		for _, condition := range conditions {
+			condition = expression.Replace(condition, f.cacheQuantifiedOperand)
 			switch cached, columns := expression.Replace(condition, newCachedConstant), expression.ListColumns(condition); {
 			case f.singleTable == nil || len(columns) == 0:
 				replaced = append(replaced, cached)
@@ -48,6 +49,25 @@ func (f *feedback) cacheOwnConstants(node plan.Node) plan.Node {
 		return plan.Modify(node, func(join *plan.Join) { join.Conditions = replace(join.Conditions) })
 	}
 	return node
+}
+
+// cacheQuantifiedOperand is an argument of expression.Replace for the left operand of IN (subquery), ANY and ALL. In a single-table
+// statement, MySQL caches only a whole predicate without columns and stored functions.
+func (f *feedback) cacheQuantifiedOperand(e plan.Expression) plan.Expression {
+	quantified, isQuantified := e.(*expression.Quantified)
+	if !isQuantified {
+		return nil
+	}
+	isStoredCall := func(operand plan.Expression) bool {
+		function, isFunction := operand.(*expression.Function)
+		return isFunction && function.Definition.IsStored
+	}
+	if f.singleTable != nil && (len(expression.ListColumns(e)) > 0 || expression.Contains(quantified.Value, isStoredCall)) {
+		return e
+	}
+	copied := *quantified
+	copied.Value = expression.Replace(quantified.Value, newCachedConstant)
+	return &copied
 }
 
 // newCachedConstant is an argument of expression.Replace.

@@ -40,3 +40,17 @@ func TestLockingClausesLockTheirTables(t *testing.T) {
 		holder.MustExecute("ROLLBACK")
 	}
 }
+
+func TestJoinedDeleteLocksOnlyPropagatedRange(t *testing.T) {
+	engine := enginetest.Start(t)
+	holder, other := engine.Connect(t), engine.Connect(t)
+	holder.MustExecute(`CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (3), (5), (7);
+		CREATE TABLE links (id INT PRIMARY KEY, old_id INT, new_id INT, KEY (old_id), FOREIGN KEY (new_id) REFERENCES orders (id) ON DELETE CASCADE);
+		INSERT INTO links SELECT id, id, id FROM orders`)
+	for _, condition := range []string{"WHERE l.old_id = 3", "AND o.id = 3", "WHERE o.id = 3"} {
+		holder.MustExecute("BEGIN; DELETE o FROM orders o STRAIGHT_JOIN links l ON l.old_id = o.id " + condition)
+		other.RequireRows("SELECT id FROM orders WHERE id = 7 FOR UPDATE NOWAIT", "7")
+		other.RequireError("SELECT id FROM orders WHERE id = 3 FOR UPDATE NOWAIT", 3572)
+		holder.MustExecute("ROLLBACK")
+	}
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -68,5 +69,20 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	} else if v.prepared != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
 		firstType = cmp.Or(v.prepared.types[read], currentType)
 	}
-	return choose(firstType.Kind == sqlvalue.KindNull, currentType, firstType) // MySQL's type for NULL holds any value.
+	return choose(keepsFirstType(firstType, currentType), firstType, currentType)
+}
+
+// keepsFirstType reports whether a value of type current is converted to first. In the other cases MySQL keeps the value's own sign,
+// digits or bytes in most uses, and the conversion would lose them.
+func keepsFirstType(first, current *sqlvalue.Type) bool {
+	switch class := first.Class(); {
+	case first.Kind == sqlvalue.KindNull:
+		return false
+	case class == sqlvalue.ClassInteger:
+		return current.Class() != sqlvalue.ClassInteger
+	case class == sqlvalue.ClassString:
+		return current.Kind == sqlvalue.KindNull || current.Collation != catalog.CollationBinary
+	default:
+		return current.Kind == sqlvalue.KindNull || class == sqlvalue.ClassDouble && current.Class() != sqlvalue.ClassString
+	}
 }

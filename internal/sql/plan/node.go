@@ -108,6 +108,8 @@ type JSONTable struct {
 type Filter struct {
 	Input      Node
 	Conditions []Expression
+	// IncludesHaving is true if one of Conditions comes from HAVING. The planner ignores and may drop it.
+	IncludesHaving bool
 }
 
 // Project evaluates Items from left to right. See NewProject.

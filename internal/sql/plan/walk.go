@@ -46,7 +46,7 @@ func Modify[T any](node *T, change func(copied *T)) *T {
 func MapInputs(node Node, replace func(Node) Node) Node {
 	switch node := node.(type) {
 	case *Filter:
-		return &Filter{replace(node.Input), node.Conditions}
+		return &Filter{Input: replace(node.Input), Conditions: node.Conditions}
 	case *Project:
 		return &Project{replace(node.Input), node.Items}
 	case *Group:
