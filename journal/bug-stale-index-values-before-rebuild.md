@@ -6,13 +6,15 @@ Found by an independent model's test (`stale_index_values_before_rebuild.py`), w
 
 **Cause.** The check ran in the background, and statements used the index meanwhile.
 
-**Fix.** The leader records each table that it has checked. Until then, on every node, a statement waits if its plan reads such an index or a virtual column, or if it writes a table with a unique one. Other statements on the table run.
+**Fix.** The leader records each table that it has checked. Until then, on every node, a statement waits if its plan reads such an index, or if it writes a table with a unique one. Other statements on the table run.
 
 **Rejected.** Planning without the index costs a scan for each query instead of one in all, locks every row for a write, and cannot serve a unique check.
 
 **Siblings.** A following cluster checks before its cutover, and a cluster without such an index records that at once, so neither waits later.
 
-**Limits.** While a member runs the earlier release, that release may still write its keys, so nothing waits. Nor does it for a stale table that follows a source, which cannot be rebuilt before the cutover.
+**Wrong on the first try.** Reading the column waited too, which blocked `SELECT *` by primary key (`upgrade_check_blocks_point_reads.py`). It now returns the stored value, which may be the earlier one. A transaction also waited 50 s for a rebuild that waited for its locks (`upgrade_rebuild_deadlocks_with_transaction.py`), so a holder of locks now waits 2 s.
+
+**Limits.** While a member runs the earlier release, that release may still write its keys, so nothing waits, and a unique index can admit a duplicate (`test/repro/open/answers/rolling_upgrade_admits_duplicate_key.py`; no fix was tried). Nor does it for a stale table that follows a source, which cannot be rebuilt before the cutover.
 
 **Tests.** `TestOnlyStatementsThatDependOnUncheckedKeysWait` in internal/sql/engine, and `test/repro/regression/upgrade_keeps_stale_index_values.py`.
 

@@ -69,6 +69,9 @@ func (b *tableBuilder) rebuildsMyISAMTable() bool {
 
 // rebuildsInnoDBTable reports the changes for which InnoDB writes the rows again. It cannot do that in place with a FULLTEXT index.
 func (b *tableBuilder) rebuildsInnoDBTable() bool {
+	if numbered := b.table.FindAutoIncrementColumn(); numbered >= 0 && b.sources[numbered] == NewColumn {
+		return false // MySQL then locks the table, and rebuilds it in place.
+	}
 	for position := range b.old.Columns {
 		if !b.old.Columns[position].IsVirtual() && b.findNewPosition(position) < 0 {
 			return true

@@ -82,7 +82,11 @@ func (s *Session) waitForComputedKeys(ctx context.Context, planned *queryPlan, s
 	if state.HasCurrentComputedKeys() {
 		return nil
 	}
-	for deadline := time.Now().Add(s.settings.rowLockTimeout); ; state, err = pipeline.Machine().State(), txn.ErrSchemaChanged {
+	timeout := s.settings.rowLockTimeout
+	if status, _ := s.locks.DescribeTransaction(); status.LockCount > 0 || s.lockedTables != nil {
+		timeout = min(timeout, 2*computedKeysCheckInterval) // A rebuild may be waiting for the session's locks.
+	}
+	for deadline := time.Now().Add(timeout); ; state, err = pipeline.Machine().State(), txn.ErrSchemaChanged {
 		index := slices.IndexFunc(planned.tables, func(table *catalog.Table) bool {
 			return hasUncheckedKeys(state, table) && state.Gate.GetMode(table.Database) == logentry.GateOpen && planned.dependsOnComputedKeys(table)
 		})

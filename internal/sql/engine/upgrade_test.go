@@ -40,8 +40,8 @@ func TestOnlyStatementsThatDependOnUncheckedKeysWait(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{{Name: statemachine.NewFunctionsRecord().Name}}}))
 
-	client.MustExecute("INSERT INTO t (id, n) VALUES (1, 1); UPDATE t SET n = 2 WHERE id = 1; SELECT n FROM t; SELECT * FROM u")
-	dependent := []string{"SELECT (SELECT doubled FROM t WHERE id = 1)", "DELETE t FROM t FORCE INDEX (magnitude) WHERE ABS(n) = 9", "INSERT INTO u VALUES (1)"}
+	client.MustExecute("INSERT INTO t (id, n) VALUES (1, 1); UPDATE t SET n = 2 WHERE id = 1; SELECT * FROM t WHERE id = 1; SELECT * FROM u")
+	dependent := []string{"SELECT (SELECT id FROM t FORCE INDEX (doubled) WHERE doubled = 4)", "DELETE t FROM t FORCE INDEX (magnitude) WHERE ABS(n) = 9", "INSERT INTO u VALUES (1)"}
 	for _, statement := range dependent {
 		client.RequireError(statement, sqlerror.LockWaitTimeout)
 	}
