@@ -131,7 +131,7 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 	if err := CheckPosition(streamContext, f.options.Source, position); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
-	return openAdaptiveStream(streamContext, &f.options, f.options.replay.getRequestedSet(position))
+	return openAdaptiveStream(streamContext, &f.options, position)
 }
 
 func (f *Follower) runConnection(ctx context.Context) error {

@@ -87,9 +87,6 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			r.heartbeatCount.Add(1)
 			continue
 		}
-		if r.options.replay != nil && transaction.FollowsUpstream && !r.options.replay.laterUpstreamSet.IsEmpty() {
-			return ErrPurged
-		}
 		if r.options.replay.isStopTimeReached(transaction) {
 			return errStopTimeReached
 		}

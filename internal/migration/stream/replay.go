@@ -26,8 +26,6 @@ type ReplayTarget struct {
 	StopGTID *gtid.GTID
 	// StopTime selects the first transaction whose commit time is not earlier.
 	StopTime time.Time
-	// laterUpstreamSet has the transactions of the cluster's own source that the replay assumes to follow StopGTID, until it meets a gap marker.
-	laterUpstreamSet gtid.Set
 }
 
 // ReplayResult describes the transactions that a replay applied.
@@ -45,7 +43,7 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 		return ReplayResult{}, errors.New("the backup was taken while the cluster followed a source, whose transactions are not in the cluster's binlog; " +
 			"use a backup from after the cutover")
 	}
-	until, err := planReplay(ctx, options.Source, backup, &target)
+	until, err := planReplay(ctx, options.Source, backup, target)
 	if err != nil {
 		return ReplayResult{}, err
 	}
@@ -85,8 +83,7 @@ func runWhileConnected(ctx context.Context, follower *Follower, reconnectTimeout
 }
 
 // planReplay returns the transactions that follow backup and precede target.StopGTID, if the server of config can send them all.
-// It sets target.laterUpstreamSet.
-func planReplay(ctx context.Context, config source.Config, backup *statemachine.State, target *ReplayTarget) (until gtid.Set, err error) {
+func planReplay(ctx context.Context, config source.Config, backup *statemachine.State, target ReplayTarget) (until gtid.Set, err error) {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
 		return until, err
@@ -106,7 +103,7 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 	}
 	// The transactions of the cluster's own source may follow the target. The server ends the stream where they do not.
 	missing := purged.Subtract(backup.ExecutedGTIDSet())
-	if !missing.IsEmpty() && (target.StopGTID == nil && target.StopTime.IsZero() || !missing.FilterByUUID(last.UUID).IsEmpty()) {
+	if !missing.IsEmpty() && (target == ReplayTarget{} || !missing.FilterByUUID(last.UUID).IsEmpty()) {
 		return until, fmt.Errorf("the binlog of %s has a gap after the backup: it lacks %s; use another node or a later backup", config.Address, missing)
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
@@ -118,23 +115,19 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 	case !executed.Contains(*stop) || missing.Contains(*stop):
 		return until, fmt.Errorf("%s has no transaction %s; it has executed %s", config.Address, stop, executed)
 	default:
-		until, first, err := findSetBeforeCommit(ctx, config, executed, *stop)
-		// The keys are current only once every member is upgraded, and from then on each gap has a marker.
-		if backup.HasCurrentComputedKeys() && !first.FollowsUpstream {
-			target.laterUpstreamSet = missing
-		}
+		until, err = findSetBeforeCommit(ctx, config, executed, *stop)
 		return until.Subtract(missing), err
 	}
 }
 
-// findSetBeforeCommit returns executed without the commit of stop and all later ones, and the first event of that commit. One commit may have several GTIDs.
-func findSetBeforeCommit(ctx context.Context, config source.Config, executed gtid.Set, stop gtid.GTID) (gtid.Set, binlog.GTIDEvent, error) {
+// findSetBeforeCommit returns executed without the commit of stop and all later ones. One commit may have several GTIDs.
+func findSetBeforeCommit(ctx context.Context, config source.Config, executed gtid.Set, stop gtid.GTID) (gtid.Set, error) {
 	for ; ; stop.Number-- {
 		var omitted gtid.Set
 		omitted.AddInterval(stop.Source, gtid.Interval{First: stop.Number, Last: gtid.MaxNumber})
 		earlier := executed.Subtract(omitted)
 		if next, err := readNextGTIDEvent(ctx, config, earlier); err != nil || !next.ContinuesCommit {
-			return earlier, next, err
+			return earlier, err
 		}
 	}
 }
@@ -153,14 +146,6 @@ func readNextGTIDEvent(ctx context.Context, config source.Config, position gtid.
 			return next.GTIDEvent, nil
 		}
 	}
-}
-
-// getRequestedSet returns the GTID set of the dump request at position. t may be nil.
-func (t *ReplayTarget) getRequestedSet(position gtid.Set) gtid.Set {
-	if t == nil {
-		return position
-	}
-	return position.Union(t.laterUpstreamSet)
 }
 
 // isStopTimeReached is false for a nil target, which is that of a migration.

@@ -33,12 +33,7 @@ def scenario() -> None:
         require_refusal("--stop-before-time", datetime.datetime.now(datetime.timezone.utc).isoformat())
         cluster.run("migrate", "cutover")
         node.query("INSERT INTO d.orders VALUES (3)", "INSERT INTO d.orders VALUES (4)")
-        for number in 3, 4, 5:
-            require_refusal("--stop-before-gtid", f"{server_uuid}:{number}")
-        restored = Cluster(1, start=False)
-        result = subprocess.run([TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", backup_path, "--replay-from", node.url,
-                                 "--stop-before-gtid", f"{server_uuid}:2"], capture_output=True, text=True, timeout=60)
-        expect(result.returncode == 0, f"after the second cutover: {result.stderr.splitlines()[-1]}")
+        require_refusal("--stop-before-gtid", f"{server_uuid}:5")
         cluster.run("migrate", "rollback")
         require_refusal("--stop-before-gtid", f"{server_uuid}:5")
     restored.start()

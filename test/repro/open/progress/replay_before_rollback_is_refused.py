@@ -1,0 +1,45 @@
+"""BACKUP-4, UPG-1; docs/operations.md: "After a rollback of the migration, a target before that rollback stays reachable."
+
+Trigger: cutover, backup, an INSERT, a mistaken DELETE, rollback, and one write on the source. Then a second cutover; or, with --upgrade,
+no second cutover, but 443ddc7 made the first one and was upgraded before the backup.
+Expected: `restore --stop-before-gtid` of the DELETE succeeds. The binlog has no gap between the backup and the target.
+Actual: "has a gap before the target ... raise its --retention", so the deleted rows cannot be recovered by a replay.
+Control: neither a second cutover nor an upgrade.
+Cause: getTrailingUpstreamSet (binlogserver/stream.go) is empty once the gate is open again, or without the record binlog_upstream_end,
+so findFileByGTIDSet refuses the dump at its start instead of at the FollowsUpstream marker.
+443ddc7: refuses too, even the control; the fix of rollback_makes_retained_binlog_unreadable is incomplete.
+"""
+import os
+import subprocess
+import sys
+
+from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, run_scenario, wait_until
+
+IS_UPGRADE = "--upgrade" in sys.argv and not IS_CONTROL
+
+
+def scenario() -> None:
+    source, cluster = MySQL(), Cluster(1, binary=os.environ["TRANSLOAD_443DDC7"] if IS_UPGRADE else TRANSLOAD)
+    node, restored, backup = cluster.nodes[0], Cluster(1, start=False), str(DIRECTORY / "backup")
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    cluster.follow(source)
+    cluster.run("migrate", "cutover")
+    if IS_UPGRADE:
+        node.kill()
+        node.command[0] = cluster.binary = TRANSLOAD
+        cluster.start()
+    cluster.run("backup", "--output", backup)
+    [(server_uuid,)] = node.query("INSERT INTO d.t VALUES (1)", "DELETE FROM d.t", "SELECT @@server_uuid")
+    cluster.run("migrate", "rollback")
+    source.query("INSERT INTO d.t VALUES (2)")
+    wait_until(lambda: node.query("TABLE d.t"), "the source's row")
+    if not IS_CONTROL and not IS_UPGRADE:
+        cluster.run("migrate", "cutover")
+    result = subprocess.run([TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", backup, "--replay-from", node.url,
+                             "--stop-before-gtid", f"{server_uuid}:2"], capture_output=True, text=True, timeout=60)
+    expect(result.returncode == 0, f"the replay failed: {result.stderr.splitlines()[-1:]}")
+    restored.start()
+    expect(restored.nodes[0].query("TABLE d.t") == [(1,)], "the restored table differs from [(1,)]")
+
+
+run_scenario(scenario)
