@@ -183,7 +183,17 @@ func isDefaultKeyword(e ast.Expression) bool {
 }
 
 func (s *scope) bindSubquery(query ast.QueryExpression, use queryUse) *expression.Subquery {
-	return plan.NewSubquery(s.bindNestedQuery(query, use).node)
+	subquery := plan.NewSubquery(s.bindNestedQuery(query, use).node)
+	if subquery.IsVolatile && len(subquery.Outer) == 0 && !subquery.PreventsCaching {
+		// MySQL caches a set operation or an aggregate even without FROM. That does not hold for IN, which makes it correlated.
+		plan.VisitNodes(subquery.Plan, func(node plan.Node) {
+			_, isSetOperation := node.(*plan.SetOperation)
+			if group, isGroup := node.(*plan.Group); isSetOperation || isGroup && len(group.Aggregates) > 0 {
+				subquery.IsVolatile = false
+			}
+		})
+	}
+	return subquery
 }
 
 func (s *scope) bindNestedQuery(query ast.QueryExpression, use queryUse) relation {

@@ -175,10 +175,13 @@ func isEvaluationVolatile(node Node, isVolatile func(Expression) bool) bool {
 func NewSubquery(query Node) *expression.Subquery {
 	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query),
 		PreventsCaching: isEvaluationVolatile(query, expression.PreventsCaching), MayHaveEffects: isEvaluationVolatile(query, expression.MayHaveEffects)}
+	hasDerivedTable := false
 	VisitNodes(query, func(node Node) {
+		_, isDerived := node.(*Derived)
+		hasDerivedTable = hasDerivedTable || isDerived
 		subquery.HasTables = subquery.HasTables || ListInputs(node) == nil && len(node.Columns()) > 0
 	})
-	isCached := subquery.HasTables && len(subquery.Outer) == 0 && !subquery.PreventsCaching
+	isCached := (subquery.HasTables || hasDerivedTable) && len(subquery.Outer) == 0 && !subquery.PreventsCaching
 	subquery.IsVolatile = subquery.MayHaveEffects && !isCached && isEvaluationVolatile(query, expression.IsVolatile)
 	return subquery
 }

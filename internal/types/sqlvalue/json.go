@@ -274,7 +274,10 @@ func (c *Context) CompareJSON(a, b *binaryjson.Node) int {
 	case left.Type.Class() == right.Type.Class():
 		return c.Compare(left.Type, left.Datum, right.Datum)
 	default:
-		return getExactDecimal(c, left).Cmp(getExactDecimal(c, right))
+		if order := getExactDecimal(c, left).Cmp(getExactDecimal(c, right)); order != 0 || a.Kind != binaryjson.KindDouble && b.Kind != binaryjson.KindDouble {
+			return order
+		}
+		return cmp.Compare(c.ToDouble(left), c.ToDouble(right)) // A double such as 1e-100 underflows to the DECIMAL 0.
 	}
 }
 
