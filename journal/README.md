@@ -115,6 +115,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Independent check](independent-check.md)
 - [Independent check of the changes after 4e7f83e](check-after-4e7f83e.md)
 - [The check on separate machines, with data beyond the page cache](check-on-separate-machines.md)
+- [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
 
 ## Reviews
 
