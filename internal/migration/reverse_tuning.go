@@ -105,6 +105,9 @@ func (r *record) getOriginalValues() map[string]string {
 
 func (r *record) isSourceRelaxed() bool { return r.getOriginalValues() != nil }
 
+// hasAddedWorkers reports whether the leader has made the source apply in parallel.
+func (r *record) hasAddedWorkers() bool { return r.getOriginalValues()[workerCountVariable] == "0" }
+
 // computeAccountsDigest covers what the reverse stream has to carry of the cluster's accounts, in state after writes.
 func computeAccountsDigest(state *statemachine.State, writes ...logentry.RecordWrite) uint64 {
 	digest, encoded := xxhash.New(), state.Record(accounts.RecordName)
@@ -239,7 +242,7 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected record, statu
 // recoverWorkers keeps the leader's workers from stopping a MySQL 5.7 source, on which they can fail where one thread would not.
 // They get a new channel, whose relay log has no gaps. If they fail again without progress, one thread continues.
 func (r *reverseTuner) recoverWorkers(ctx context.Context, expected, current record) error {
-	if current.getOriginalValues()[workerCountVariable] != "0" {
+	if !current.hasAddedWorkers() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)

@@ -21,6 +21,8 @@ import (
 // untilCondition is the keyword of START REPLICA, and the value of Until_Condition in SHOW REPLICA STATUS.
 const untilCondition = "SQL_BEFORE_GTIDS"
 
+var errApplierFailed = errors.New("the reverse stream is not running")
+
 // openReverseViewAt is verify.Options.ViewAt while the source follows the cluster.
 func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*reverseStepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
@@ -121,7 +123,7 @@ func waitUntilSourceHas(ctx context.Context, conn *source.Conn, required gtid.Se
 		if state, err := (channel{conn, reverseChannel}).readState(ctx); err != nil {
 			return err
 		} else if state.applierError != "" {
-			return errors.New("the reverse stream is not running: " + state.applierError)
+			return fmt.Errorf("%w: %s", errApplierFailed, state.applierError)
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return err

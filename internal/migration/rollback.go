@@ -61,11 +61,16 @@ func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Dur
 	defer t.rollbackWaiterCount.Add(-1)
 	throttle := t.startCommitThrottle(ctx, checked.Source, timeout)
 	defer throttle.stop()
-	err = t.waitForReverseStream(checkContext, checked, timeout, throttle)
-	if errors.Is(err, errSuperseded) {
-		return nil // A concurrent request began an attempt, and this one joins it.
-	} else if err == nil {
-		err = t.checkTablesBeforeFreeze(checkContext, checked, timeout)
+	for isRepeated := true; isRepeated; {
+		err = t.waitForReverseStream(checkContext, checked, timeout, throttle)
+		if errors.Is(err, errSuperseded) {
+			return nil // A concurrent request began an attempt, and this one joins it.
+		} else if err == nil {
+			err = t.checkTablesBeforeFreeze(checkContext, checked, timeout)
+		}
+		// recoverWorkers restarts such an applier.
+		current, readError := readRecord(t.machine.State())
+		isRepeated = errors.Is(err, errApplierFailed) && readError == nil && current.hasAddedWorkers() && poll.Sleep(checkContext, minimumRetryDelay) == nil
 	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)

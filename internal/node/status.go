@@ -16,10 +16,24 @@ const (
 	// statusService is the peer service that answers each connection with a status.
 	statusService      = "status"
 	statusWriteTimeout = 5 * time.Second
+	// inheritedEntryTimeout is below the clients' timeout for a status, which must also describe a leader that is stuck.
+	inheritedEntryTimeout = time.Second
 )
 
-func (n *node) GetStatus() admin.Status {
+// getConsensusStatus lets a new leader apply its predecessor's entries first, so that it reports no earlier migration phase.
+func (n *node) getConsensusStatus() consensus.Status {
 	status := n.consensus.Status()
+	if _, err := n.pipeline.Epoch(); err == nil || status.Role != consensus.RoleLeader {
+		return status
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), inheritedEntryTimeout)
+	defer cancel()
+	_, _ = n.pipeline.WaitForEpoch(ctx)
+	return n.consensus.Status()
+}
+
+func (n *node) GetStatus() admin.Status {
+	status := n.getConsensusStatus()
 	leader, _ := n.consensus.Leader()
 	binlogUsage, migrationStatus := n.binlog.MeasureUsage(), n.migration.Status()
 	if reverse := migrationStatus.ReverseStream; reverse != nil && !reverse.Running && binlogUsage.LastEvictedNumber > 0 {

@@ -236,3 +236,29 @@ func TestExternalFenceIsChecked(t *testing.T) {
 	k.RunCLI("migrate", "cutover", "--external-fence")
 	clients.requireExactlyOnce(t, k.Endpoints()...)
 }
+
+// After a crash of all nodes, the new leader has yet to apply the entries since its last flush.
+func TestNewLeaderReportsNoEarlierPhase(t *testing.T) {
+	k := newUpstreamTakeover(t, 3)
+	k.createLedger()
+	k.follow()
+	for index := range 6 {
+		isPaused := index%2 == 0
+		k.RunCLI("migrate", map[bool]string{true: "pause", false: "resume"}[isPaused])
+		for _, node := range k.Nodes {
+			require.NoError(t, node.Kill(t.Context()))
+		}
+		for _, node := range k.Nodes {
+			require.NoError(t, node.Start(t.Context()))
+		}
+		ctx := clustertest.NewContext(t)
+		for attempt := 0; ; attempt++ {
+			require.NoError(t, ctx.Err())
+			if status, err := admin.GetStatus.CallNode(ctx, k.Nodes[attempt%len(k.Nodes)].Endpoint, admin.Empty{}); err == nil && status.IsFromLeader() {
+				require.Equal(t, migration.PhaseFollowing, status.Migration.Phase)
+				require.Equal(t, isPaused, status.Migration.Paused)
+				break
+			}
+		}
+	}
+}

@@ -87,7 +87,7 @@ func TestLaggingMySQL57StaysDurable(t *testing.T) {
 
 func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
 	const query = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@slave_parallel_workers, @@slave_parallel_type)"
-	k, server := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k, server := newRestartableTakeover(t, 1, mysqltest.MySQL57, "--lc-messages-dir="+t.TempDir()) // Its errors then have only numbers.
 	k.follow()
 	for _, crashesSource := range []bool{false, true} {
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only", "--timeout", "2m")

@@ -25,6 +25,8 @@ def scenario() -> None:
     with contextlib.suppress(pymysql.IntegrityError):
         cluster.nodes[0].query(INSERT.format("u", 2))
         expect(False, "the unique index accepted a duplicate")
+    found = cluster.nodes[0].query(INSERT.format("t", 2), "SELECT id FROM d.t WHERE is_on_time = 1")
+    expect(sorted(found) == [(1,), (2,)], f"after an insert, the search finds {found}")
 
 
 run_scenario(scenario)
