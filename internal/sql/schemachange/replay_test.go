@@ -61,7 +61,7 @@ var unreplayableStatements = []string{
 	"CREATE TABLE t (s char(9) AS (substr('', 'a', 1)))",
 	"CREATE TABLE t (a text, s char(9) AS (left(a, 'a')))",
 	"CREATE VIEW w AS SELECT 1 AS ``",
-	"ALTER TABLE child RENAME COLUMN a TO parent_id, ADD added int",
+	copyingRename,
 	"DROP INDEX link ON child",
 	"DROP INDEX covering ON child",
 	"CREATE VIEW w AS SELECT parent.id FROM parent LEFT JOIN child USING (id) WITH CHECK OPTION",
@@ -74,11 +74,18 @@ func (h *harness) startReverseStream() {
 	require.NoError(h.t, h.epoch.Commit(h.t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{{Name: schemachange.ScopeRecordName, Value: scope}}}))
 }
 
+// copyingRename gets MySQL's own error, also without a reverse stream.
+const copyingRename = "ALTER TABLE child RENAME COLUMN a TO parent_id, MODIFY b char(1)"
+
 func TestReverseStreamRefusesWhatTheSourceMayReject(t *testing.T) {
 	h := newHarness(t, replaySetup...)
 	h.startReverseStream()
 	for _, sql := range unreplayableStatements {
 		err := h.execute(sql)
+		if sql == copyingRename {
+			requireErrorNumber(t, 1846, err)
+			continue
+		}
 		require.ErrorContains(t, err, "migrate finish", sql)
 		requireErrorNumber(t, sqlerror.NotSupportedYet, err)
 	}
