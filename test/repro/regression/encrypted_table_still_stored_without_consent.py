@@ -12,8 +12,9 @@ def check_table_is_blocked(name: str, *statements: str) -> None:
                  "CREATE TABLE d.cards (id INT PRIMARY KEY) TABLESPACE shared")
     cluster.follow(source)
     cluster.run("migrate", "pause")
-    source.query("USE d", *statements)
+    executed = source.query("USE d", *statements, "SELECT @@global.gtid_executed")[0][0]
     cluster.run("migrate", "resume")
+    wait_until(lambda: cluster.get_status().get("migration", {}).get("applied_gtid_set") == executed, "the stream")
     names = [table["name"] for table in wait_until(lambda: cluster.get_status().get("migration", {}).get("invalid_tables"), "an invalid table")]
     expect(names == [name], f"the invalid tables are {names}")
 
