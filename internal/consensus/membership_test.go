@@ -47,16 +47,30 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
-// retryAfterTimeout repeats a change that has failed only after peerCallTimeout, which a stall of the process causes.
-// An earlier error is returned, unless it shows that an attempt with an unknown outcome has succeeded.
+// measureLongestStall calls action, and returns the longest time for which this process did not run a timer meanwhile.
+func measureLongestStall(action func() error) (time.Duration, error) {
+	result, previousTime := make(chan error, 1), time.Now()
+	go func() { result <- action() }()
+	for longest := time.Duration(0); ; previousTime = time.Now() {
+		select {
+		case err := <-result:
+			return max(longest, time.Since(previousTime)), err
+		case <-time.After(time.Millisecond):
+			longest = max(longest, time.Since(previousTime))
+		}
+	}
+}
+
+// retryAfterTimeout repeats a change that has failed after peerCallTimeout while the host stalled this process for half an election timeout.
+// Any other error is returned, unless it shows that an attempt with an unknown outcome has succeeded.
 func (n *testNode) retryAfterTimeout(change func(*Node, context.Context, string) error, address string) error {
 	for isOutcomeUnknown := false; ; {
 		startTime := time.Now()
-		err := change(n.node().Node, n.cluster.ctx, address)
+		stall, err := measureLongestStall(func() error { return change(n.node().Node, n.cluster.ctx, address) })
 		switch {
 		case err == nil, isOutcomeUnknown && (strings.Contains(err.Error(), "already a member") || strings.Contains(err.Error(), "no member has")):
 			return nil
-		case time.Since(startTime) < peerCallTimeout.scale(n.config.ElectionTimeout), n.cluster.ctx.Err() != nil:
+		case time.Since(startTime) < peerCallTimeout.scale(n.config.ElectionTimeout), stall < n.config.ElectionTimeout/2, n.cluster.ctx.Err() != nil:
 			return err
 		}
 		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, ErrOutcomeUnknown)

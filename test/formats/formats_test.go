@@ -13,9 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/ports"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/tabledigest"
@@ -27,6 +29,8 @@ const (
 	// retentionFlag keeps the fixture's binlog, however old the fixture is.
 	retentionFlag = "--retention=876000h"
 	answersName   = "answers.json"
+	// unfinishedSourcePort is the source's port in the fixture format-1. Its migration is not finished, so the node connects to it.
+	unfinishedSourcePort = 15841
 	// lowercaseQuery succeeds only with lower_case_table_names=1.
 	lowercaseQuery = "SELECT @@lower_case_table_names, name FROM SHOP.Names"
 )
@@ -67,6 +71,12 @@ func TestStoredDataOpens(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.tar.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	var reservation *ports.Reservation
+	require.Eventually(t, func() bool {
+		reservation, err = ports.ReservePort(unfinishedSourcePort)
+		return err == nil
+	}, 20*time.Minute, 100*time.Millisecond, "another process holds port %d", unfinishedSourcePort)
+	t.Cleanup(reservation.Release)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
 	}

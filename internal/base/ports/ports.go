@@ -30,6 +30,9 @@ func ReserveBlock() (*Reservation, error) { return reserve(5000, 15000, BlockSiz
 // ReserveOne reserves a single port.
 func ReserveOne() (*Reservation, error) { return reserve(15000, 16384, 1) }
 
+// ReservePort reserves port, or fails if it is reserved or in use.
+func ReservePort(port int) (*Reservation, error) { return reserve(port, port+1, 1) }
+
 // Release makes the ports available to other reservations.
 func (r *Reservation) Release() { _ = r.lockFile.Close() }
 
