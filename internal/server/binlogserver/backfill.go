@@ -99,7 +99,9 @@ func (l *Log) writeBackfillFile(content io.Reader, serverUUID [16]byte, successo
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errIncompleteCopy, err)
 	}
-	return &file{fileRecord: record, successor: successor, writeTime: time.Now()}, errors.Join(output.Flush(), handle.SyncData())
+	restored := newFile(serverUUID, record)
+	restored.successor, restored.writeTime = successor, time.Now()
+	return restored, errors.Join(output.Flush(), handle.SyncData())
 }
 
 // copyTransactions verifies and copies a binlog file up to the transaction endNumber, which it excludes. Write errors stay in output.
@@ -156,8 +158,8 @@ func (l *Log) prependFile(restored *file) (isListed bool, err error) {
 		return false, err
 	}
 	// The rename has replaced a detached file of the same name.
-	l.detachedFiles = slices.DeleteFunc(l.detachedFiles, func(detached *file) bool { return detached.FirstNumber == restored.FirstNumber })
-	l.removeDetachedFiles(func(detached *file) bool { return detached.FirstNumber > restored.FirstNumber })
+	l.detachedFiles = slices.DeleteFunc(l.detachedFiles, func(detached *file) bool { return detached.getName() == restored.getName() })
+	l.removeDetachedFiles(func(detached *file) bool { return detached.FirstNumber >= restored.FirstNumber })
 	l.files, l.isDirty = slices.Insert(l.files, 0, restored), true
 	l.options.Logger.Info("restored a binlog file", "file", restored.getName())
 	return true, nil

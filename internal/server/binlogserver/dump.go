@@ -57,6 +57,9 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 		return err
 	}
 	defer func() { _ = current.handle.Close() }() // it was only read
+	if err := current.expandFirstPosition(); err != nil {
+		return err
+	}
 	if err = current.run(ctx); current.hasReadFailed {
 		return current.repairAfterFailure(ctx, err)
 	}

@@ -44,7 +44,6 @@ const (
 	minRotationInterval = 100 * time.Millisecond
 	maxRotationInterval = time.Hour
 	writeBufferSize     = 256 << 10
-	fileNamePrefix      = "binlog."
 )
 
 // ErrClosed means that the Log was closed.
@@ -66,6 +65,7 @@ type Options struct {
 // file is one binlog file. Its fields are protected by Log.mutex.
 type file struct {
 	fileRecord
+	baseName string
 	// successor is the next file, and nil in the last one.
 	successor *file
 	isPurged  bool
@@ -75,8 +75,6 @@ type file struct {
 	// and it has a monotonic reading unless the file is from before the start of the process.
 	writeTime time.Time
 }
-
-func (f *file) getName() string { return fmt.Sprintf("%s%06d", fileNamePrefix, f.FirstNumber) }
 
 // Log is the binlog of one node. It implements statemachine.Observer.
 type Log struct {
@@ -184,7 +182,7 @@ func (l *Log) notifyStreams() {
 
 func (l *Log) createFile() error {
 	l.removeDetachedFiles(func(detached *file) bool { return detached.FirstNumber >= l.nextNumber })
-	created := &file{fileRecord: fileRecord{FirstNumber: l.nextNumber}}
+	created := newFile(l.serverUUID, fileRecord{FirstNumber: l.nextNumber})
 	writer, err := l.options.FS.Create(l.getPath(created.getName()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return l.recordError(err)
@@ -198,7 +196,7 @@ func (l *Log) createFile() error {
 
 // rotate ends the active file, which must have a transaction, and creates the next one.
 func (l *Log) rotate() error {
-	active, next := l.getActiveFile(), file{fileRecord: fileRecord{FirstNumber: l.nextNumber}}
+	active, next := l.getActiveFile(), newFile(l.serverUUID, fileRecord{FirstNumber: l.nextNumber})
 	if err := l.appendBytes(l.encoder.EncodeRotate(active.Size, time.UnixMicro(active.LastCommitTime), next.getName())); err != nil {
 		return err
 	}

@@ -67,12 +67,17 @@ func openNode(t testing.TB, options binlogserver.Options, appliedCount uint64) *
 	require.NoError(t, errors.Join(root.Sync(), root.Close()))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n := &node{TB: t, state: &statemachine.State{Catalog: schema, Identity: logentry.Identity{ServerUUID: serverUUID}, ClientTransactionCount: appliedCount}}
-	n.log, err = binlogserver.Open(directory, options)
-	require.NoError(t, err)
+	n.openLog(options)
 	t.Cleanup(func() { _ = n.log.Close() })
-	require.NoError(t, n.log.Restore(n.state))
-	n.Server = binlogserver.NewServer(n.log, func() *statemachine.State { return n.state }, func(context.Context) error { return n.readError })
 	return n
+}
+
+func (n *node) openLog(options binlogserver.Options) {
+	var err error
+	n.log, err = binlogserver.Open(directory, options)
+	require.NoError(n, err)
+	require.NoError(n, n.log.Restore(n.state))
+	n.Server = binlogserver.NewServer(n.log, func() *statemachine.State { return n.state }, func(context.Context) error { return n.readError })
 }
 
 func buildInsert(id int64, code string, commitTime time.Time) *logentry.Transaction {

@@ -10,8 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -159,7 +157,7 @@ func (l *Log) loadManifest() error {
 	}
 	l.serverUUID, l.nextNumber, l.dependencies = header.ServerUUID, header.NextNumber, header.Dependencies
 	for i, record := range records {
-		l.files = append(l.files, &file{fileRecord: record})
+		l.files = append(l.files, newFile(l.serverUUID, record))
 		if i > 0 {
 			l.files[i-1].successor = l.files[i]
 		}
@@ -193,8 +191,7 @@ func (l *Log) detachUnlistedFiles() error {
 		isListed[listed.getName()] = true
 	}
 	for _, name := range names {
-		number, _ := strconv.ParseUint(strings.TrimPrefix(name, fileNamePrefix), 10, 64)
-		if unlisted := (&file{fileRecord: fileRecord{FirstNumber: number}}); unlisted.getName() == name && !isListed[name] {
+		if unlisted := parseFileName(name); unlisted != nil && !isListed[name] {
 			info, err := l.options.FS.Stat(l.getPath(name))
 			if err != nil {
 				return err

@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/google/uuid"
-
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/logentry"
@@ -139,7 +137,7 @@ func (e *Epoch) ensureIdentity() error {
 	if e.State().ClusterID == clusterID {
 		return nil
 	}
-	transaction := &logentry.Transaction{Identity: &logentry.Identity{ClusterID: clusterID, ServerUUID: uuid.New()}}
+	transaction := &logentry.Transaction{Identity: logentry.NewIdentity(clusterID, e.State().Identity)}
 	if e.State().Catalog.TableCount() == 0 {
 		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord()}
 	}

@@ -3,6 +3,8 @@ package logentry
 import (
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -75,6 +77,17 @@ type Identity struct {
 	ClusterID  string
 	ServerUUID [16]byte
 }
+
+// NewIdentity returns the identity that replaces previous, which is the zero value in a new cluster.
+func NewIdentity(clusterID string, previous Identity) *Identity {
+	if previous == (Identity{}) {
+		return &Identity{ClusterID: clusterID, ServerUUID: uuid.New()}
+	}
+	return &Identity{ClusterID: clusterID, ServerUUID: uuid.Must(uuid.NewV7())}
+}
+
+// IsSuccessorUUID reports whether NewIdentity gave serverUUID to a cluster that already had an identity.
+func IsSuccessorUUID(serverUUID [16]byte) bool { return uuid.UUID(serverUUID).Version() == 7 }
 
 // RowChange is an insert, update or delete of the row at one primary key. A change of the key is a
 // delete followed by an insert.
