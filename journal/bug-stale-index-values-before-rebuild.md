@@ -14,7 +14,7 @@ Found by an independent model's test (`stale_index_values_before_rebuild.py`), w
 
 **Wrong on the first try.** Reading the column waited too, which blocked `SELECT *` by primary key (`upgrade_check_blocks_point_reads.py`). It now returns the stored value, which may be the earlier one. A transaction also waited 50 s for a rebuild that waited for its locks (`upgrade_rebuild_deadlocks_with_transaction.py`), so a holder of locks now waits 2 s.
 
-**Limits.** While a member runs the earlier release, that release may still write its keys, so nothing waits, and a unique index can admit a duplicate (`test/repro/open/answers/rolling_upgrade_admits_duplicate_key.py`; no fix was tried). Nor does it for a stale table that follows a source, which cannot be rebuilt before the cutover.
+**Limits.** While a member runs the earlier release, that release may still write its keys, so [only unique checks wait](bug-rolling-upgrade-admits-duplicate-key.md). Nothing waits for a stale table that follows a source, which cannot be rebuilt before the cutover.
 
 **Tests.** `TestOnlyStatementsThatDependOnUncheckedKeysWait` in internal/sql/engine, and `test/repro/regression/upgrade_keeps_stale_index_values.py`.
 

@@ -62,6 +62,8 @@ type Engine struct {
 	handles        handleMemory
 	// userVariableSize is the sum of Session.userVariableSize, in bytes.
 	userVariableSize atomic.Int64
+	// computedKeysCheck is that of the latest UpdateComputedKeys.
+	computedKeysCheck atomic.Pointer[computedKeysCheck]
 }
 
 // New returns the engine of a node.

@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	// ErrRebuildDeferred is the error of RecomputeKeys for stale keys in a table that is not writable.
-	ErrRebuildDeferred  = errors.New("the indexes on expressions can be rebuilt only once their table is writable")
+	// ErrRebuildDeferred is the error of RecomputeKeys for stale keys in a table that is not writable, or that an earlier release may still write.
+	ErrRebuildDeferred  = errors.New("the indexes on expressions can be rebuilt only once their table is writable and every member is upgraded")
 	errStaleKey         = errors.New("a stored key differs from the value of its expression")
 	errSessionDependent = errors.New("a stored value may depend on the settings of its writer")
 )
@@ -79,7 +79,7 @@ func RecomputeKeys(ctx context.Context, epoch *commit.Epoch, request Request, ta
 	} else if err != nil || !isStale {
 		return false, err
 	}
-	if epoch.State().Gate.GetMode(table.Database) != logentry.GateOpen {
+	if epoch.State().Gate.GetMode(table.Database) != logentry.GateOpen || !epoch.SupportsEntryFormat(logentry.NewestFormatVersion) {
 		return false, ErrRebuildDeferred
 	}
 	_, err = Execute(ctx, epoch, request)
