@@ -9,7 +9,7 @@ Found by the author of [an earlier fix](bug-rollback-changes-generated-column.md
 | `CONVERT_TZ` with a zone from a column gave NULL on the old source. | Only literals were compared with its zone tables. | Evaluation reports each zone, for rows and DDL. An unknown one gets 1235 until `finish`. |
 | DDL stored AES values under another mode than the session's or the source's. | It always used the cluster's global mode. | The stream uses the source's. A mode that a replica would not have gets 1235. |
 
-**No fix.** MySQL evaluates `STR_TO_DATE` in a generated column with the zero-date modes of the session that opened the table. If writers differ in those modes, a replica stores NULL or zero for the same row depending on its table cache, which no event controls. Refusing such rows would break `LOAD DATA` of empty strings where all sessions have one mode.
+**No fix.** MySQL evaluates `STR_TO_DATE` in a generated column with the zero-date modes of the session that opened the table. If writers differ in those modes, a replica stores NULL or zero for the same row depending on its table cache, which no event controls. [A narrow refusal](bug-rounded-invalid-date-stops-old-source.md) protects the old source.
 
 **Undone.** A generated copy of a date column, `AS (moment)`, kept `2020-00-01` in MySQL under `NO_ZERO_IN_DATE`, so the cluster was changed to copy the bytes. In another run of the same test the replica stored zero. Its result evidently depends on earlier use of the table too, so the cluster applies the mode again.
 

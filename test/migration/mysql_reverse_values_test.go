@@ -41,3 +41,26 @@ func TestOldSourceComputesEqualValuesOrClusterRefuses(t *testing.T) {
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
 }
+
+func TestOldSourceAppliesRowsWithZeroAndInvalidDates(t *testing.T) {
+	t.Parallel()
+	k := newTakeover(t, mysqltest.Start(t).Endpoint, 1)
+	k.execute("SET GLOBAL sql_mode = ''",
+		"CREATE TABLE rounded (n INT, moment DATETIME(3), due DATETIME, rounded DATETIME AS (moment), due_day DATE AS (due), KEY (rounded, due_day))",
+		"CREATE TABLE copied (id INT PRIMARY KEY, day DATE, copy DATE AS (day) STORED)",
+		"CREATE TABLE parsed (input VARCHAR(10), day DATE AS (STR_TO_DATE(input, '%Y-%m-%d')) STORED)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	session := k.openSession(k.connect(k.Nodes[0]))
+	clustertest.Execute(t, session, "SET sql_mode = 'NO_ZERO_DATE'", "INSERT INTO parsed (input) VALUES ('2020-01-01')",
+		"SET sql_mode = 'ALLOW_INVALID_DATES'", "INSERT INTO parsed (input) VALUES (''), ('2020-00-01'), ('never')",
+		"INSERT INTO rounded (n, moment, due) VALUES (1, '2020-02-31 23:59:59.7', NULL), (2, '2020-02-31', '2020-00-01')",
+		"INSERT INTO copied (id, day) VALUES (1, '2020-00-01'), (2, '0000-00-00')",
+		"SET sql_mode = 'NO_ZERO_DATE,NO_ZERO_IN_DATE'", "DELETE FROM rounded", "UPDATE copied SET id = 3 WHERE id = 2")
+	for _, statement := range []string{"UPDATE copied SET id = 4 WHERE id = 1", "INSERT INTO parsed (input) VALUES ('0000-00-00')"} {
+		_, err := session.ExecContext(t.Context(), statement)
+		require.EqualValues(t, 1235, sqlclient.GetErrorNumber(err), "%s: %v", statement, err)
+	}
+	k.RunCLI("migrate", "rollback")
+	k.requireSameData()
+}

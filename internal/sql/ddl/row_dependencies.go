@@ -20,6 +20,12 @@ type RowDependencies struct {
 	MayExceedPage    bool
 	ConvertsTimeZone bool
 	IsInsertOnly     bool
+	// FindsRowByGeneratedValue is true if a replica stops unless it computes the generated values of the before image.
+	FindsRowByGeneratedValue bool
+	// DateParsers are the expressions with STR_TO_DATE that decide a stored value, a key or a check.
+	DateParsers []string
+	// DateCopies maps the position of each generated column that only repeats a DATE or DATETIME column of its type to the position of that column.
+	DateCopies map[int]int
 
 	table *catalog.Table
 	// namedZones are the arguments of CONVERT_TZ that need time zone tables.
@@ -30,16 +36,33 @@ type RowDependencies struct {
 
 // FindRowDependencies analyzes the definition of table.
 func FindRowDependencies(table *catalog.Table) *RowDependencies {
-	d := &RowDependencies{table: table, MayExceedPage: table.HasTransactionalEngine() && measureRecord(table, nil) >= getRecordSizeLimit(minPageSize)}
+	d := &RowDependencies{table: table, DateCopies: map[int]int{}, MayExceedPage: table.HasTransactionalEngine() && measureRecord(table, nil) >= getRecordSizeLimit(minPageSize)}
 	expressions := listEnforcedExpressions(table)
 	d.HasExpressions, d.IsInsertOnly = len(expressions) > 0, table.Engine == "ARCHIVE"
 	for position, column := range table.Columns {
 		d.HasExpressions = d.HasExpressions || column.Generated != nil
 		isInKey := table.HasRowID() || column.IsVirtual() || table.Primary.HasColumn(position)
 		d.EvaluatesBeforeImage = d.EvaluatesBeforeImage || column.Generated != nil && table.HasStoredValue(position) && isInKey
+		if column.Generated == nil || !table.HasStoredValue(position) {
+			continue
+		}
+		d.FindsRowByGeneratedValue = d.FindsRowByGeneratedValue || table.HasRowID() || table.Primary.HasColumn(position)
+		if inputPosition := findCopiedDate(table, &column); inputPosition >= 0 && table.HasStoredValue(inputPosition) {
+			d.DateCopies[position] = inputPosition
+		}
 	}
 	d.addExpressions(expressions)
 	return d
+}
+
+// findCopiedDate returns -1 unless the expression of generated is a DATE or DATETIME column of the same type.
+func findCopiedDate(table *catalog.Table, generated *catalog.Column) int {
+	if kind := generated.Type.Kind; kind != catalog.KindDate && kind != catalog.KindDateTime {
+		return -1
+	}
+	return slices.IndexFunc(table.Columns, func(input catalog.Column) bool {
+		return strings.EqualFold(generated.Generated.Expression, catalog.QuoteIdentifier(input.Name)) && input.Type.Equal(&generated.Type)
+	})
 }
 
 func (d *RowDependencies) addExpressions(expressions []string) {
@@ -52,6 +75,9 @@ func (d *RowDependencies) addExpressions(expressions []string) {
 			if _, isZone := sqlvalue.ParseTimeZone(name); isZone {
 				d.namedZones = append(d.namedZones, name)
 			}
+		}
+		if hasTokens(expression, "str_to_date") {
+			d.DateParsers = append(d.DateParsers, expression)
 		}
 		d.ConvertsTimeZone = d.ConvertsTimeZone || hasTokens(expression, "convert_tz")
 		d.usesEncryption = d.usesEncryption || hasTokens(expression, "aes_encrypt") || hasTokens(expression, "aes_decrypt")

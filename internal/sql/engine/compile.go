@@ -44,6 +44,8 @@ type compiledTable struct {
 	rowDependencies *ddl.RowDependencies
 	// violations is aligned with the checks. Each is NULL for a row that passes its check.
 	violations []*dml.RowExpression
+	// dateParsers is nil or aligned with ddl.RowDependencies.DateParsers.
+	dateParsers []*dml.RowExpression
 }
 
 // getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // replicaRules implements txn.ReplicaRules.
@@ -20,13 +21,19 @@ type replicaRules struct {
 	trial *Session
 	// lastOffset is the last fixed zone that findTimeZone returned, or nil.
 	lastOffset *time.Location
-	// lastWriterSettings is the last result of findWriterSettings.
-	lastWriterSettings logentry.RowSettings
+	// writerSettings has the results of findWriterSettings, the newest first.
+	writerSettings []logentry.RowSettings
+	// failedSearchCount is the number of consecutive rows of failedSearchTable for which findWriterSettings found nothing.
+	failedSearchTable *catalog.Table
+	failedSearchCount int
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte
 	// loggedMode is derived from sessionMode.
 	sessionMode, loggedMode string
+	// globalMode is parsed from globalModeText.
+	globalModeText string
+	globalMode     sqlvalue.Mode
 }
 
 // getSourceLimits returns nil unless the old source follows the cluster.
@@ -61,7 +68,8 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 			// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
 			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(s.settings.sqlMode), "NO_BACKSLASH_ESCAPES")
 		}
-		logging.Before.SQLMode, logging.After.SQLMode = r.loggedMode, r.loggedMode
+		mode := r.selectLoggedMode(table, dependencies, before, after)
+		logging.Before.SQLMode, logging.After.SQLMode = mode, mode
 		beforeZone, afterZone := r.selectTimeZones(table, dependencies, before, after)
 		logging.Before.TimeZone, logging.After.TimeZone = formatLoggedZone(beforeZone), formatLoggedZone(afterZone)
 		if before != nil && dependencies.EvaluatesBeforeImage && !r.reproducesRow(table, before, beforeZone) {
@@ -77,6 +85,10 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	}
 	if limits != nil && err == nil && after != nil && dependencies.ConvertsTimeZone && limits.TimeZones != nil {
 		err = r.checkConvertedZones(table, after, limits)
+	}
+	if limits != nil && err == nil && (after != nil && r.dependsOnTableCache(table, dependencies, after) ||
+		before != nil && dependencies.FindsRowByGeneratedValue && r.dependsOnTableCache(table, dependencies, before)) {
+		err = ddl.NewReplayError("a zero or invalid date for which an expression of %s depends on sql_mode", table.QualifiedName())
 	}
 	return logging, err
 }

@@ -93,41 +93,67 @@ func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row, p
 	return preferredOffset
 }
 
-// valueModes are the groups of modes that can change a computed value.
-var valueModes = [][]string{
-	{"TIME_TRUNCATE_FRACTIONAL"}, {"NO_ZERO_DATE", "NO_ZERO_IN_DATE"}, {"ALLOW_INVALID_DATES"}, {"NO_UNSIGNED_SUBTRACTION"}, {"PAD_CHAR_TO_FULL_LENGTH"},
-}
+// valueModes are the modes that can change a computed value.
+var valueModes = []string{"ALLOW_INVALID_DATES", "NO_ZERO_DATE", "NO_ZERO_IN_DATE", "TIME_TRUNCATE_FRACTIONAL", "NO_UNSIGNED_SUBTRACTION", "PAD_CHAR_TO_FULL_LENGTH"}
+
+const (
+	maxWriterSettingsCount = 32
+	// After failedSearchLimit consecutive failures in a table, findWriterSettings searches for only one row in that many.
+	failedSearchLimit = 64
+)
 
 // findWriterSettings returns settings that reproduce row with another sql_mode than the session's, or in any named zone, or else
 // the zero value. limits may be nil.
 func (r *replicaRules) findWriterSettings(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) logentry.RowSettings {
-	trySettings := func(zoneName, mode string) bool {
-		zone, isValid := sqlvalue.ParseTimeZone(zoneName)
-		if !isValid || limits != nil && limits.CheckTimeZone(zoneName) != nil || !r.reproducesRowInMode(table, row, zone, sqlvalue.ParseMode(mode)) {
-			return false
+	reproducesRow := func(settings logentry.RowSettings) bool {
+		zone, isValid := sqlvalue.ParseTimeZone(settings.TimeZone)
+		return isValid && (limits == nil || limits.CheckTimeZone(settings.TimeZone) == nil) && r.reproducesRowInMode(table, row, zone, sqlvalue.ParseMode(settings.SQLMode))
+	}
+	if index := slices.IndexFunc(r.writerSettings, reproducesRow); index >= 0 {
+		return r.writerSettings[index]
+	}
+	if r.failedSearchTable != table {
+		r.failedSearchTable, r.failedSearchCount = table, 0
+	}
+	if r.failedSearchCount < failedSearchLimit || r.failedSearchCount%failedSearchLimit == 0 {
+		candidates := r.listCandidateSettings(table, row)
+		if index := slices.IndexFunc(candidates, reproducesRow); index >= 0 {
+			zone, _ := sqlvalue.ParseTimeZone(candidates[index].TimeZone)
+			found := logentry.RowSettings{TimeZone: formatLoggedZone(zone), SQLMode: candidates[index].SQLMode}
+			r.writerSettings = slices.Insert(r.writerSettings[:min(len(r.writerSettings), maxWriterSettingsCount-1)], 0, found)
+			r.failedSearchCount = 0
+			return found
 		}
-		r.lastWriterSettings = logentry.RowSettings{TimeZone: formatLoggedZone(zone), SQLMode: mode}
-		return true
 	}
-	tryOtherMode := func(names []string) bool {
-		mode := ddl.RemoveModes(r.loggedMode, names...)
-		if mode == r.loggedMode {
-			mode = strings.TrimPrefix(mode+","+strings.Join(names, ","), ",")
-		}
-		return slices.ContainsFunc([]*time.Location{r.session.values.TimeZone, r.session.engine.getGlobalTimeZone()}, func(zone *time.Location) bool {
-			return trySettings(formatLoggedZone(getZoneOfRow(table, row, zone)), mode)
-		})
-	}
-	if trySettings(r.lastWriterSettings.TimeZone, r.lastWriterSettings.SQLMode) || slices.ContainsFunc(valueModes, tryOtherMode) {
-		return r.lastWriterSettings
-	}
-	dependsOnZone := func(column catalog.Column) bool {
-		return column.Generated != nil && table.MayDependOnTimeZone(column.Generated.Expression)
-	}
-	if slices.ContainsFunc(table.Columns, dependsOnZone) && slices.ContainsFunc(sqlvalue.ListTimeZoneNames(), func(name string) bool { return trySettings(name, r.loggedMode) }) {
-		return r.lastWriterSettings
-	}
+	r.failedSearchCount++
 	return logentry.RowSettings{}
+}
+
+// listCandidateSettings returns every combination of valueModes in the session's and the global zone, and then the session's mode in each named zone.
+func (r *replicaRules) listCandidateSettings(table *catalog.Table, row rowcodec.Row) (candidates []logentry.RowSettings) {
+	modes := []string{r.loggedMode}
+	for _, name := range valueModes {
+		for _, mode := range modes {
+			toggled := ddl.RemoveModes(mode, name)
+			modes = append(modes, choose(toggled != mode, toggled, strings.TrimPrefix(mode+","+name, ",")))
+		}
+	}
+	offsets := slices.Compact([]string{
+		formatLoggedZone(getZoneOfRow(table, row, r.session.values.TimeZone)), formatLoggedZone(getZoneOfRow(table, row, r.session.engine.getGlobalTimeZone())),
+	})
+	for _, mode := range modes[1:] {
+		for _, offset := range offsets {
+			candidates = append(candidates, logentry.RowSettings{TimeZone: offset, SQLMode: mode})
+		}
+	}
+	if slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+		return column.Generated != nil && table.MayDependOnTimeZone(column.Generated.Expression)
+	}) {
+		for _, name := range sqlvalue.ListTimeZoneNames() {
+			candidates = append(candidates, logentry.RowSettings{TimeZone: name, SQLMode: r.loggedMode})
+		}
+	}
+	return candidates
 }
 
 func (e *Engine) getGlobalTimeZone() *time.Location {
@@ -173,12 +199,17 @@ func (r *replicaRules) checkConvertedZones(table *catalog.Table, row rowcodec.Ro
 	return err
 }
 
-func (r *replicaRules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone *time.Location, mode sqlvalue.Mode) bool {
+func (r *replicaRules) beginTrial(zone *time.Location, mode sqlvalue.Mode) *Session {
 	s := r.getTrialSession()
 	s.statement.catalog, s.values.Settings, s.diagnostics = r.session.statement.catalog, r.session.values.Settings, diagnostics{}
 	mode.Strict = false
 	s.values.TimeZone, s.values.Mode = zone, mode
 	s.values.ClearCache()
+	return s
+}
+
+func (r *replicaRules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone *time.Location, mode sqlvalue.Mode) bool {
+	s := r.beginTrial(zone, mode)
 	defer s.values.Memory.Reset()
 	ctx, computed := s.NewContext(context.Background()), slices.Clone(row)
 	for position := range table.Columns {

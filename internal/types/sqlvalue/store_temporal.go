@@ -69,7 +69,10 @@ func (s storer) convertDateTime(v Value) Fields {
 	s.adviseDeprecatedForm(v, true)
 	s.addToday(&parsed.Temporal)
 	fields, isValid := s.RoundDateTime(parsed.Fields, t.Scale)
-	if !isValid {
+	if !isValid && !fields.IsValidDate() {
+		s.warnTemporal(v, problemOutOfRange)
+		return Fields{}
+	} else if !isValid {
 		s.Warn(1441, "Datetime function: datetime field overflow")
 		return Fields{}
 	}

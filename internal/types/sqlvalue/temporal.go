@@ -84,7 +84,7 @@ func setFraction(f Fields, fraction Time) (result Fields, isValid bool) {
 	if f.Microsecond = int((fraction % time.Second).Microseconds()); fraction < time.Second {
 		return f, true
 	}
-	if f.Month == 0 || f.Day == 0 {
+	if !f.IsValidDate() {
 		return f, false
 	}
 	if result, isValid = ConvertMicroseconds(GetMicroseconds(f) + 1000000); !isValid {

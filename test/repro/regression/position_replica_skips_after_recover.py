@@ -7,12 +7,10 @@ from harness import IS_CONTROL, PASSWORD, TRANSLOAD, Cluster, MySQL, expect, run
 
 
 def scenario() -> None:
-    source, replica, cluster = MySQL(), MySQL(), Cluster(1)
-    for server in source, replica:
-        server.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
-    cluster.follow(source)
-    cluster.run("migrate", "cutover", "--no-reverse-stream")
+    replica, cluster = MySQL(), Cluster(1)
     node = cluster.nodes[0]
+    for server in node, replica:
+        server.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     file_name, position = node.query("SHOW BINARY LOG STATUS")[0][:2]
     replica.query(f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {node.port}, SOURCE_USER = 'root', "
                   f"SOURCE_PASSWORD = '{PASSWORD}', SOURCE_SSL = 1, SOURCE_LOG_FILE = '{file_name}', SOURCE_LOG_POS = {position}", "START REPLICA")

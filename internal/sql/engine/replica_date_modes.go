@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/dml"
+	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// MySQL caches two decisions in each open table, so the logged sql_mode does not control them: STR_TO_DATE keeps the date modes of the
+// session that opened the table, and the first evaluation of a copied date column decides whether copies are validated.
+
+// dependsOnTableCache reports whether the old source may compute another value for row than the session did. Its table was opened
+// in the session's mode, in the global one, or by the migration, which allows zero dates and may allow invalid ones.
+func (r *replicaRules) dependsOnTableCache(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row) bool {
+	for position, inputPosition := range dependencies.DateCopies {
+		if row[inputPosition] != nil && !bytes.Equal(row[position], row[inputPosition]) {
+			return true
+		}
+	}
+	if len(dependencies.DateParsers) == 0 {
+		return false
+	}
+	expected := r.evaluateDateParsers(table, dependencies, row, r.session.values.Mode)
+	return slices.ContainsFunc([]sqlvalue.Mode{r.getGlobalMode(), {}, {AllowInvalidDates: true}}, func(mode sqlvalue.Mode) bool {
+		return !reflect.DeepEqual(r.evaluateDateParsers(table, dependencies, row, mode), expected)
+	})
+}
+
+// evaluateDateParsers returns the values of dependencies.DateParsers under the date modes of dateModes. A failed expression is NULL.
+func (r *replicaRules) evaluateDateParsers(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row, dateModes sqlvalue.Mode) []sqlvalue.Datum {
+	mode := r.session.values.Mode
+	mode.NoZeroDate, mode.NoZeroInDate, mode.AllowInvalidDates = dateModes.NoZeroDate, dateModes.NoZeroInDate, dateModes.AllowInvalidDates
+	s := r.beginTrial(r.session.values.TimeZone, mode)
+	defer s.values.Memory.Reset()
+	ctx, compiled := s.NewContext(context.Background()), s.getCompiledTable(table)
+	if compiled.dateParsers == nil {
+		compiled.dateParsers = make([]*dml.RowExpression, len(dependencies.DateParsers))
+		for i, text := range dependencies.DateParsers {
+			compiled.dateParsers[i], _ = s.compileRowExpression(ctx, table, text)
+		}
+	}
+	values := make([]sqlvalue.Datum, len(compiled.dateParsers))
+	for i, parser := range compiled.dateParsers {
+		if parser != nil {
+			values[i], _, _ = parser.Evaluate(ctx, row)
+		}
+	}
+	return values
+}
+
+func (r *replicaRules) getGlobalMode() sqlvalue.Mode {
+	if text := r.session.engine.GetGlobalText("sql_mode"); text != r.globalModeText {
+		r.globalModeText, r.globalMode = text, sqlvalue.ParseMode(text)
+	}
+	return r.globalMode
+}
+
+// selectLoggedMode omits the zero-date modes that only the session has, unless an image needs them. A replica that opens the table
+// for this row then still parses the zero dates of other sessions. An absent image is nil.
+func (r *replicaRules) selectLoggedMode(table *catalog.Table, dependencies *ddl.RowDependencies, images ...rowcodec.Row) string {
+	mode := r.session.values.Mode
+	if len(dependencies.DateParsers) == 0 || !mode.NoZeroDate && !mode.NoZeroInDate {
+		return r.loggedMode
+	}
+	global := r.getGlobalMode()
+	mode.NoZeroDate, mode.NoZeroInDate = false, false
+	if global.NoZeroDate || global.NoZeroInDate || slices.ContainsFunc(images, func(row rowcodec.Row) bool {
+		return row != nil && !r.reproducesRowInMode(table, row, r.session.values.TimeZone, mode)
+	}) {
+		return r.loggedMode
+	}
+	return ddl.RemoveModes(r.loggedMode, "NO_ZERO_DATE", "NO_ZERO_IN_DATE")
+}
