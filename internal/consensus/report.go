@@ -120,6 +120,12 @@ func (n *Node) SupportsEntryFormat(version byte) bool {
 	})
 }
 
+// IsReachable reports whether another member has sent a recent report.
+func (n *Node) IsReachable(memberID uint64) bool {
+	_, reachable := n.loadReport(memberID)
+	return reachable
+}
+
 // reachablePeer is another member with a recent report.
 type reachablePeer struct {
 	Member

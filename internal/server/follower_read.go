@@ -39,6 +39,13 @@ func (c *connection) setSharedSnapshot(next *txn.SharedSnapshot) {
 	}
 }
 
+func (c *connection) releaseSharedReadLocks() {
+	if c.remote.readLocks != nil {
+		c.remote.readLocks.ReleaseReadLocks()
+		c.remote.readLocks = nil
+	}
+}
+
 // canReadSharedSnapshot requires a pinned remote session.
 func (c *connection) canReadSharedSnapshot(ctx context.Context, parsed *statement) bool {
 	shared := c.remote.snapshot
@@ -65,7 +72,7 @@ func (c *connection) readSharedSnapshot(ctx context.Context, parsed *statement) 
 	}
 	defer admission.EndStatement(ctx)
 	output, encoder := &deferredResult{client: c.writer, mayStream: len(c.remote.snapshot.ChangedTableIDs) == 0}, c.encoder
-	encoder.Packets = output
+	encoder.Packets, c.remote.readLocks = output, c.process.locks.Load()
 	err = c.session.engine.RunOnSnapshot(c.remote.snapshot, func() (err error) {
 		result, err = c.session.engine.Execute(ctx, parsed.engine, parsed.parameters, &encoder)
 		return err

@@ -31,6 +31,8 @@ type remoteSession struct {
 	hasState     bool
 	// snapshot is nil unless plain reads of the open transaction may run here.
 	snapshot *txn.SharedSnapshot
+	// readLocks holds the metadata locks of those reads. It is nil before the first.
+	readLocks *txn.Session
 }
 
 func (c *connection) openRemoteSession(ctx context.Context, leader consensus.Member, leadership context.Context, deadline time.Time) error {
@@ -59,6 +61,7 @@ func (c *connection) openRemoteSession(ctx context.Context, leader consensus.Mem
 func (c *connection) closeRemoteSession() {
 	if c.remote != nil {
 		c.setSharedSnapshot(nil)
+		c.releaseSharedReadLocks()
 		c.remote.link.close()
 		c.remote = nil
 	}
@@ -117,6 +120,10 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 			return reply, fatalError{err}
 		}
 	}
+	// The response does not tell a new transaction from the previous one, and DDL must not wait for what its implicit commit releases.
+	if remote.readLocks != nil && !sent.isDescription && (parsed.account != nil || parsed.engine != nil && engine.MayReleaseReadLocks(parsed.engine)) {
+		c.releaseSharedReadLocks()
+	}
 	if err := remote.link.sendMessage(sent.append(remote.link.beginMessage(messageRequest))); err != nil {
 		return reply, err
 	}
@@ -133,7 +140,9 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 		parsed.engine.SetBinding(reply.description.binding)
 	}
 	engine.SetCounters(reply.counters)
-	c.setSharedSnapshot(reply.snapshot)
+	if c.setSharedSnapshot(reply.snapshot); !reply.inTransaction {
+		c.releaseSharedReadLocks()
+	}
 	remote.remoteState, remote.stateVersion, remote.hasState = reply.remoteState, engine.StateVersion(), true
 	c.recordLeaderRead(ctx, &reply)
 	return reply, nil

@@ -61,6 +61,7 @@ type Cluster interface {
 	Self() consensus.Member
 	Leader() (consensus.Member, bool)
 	Members() []consensus.Member
+	IsReachable(memberID uint64) bool
 	WaitForLeader(ctx context.Context) (consensus.Member, context.Context, error)
 	ReadIndex(ctx context.Context) error
 	RetainLoop() *eventloop.Loop
@@ -194,7 +195,9 @@ func New(config Config) (*Server, error) {
 		{config.Cluster.Listen(usageService), s.serveUsage},
 		{config.Cluster.Listen(pauseService), s.servePause},
 		{config.Cluster.Listen(lockReportService), s.serveLockReport},
+		{config.Cluster.Listen(readLockService), s.serveReadLocks},
 	}
+	config.Transactions.SetPeers(&readLockPeers{server: s})
 	config.Transactions.SetDeadlockObserver(s.logDeadlock)
 	return s, nil
 }

@@ -65,11 +65,9 @@ type sharedUsage struct {
 	pendingStatements map[accounts.Name]usageReport
 }
 
-// usagePeer keeps one connection, because one for each login could exhaust the ports that reach the member.
 type usagePeer struct {
-	mutex      sync.Mutex
-	connection transport.Multiplexer
-	retryTime  atomic.Pointer[time.Time]
+	peerConnection
+	retryTime atomic.Pointer[time.Time]
 }
 
 func newUsageReport(kind usageKind, account *accounts.Account) usageReport {
@@ -125,31 +123,13 @@ func (s *Server) reportUsageToPeer(ctx context.Context, member consensus.Member,
 		return usageOutcome{}
 	}
 	openStream := func(ctx context.Context, _, service string) (net.Conn, error) {
-		peer.mutex.Lock()
-		defer peer.mutex.Unlock()
-		if peer.connection.Session == nil || peer.connection.IsClosed() {
-			socket, err := s.config.Cluster.Dial(ctx, member, service)
-			if err != nil {
-				return nil, err
-			}
-			peer.connection = transport.NewMultiplexer(socket, true)
-			go s.closeAtShutdown(peer.connection)
-		}
-		return peer.connection.Open()
+		return peer.openStream(ctx, s, member, service)
 	}
 	outcome, err := transport.Call[usageOutcome](ctx, openStream, member.PeerAddress, usageService, reports)
 	if err != nil {
 		peer.retryTime.Store(new(time.Now().Add(usageRetryDelay)))
 	}
 	return outcome
-}
-
-func (s *Server) closeAtShutdown(connection transport.Multiplexer) {
-	select {
-	case <-s.ctx.Done():
-		connection.Close()
-	case <-connection.CloseChan():
-	}
 }
 
 func (u *sharedUsage) queueStatement(account *accounts.Account, isUpdate bool) {

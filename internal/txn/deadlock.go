@@ -4,7 +4,7 @@ package txn
 // close a cycle, so every deadlock is found when it forms. The caller holds the mutex.
 func (t *lockTable) resolveDeadlocks(newest *waiter) {
 	for t.waiting[newest.scope.session] == newest {
-		search := cycleSearch{origin: newest.scope.session, waiting: t.waiting}
+		search := cycleSearch{origin: newest.scope.session, waiting: t.waiting, remoteReaders: t.remoteReaders}
 		if !search.visitWaiter(newest) {
 			return
 		}
@@ -23,14 +23,20 @@ func (t *lockTable) resolveDeadlocks(newest *waiter) {
 
 // cycleSearch is a depth-first search of the wait-for graph for a path back to origin.
 type cycleSearch struct {
-	origin  *Session
-	waiting map[*Session]*waiter
-	visited map[*waiter]struct{}
-	path    []*waiter
+	origin        *Session
+	waiting       map[*Session]*waiter
+	remoteReaders map[uint64]*Session
+	visited       map[*waiter]struct{}
+	path          []*waiter
 }
 
 func (c *cycleSearch) visitWaiter(w *waiter) bool {
 	c.path = append(c.path, w)
+	for _, other := range w.readerWaits {
+		if c.waiting[other.scope.session] == other && c.visitSession(other.scope.session) {
+			return true
+		}
+	}
 	conflicts, hasCompatibleHolder := w.mode.getConflicts(), false
 	for _, h := range w.lock.holders {
 		if h.scope.session == w.scope.session {
@@ -59,6 +65,9 @@ func (c *cycleSearch) visitWaiter(w *waiter) bool {
 }
 
 func (c *cycleSearch) visitSession(session *Session) bool {
+	if reader := c.remoteReaders[session.id]; reader != nil && c.waiting[session] == nil {
+		session = reader
+	}
 	if session == c.origin {
 		return true
 	}

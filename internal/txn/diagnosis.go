@@ -136,6 +136,7 @@ func (w *waiter) describeWait(blocker *Session) LockWait {
 
 // listBlockers returns the sessions that hold a conflicting mode, or else that of the first conflicting request in the queue.
 func (w *waiter) listBlockers() (blockers []*Session) {
+	blockers = slices.Clone(w.readers)
 	conflicts := w.mode.getConflicts()
 	for _, h := range w.lock.holders {
 		if h.scope.session != w.scope.session && h.modes&conflicts != 0 {

@@ -29,7 +29,9 @@ type lockTable struct {
 	mutex latch
 	locks map[string]*lock
 	// waiting holds the request that each blocked session waits for.
-	waiting          map[*Session]*waiter
+	waiting map[*Session]*waiter
+	// remoteReaders holds the sessions of the running calls of AcquireReadLocks, by ID.
+	remoteReaders    map[uint64]*Session
 	releaseHistories [releaseHistoryCount]releaseHistory
 
 	// The fields below need no mutex. tables maps table IDs to *tableLocks.
@@ -68,9 +70,11 @@ type waiter struct {
 	// bypassCount is the number of later requests that were promoted while this one was first.
 	bypassCount int
 	// result has capacity 1. It receives nil when the lock is granted, or ErrDeadlock.
-	result chan error
-	// startedAt is used only for diagnosis.
+	result    chan error
 	startedAt time.Time
+	// readers are the sessions for which pollReaders waits, and readerWaits are their own requests.
+	readers     []*Session
+	readerWaits []*waiter
 }
 
 // lockScope is a set of locks that are released together. Scopes of one session never conflict.

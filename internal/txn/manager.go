@@ -26,6 +26,9 @@ type Manager struct {
 	temporarySize  atomic.Int64
 	temporaryLimit int64
 	maxLockCount   int
+	reads          readRegistry
+	// peers is nil until SetPeers.
+	peers atomic.Pointer[Peers]
 
 	lockCounters     LockCounters
 	deadlockObserver atomic.Pointer[func(cycle []LockWait)]
@@ -34,7 +37,8 @@ type Manager struct {
 // NewManager returns the Manager of pipeline, which must have only one. Beyond memoryBudget bytes of uncommitted changes, transactions move to disk.
 // Temporary tables may take twice as many.
 func NewManager(pipeline *commit.Pipeline, memoryBudget int64) *Manager {
-	return &Manager{pipeline: pipeline, memory: changeMemory{budget: memoryBudget, reloads: semaphore.NewWeighted(1)}, temporaryLimit: 2 * memoryBudget, maxLockCount: defaultMaxLockCount}
+	return &Manager{pipeline: pipeline, memory: changeMemory{budget: memoryBudget, reloads: semaphore.NewWeighted(1)}, temporaryLimit: 2 * memoryBudget, maxLockCount: defaultMaxLockCount,
+		reads: readRegistry{sessions: map[*Session]uint64{}}}
 }
 
 // getLockTable returns the lock table of the current epoch, or commit.ErrNotLeader.
@@ -50,7 +54,7 @@ func (m *Manager) getLockTable() (*lockTable, error) {
 			return current, nil
 		}
 		m.locks.CompareAndSwap(current, &lockTable{
-			epoch: epoch, mutex: latch{wake: make(chan struct{}, 1)}, locks: map[string]*lock{}, waiting: map[*Session]*waiter{},
+			epoch: epoch, mutex: latch{wake: make(chan struct{}, 1)}, locks: map[string]*lock{}, waiting: map[*Session]*waiter{}, remoteReaders: map[uint64]*Session{},
 		})
 	}
 }

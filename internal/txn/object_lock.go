@@ -62,6 +62,12 @@ func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
 // AddTableLock adds an exclusive lock to those of LockTables, which must be in effect.
 func (s *Session) AddTableLock(ctx context.Context, table TableLock, timeout time.Duration) error {
 	_, err := s.tables.acquire(ctx, table.getKey(), modeExclusive, timeout)
+	if err == nil {
+		_, err = s.tables.acquire(ctx, table.getReadKey(), modeExclusive, timeout)
+	}
+	if err == nil {
+		err = s.tables.excludeReaders(ctx, []TableLock{table}, timeout)
+	}
 	return ConvertError(err)
 }
 
@@ -70,8 +76,10 @@ func (s *Session) ReleaseTableLock(table TableLock) {
 	if s.tables == nil {
 		return
 	}
-	s.tables.table.mutex.Lock()
-	held := s.tables.table.locks[string(table.getKey())]
-	s.tables.table.mutex.Unlock()
-	s.tables.revert(grant{lock: held}, 0)
+	for _, key := range [][]byte{table.getReadKey(), table.getKey()} {
+		s.tables.table.mutex.Lock()
+		held := s.tables.table.locks[string(key)]
+		s.tables.table.mutex.Unlock()
+		s.tables.revert(grant{lock: held}, 0)
+	}
 }

@@ -8,8 +8,9 @@ import (
 )
 
 type savepoint struct {
-	name string
-	mark Mark
+	name          string
+	mark          Mark
+	readLockCount int
 }
 
 // hasName ignores case and accents, as MySQL does.
@@ -73,14 +74,15 @@ func (t *Transaction) ListSavepoints() (names []string) {
 // SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
 func (t *Transaction) SetSavepoint(name string) {
 	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
-	t.savepoints = append(t.savepoints, savepoint{name, t.Mark()})
+	t.savepoints = append(t.savepoints, savepoint{name, t.Mark(), t.options.Session.countReadLocks()})
 }
 
-// RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints.
+// RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints and, as in MySQL, the metadata locks of later plain reads.
 func (t *Transaction) RollbackToSavepoint(name string) error {
 	position, err := t.findSavepoint(name)
 	if err == nil {
 		t.RollbackTo(t.savepoints[position].mark)
+		t.options.Session.truncateReadLocks(t.savepoints[position].readLockCount)
 		t.savepoints = t.savepoints[:position+1]
 	}
 	return err

@@ -38,6 +38,8 @@ type Session struct {
 	namedLocks            map[string]*namedLock
 	temporary             temporaryTables
 	hasLostLocks          bool
+	// readNames are the retained locks of LockForRead, oldest first.
+	readNames []TableLock
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
@@ -74,6 +76,7 @@ func (m *Manager) NewSession(id uint64) *Session { return &Session{manager: m, i
 
 // Close releases the session's named, table and global locks, and drops its temporary tables.
 func (s *Session) Close() {
+	s.ReleaseReadLocks()
 	s.dropTemporaryTables()
 	s.ReleaseNamedLocks()
 	s.UnlockTables()
@@ -191,7 +194,7 @@ func (s *Session) ReleaseNamedLocks() (count int) {
 }
 
 // TableLock names a table, which need not exist. A shared lock blocks writers, and an exclusive one
-// blocks locking reads too. Neither blocks snapshot reads.
+// blocks locking reads too. Only an exclusive one of LockTables blocks snapshot reads.
 type TableLock struct {
 	Database, Name string
 	Exclusive      bool
@@ -209,8 +212,8 @@ func sortTableLocks(tables []TableLock) []TableLock {
 }
 
 // acquireScope takes the global lock in globalMode, unless that is 0, and the given tables. It
-// returns once every transaction that held a conflicting lock is applied.
-func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables []TableLock, excludesStream bool, timeout time.Duration) (*lockScope, error) {
+// returns once every transaction that held a conflicting lock is applied. An explicit lock also excludes the stream and plain reads.
+func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables []TableLock, isExplicit bool, timeout time.Duration) (*lockScope, error) {
 	scope, err := s.newScope()
 	if err == nil && globalMode == modeIntentExclusive && s.global != nil {
 		err = ErrGlobalReadLock
@@ -228,14 +231,22 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
 	}
 	tables = sortTableLocks(tables)
+	var readConflicts []TableLock
 	for i := 0; i < len(tables) && err == nil; i++ {
 		mode := modeShared
 		if tables[i].Exclusive {
 			mode = modeExclusive
 		}
 		_, err = scope.acquire(ctx, appendTableLockKey(nil, tables[i].Database, tables[i].Name), mode, timeout)
+		if err == nil && isExplicit && scope.table.conflictsWithReads(tables[i]) {
+			readConflicts = append(readConflicts, tables[i])
+			_, err = scope.acquire(ctx, tables[i].getReadKey(), modeExclusive, timeout)
+		}
 	}
-	if err == nil && excludesStream {
+	if err == nil {
+		err = scope.excludeReaders(ctx, readConflicts, timeout)
+	}
+	if err == nil && isExplicit {
 		err = scope.excludeStream(ctx, tables, timeout)
 	}
 	if err == nil {

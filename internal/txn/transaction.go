@@ -311,6 +311,9 @@ func (t *Transaction) finish(reason error) {
 	t.undoTemporaryChanges(0)
 	t.closeSnapshot()
 	t.streamed.closeView()
+	if session := t.options.Session; session != nil && !t.options.Autocommit && session.shared == nil {
+		session.ReleaseReadLocks()
+	}
 	if t.scope != nil {
 		t.scope.release()
 	}

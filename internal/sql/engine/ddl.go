@@ -132,6 +132,9 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 			access, err := s.getAccess()
 			return cmp.Or(err, s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, access))
 		},
+		WaitForReaders: func(ctx context.Context, tables []ddl.Name) error {
+			return s.locks.WaitForReaders(ctx, newExclusiveLocks(tables), s.settings.metadataLockTimeout)
+		},
 		Validate: func(result *ddl.Result) error {
 			if err := checkSourceSyntax(result); err != nil {
 				return err
@@ -188,11 +191,15 @@ func (s *Session) refuseSystemDatabase(name string) error {
 type schemaLocks struct{ session *Session }
 
 func (l schemaLocks) LockTables(ctx context.Context, tables []ddl.Name) (release func(), err error) {
+	return l.session.locks.LockForSchemaChange(ctx, newExclusiveLocks(tables), l.session.settings.metadataLockTimeout)
+}
+
+func newExclusiveLocks(tables []ddl.Name) []txn.TableLock {
 	locks := make([]txn.TableLock, len(tables))
 	for i, table := range tables {
 		locks[i] = txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true}
 	}
-	return l.session.locks.LockForSchemaChange(ctx, locks, l.session.settings.metadataLockTimeout)
+	return locks
 }
 
 // ExcludeGlobalReadLock waits for FLUSH TABLES WITH READ LOCK and excludes it until release, for a commit outside the engine.

@@ -76,6 +76,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err := s.waitForComputedKeys(ctx, planned, stateBeforePlan); err != nil {
 			return err
 		}
+		if err := s.lockForRead(ctx, planned); err != nil {
+			return err
+		}
 		if err := s.lockObjects(ctx, planned); err != nil {
 			return err
 		}

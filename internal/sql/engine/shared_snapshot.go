@@ -43,6 +43,20 @@ func (s *Session) RunOnSnapshot(shared *txn.SharedSnapshot, execute func() error
 	return err
 }
 
+// MayReleaseReadLocks reports whether the statement can end the open transaction, or roll back to a savepoint.
+func (s *Session) MayReleaseReadLocks(statement *Statement) bool {
+	statement = s.resolveExecute(statement)
+	switch command := statement.command.(type) {
+	case *ast.EndTransaction:
+		return true
+	case *ast.Savepoint:
+		return command.Operation == ast.SavepointRollback
+	case *ast.Prepare, *ast.Deallocate:
+		return false
+	}
+	return statement.MayCommit()
+}
+
 // GetReadOnlyTransaction returns the open transaction if it is READ ONLY, or else nil.
 func (s *Session) GetReadOnlyTransaction() *txn.Transaction {
 	return choose(s.InTransaction() && s.current.ReadOnly, s.transaction, nil)

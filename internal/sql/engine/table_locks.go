@@ -179,8 +179,26 @@ func (e *lockExpansion) visitTree(tree ast.Node, database string, isExclusive bo
 	})
 }
 
+// lockForRead takes the metadata locks of a statement's plain reads. One that writes or locks rows only waits for LOCK TABLES here.
+func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error {
+	// A local read must not depend on the leader.
+	if !s.statement.hasBegun || s.settings.readsLocally && !s.locks.IsUsingSnapshot() && (s.current.Autocommit || s.current.ReadOnly) {
+		return nil
+	}
+	names := make([]txn.TableLock, 0, 4)
+	for _, table := range planned.tables {
+		if !table.IsTemporary() && !slices.Contains(planned.targets, table) && !slices.Contains(planned.lockedTables, table) {
+			names = append(names, txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true})
+		}
+	}
+	for _, object := range planned.objects {
+		names = append(names, txn.NewObjectLock(object.Kind, object.Database, object.Name))
+	}
+	return s.transaction.LockForRead(ctx, names, !planned.query.Writes && !planned.query.Locks && s.scans.DefaultLock == txn.LockNone)
+}
+
 // lockObjects keeps DDL from replacing the views and functions of a statement that locks rows, until its transaction ends.
-// A plain read takes no lock, and fails if one was replaced after its snapshot.
+// A plain read fails if one was replaced after its snapshot.
 func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err error) {
 	for i := 0; i < len(planned.objects) && err == nil; i++ {
 		if s.statement.needsLocks || planned.query.Writes {
@@ -204,6 +222,9 @@ func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *dd
 	}
 	// As in MySQL, RENAME waits for its names before it checks them. The cut-over of gh-ost depends on that.
 	if classification.Action == ddl.ActionRename || classification.Object == catalog.ObjectView || classification.Object == catalog.ObjectFunction {
+		if err := s.locks.WaitForReaders(ctx, locks, s.settings.metadataLockTimeout); err != nil {
+			return err
+		}
 		release, err := s.locks.LockForSchemaChange(ctx, locks, s.settings.metadataLockTimeout)
 		if err != nil {
 			return err

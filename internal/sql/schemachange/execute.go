@@ -54,6 +54,8 @@ type Request struct {
 	Evaluator Evaluator
 	// Locks is nil if the caller is the only writer of the tables.
 	Locks Locks
+	// WaitForReaders, if set, precedes Locks.LockTables, and waits for the open transactions that have read the tables.
+	WaitForReaders func(ctx context.Context, tables []ddl.Name) error
 	// Validate, if set, may reject a plan. It runs at least once.
 	Validate func(*ddl.Result) error
 	// ListRecords, if set, returns further record writes that are committed with the given plan.
@@ -154,6 +156,9 @@ func (e *execution) runAttempt(ctx context.Context) (*ddl.Result, error) {
 		return e.runOnline(ctx, first)
 	}
 	e.isOffline = true
+	if err := e.waitForReaders(ctx, first); err != nil {
+		return nil, err
+	}
 	release, err := e.lockTables(ctx, first)
 	if err != nil {
 		return nil, err
@@ -220,6 +225,13 @@ func hasEquivalentForeignKey(old *catalog.Table, foreignKey *catalog.ForeignKey)
 		return other.ReferencedDatabase == foreignKey.ReferencedDatabase && other.ReferencedTable == foreignKey.ReferencedTable &&
 			slices.Equal(other.ReferencedColumns, foreignKey.ReferencedColumns) && other.OnDelete == foreignKey.OnDelete && other.OnUpdate == foreignKey.OnUpdate
 	})
+}
+
+func (e *execution) waitForReaders(ctx context.Context, p plan) error {
+	if e.WaitForReaders == nil {
+		return nil
+	}
+	return e.WaitForReaders(ctx, slices.DeleteFunc(p.listTables(), func(name ddl.Name) bool { return p.base.Table(name.Database, name.Name) == nil }))
 }
 
 func (e *execution) lockTables(ctx context.Context, p plan) (release func(), err error) {

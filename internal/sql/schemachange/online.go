@@ -98,6 +98,9 @@ func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) 
 	if b.transformer, err = e.newTransformer(ctx, p); err != nil {
 		return nil, err
 	}
+	if err := e.waitForReaders(ctx, p); err != nil {
+		return nil, err
+	}
 	// More rounds help only while they shrink.
 	for previousCount := math.MaxInt; ; {
 		keyCount, err := b.catchUp(ctx)

@@ -1,23 +1,30 @@
-"""A repeated read of a REPEATABLE READ transaction returns the same rows after DDL, or gets error 1412."""
+"""A migration's DDL does not wait for a REPEATABLE READ transaction, whose repeated read returns the same rows or gets error 1412."""
 
 import pymysql
 
-from harness import Cluster, expect, query, run_scenario
+from harness import Cluster, MySQL, expect, query, run_scenario, wait_until
 
 SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "CREATE TABLE u LIKE t",
-          "INSERT INTO t VALUES (1, 10)", "INSERT INTO u VALUES (7, 70)", "CREATE VIEW v AS SELECT * FROM t"]
+          "INSERT INTO t VALUES (1, 10)", "INSERT INTO u VALUES (7, 70)", "CREATE SQL SECURITY INVOKER VIEW v AS SELECT * FROM t"]
 CASES = [("t", "RENAME TABLE t TO old, u TO t"), ("t", "ALTER TABLE t DROP n, ADD n INT"), ("v", "RENAME TABLE t TO old, u TO t"),
-         ("v", "CREATE OR REPLACE VIEW v AS SELECT * FROM u")]
+         ("v", "CREATE OR REPLACE SQL SECURITY INVOKER VIEW v AS SELECT * FROM u")]
 
 
 def scenario() -> None:
-    cluster = Cluster()
+    source, cluster = MySQL(), Cluster()
+    source.query("CREATE DATABASE progress", "CREATE TABLE progress.steps (id INT AUTO_INCREMENT PRIMARY KEY)")
+    cluster.follow(source)
+
+    def replicate_statements(*statements: str) -> None:
+        steps = source.query(*statements, "INSERT INTO progress.steps VALUES ()", "SELECT COUNT(*) FROM progress.steps")
+        wait_until(lambda: node.query("SELECT COUNT(*) FROM progress.steps") == steps, f"the stream to apply {statements[-1]}")
+
     for node in cluster.get_leader(), cluster.get_followers()[0]:
         for name, change in CASES:
-            node.query(*SCHEMA)
+            replicate_statements(*SCHEMA)
             with node.connect(database="d") as reader:
                 expected = query(reader, "BEGIN", f"SELECT n FROM {name}")
-                node.query("USE d", change)
+                replicate_statements("USE d", change)
                 try:
                     actual = query(reader, f"SELECT n FROM {name}")
                 except pymysql.MySQLError as error:

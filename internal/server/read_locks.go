@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/base/admission"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/transport"
+	"github.com/transload/transload/internal/txn"
+)
+
+const (
+	// readLockService carries the calls of txn.Peers. A member of an earlier release refuses it, and its reads take no locks.
+	readLockService = "sql-read-locks-1"
+	// readLockTimeout bounds the delay that a stalled follower adds to DDL or LOCK TABLES.
+	readLockTimeout = 2 * time.Second
+)
+
+// readLockCall has exactly one field set. The locks of Request last until its stream closes.
+type readLockCall struct {
+	Query   *txn.ReaderQuery     `json:"query,omitempty"`
+	Request *txn.ReadLockRequest `json:"request,omitempty"`
+}
+
+// readLockPeers implements txn.Peers.
+type readLockPeers struct {
+	server *Server
+	// connections maps a member's ID to its *peerConnection.
+	connections sync.Map
+}
+
+func (p *readLockPeers) openStream(ctx context.Context, member consensus.Member) (net.Conn, error) {
+	stored, _ := p.connections.LoadOrStore(member.ID, &peerConnection{})
+	return stored.(*peerConnection).openStream(ctx, p.server, member, readLockService)
+}
+
+func (p *readLockPeers) ListReaders(ctx context.Context, query txn.ReaderQuery) (readers []txn.Reader) {
+	ctx, cancel := context.WithTimeout(ctx, readLockTimeout)
+	defer cancel()
+	members := p.server.config.Cluster.Members()
+	results := make(chan []txn.Reader, len(members))
+	for _, member := range members {
+		go func() { results <- p.listMemberReaders(ctx, member, query) }()
+	}
+	for range members {
+		readers = append(readers, <-results...)
+	}
+	return readers
+}
+
+func (p *readLockPeers) listMemberReaders(ctx context.Context, member consensus.Member, query txn.ReaderQuery) []txn.Reader {
+	if cluster := p.server.config.Cluster; member.ID == cluster.Self().ID || !cluster.IsReachable(member.ID) {
+		return nil
+	}
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return p.openStream(ctx, member) }
+	// A failed member must not block DDL, so its readers lose their locks.
+	readers, _ := transport.Call[[]txn.Reader](ctx, dial, member.PeerAddress, readLockService, readLockCall{Query: &query})
+	return readers
+}
+
+func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLockRequest) (txn.ReadGrant, error) {
+	admission.ReleaseSlot(ctx)
+	callContext, cancel := context.WithCancel(ctx)
+	isUnlocked, err := p.requestReadLocks(callContext, cancel, request)
+	if err == nil {
+		return txn.ReadGrant{Release: cancel, IsUnlocked: isUnlocked}, nil
+	}
+	if cancel(); ctx.Err() != nil {
+		return txn.ReadGrant{}, context.Cause(ctx)
+	}
+	for _, refusal := range []error{txn.ErrLockNotAvailable, txn.ErrLockWaitTimeout, txn.ErrDeadlock} {
+		if errors.Is(err, transport.RemoteError(refusal.Error())) {
+			return txn.ReadGrant{}, refusal
+		}
+	}
+	return txn.ReadGrant{}, consensus.ErrNotLeader
+}
+
+// requestReadLocks keeps its stream open until ctx ends. It calls cancel if the leader changes during the wait.
+func (p *readLockPeers) requestReadLocks(ctx context.Context, cancel func(), request txn.ReadLockRequest) (isUnlocked bool, err error) {
+	leader, leadership, err := p.server.waitForLeader(ctx, time.Now().Add(handoverGracePeriod))
+	if err != nil || leader.ID == p.server.config.Cluster.Self().ID {
+		return false, errNoLeader
+	}
+	go func() {
+		p.server.waitForLeaderChange(ctx, leader.ID, leadership)
+		cancel()
+	}()
+	stream, err := p.openStream(ctx, leader)
+	if err != nil {
+		return false, err
+	}
+	context.AfterFunc(ctx, func() { stream.Close() })
+	return transport.Exchange[bool](stream, readLockCall{Request: &request})
+}
+
+func (s *Server) serveReadLocks(socket net.Conn) { s.serveStreams(socket, s.serveReadLockCall) }
+
+func (s *Server) serveReadLockCall(stream net.Conn) {
+	switch call, err := transport.ReadJSON[readLockCall](stream); {
+	case err != nil:
+	case call.Query != nil:
+		_ = transport.WriteResult(stream, s.config.Transactions.ListReaders(*call.Query), nil) // The caller sees a broken stream.
+	case call.Request != nil:
+		s.holdReadLocks(stream, *call.Request)
+	}
+}
+
+func (s *Server) holdReadLocks(stream net.Conn, request txn.ReadLockRequest) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, stream) // Any end of the stream ends the request.
+	}()
+	granted, err := s.config.Transactions.AcquireReadLocks(ctx, request)
+	_ = transport.WriteResult(stream, granted.IsUnlocked, err) // A broken stream cancels ctx.
+	if err == nil {
+		_ = poll.Sleep(ctx, readLockTimeout) // The follower normally closes the stream first.
+		granted.Release()
+	}
+}

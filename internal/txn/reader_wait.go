@@ -1,0 +1,233 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/base/admission"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// This file is the leader's part of the locks that read_lock.go describes. LOCK TABLES ... WRITE also takes the read key of each table.
+// DDL does not, so no plain read waits for DDL.
+
+const (
+	// writeMarkInterval is the period at which LOCK TABLES renews its marks, also on the nodes that have missed them.
+	writeMarkInterval     = time.Second
+	maxReaderPollInterval = 50 * time.Millisecond
+	// readerRoundCount bounds how often DDL waits for the current readers, because new ones may never cease.
+	readerRoundCount = 2
+)
+
+// ReadLockRequest asks for the read keys of Names. A Timeout of 0 gives ErrLockNotAvailable instead of a wait.
+type ReadLockRequest struct {
+	SessionID uint64
+	Names     []TableLock
+	Timeout   time.Duration
+}
+
+// ReadGrant excludes LOCK TABLES ... WRITE until Release.
+type ReadGrant struct {
+	Release func()
+	// IsUnlocked is false if the read has passed a LOCK TABLES that still waits for the reader's transaction.
+	IsUnlocked bool
+}
+
+func (l TableLock) getReadKey() []byte { return append(l.getKey(), 0, 0) }
+
+// AcquireReadLocks serves a session of another node.
+func (m *Manager) AcquireReadLocks(ctx context.Context, request ReadLockRequest) (ReadGrant, error) {
+	table, err := m.getLockTable()
+	if err != nil {
+		return ReadGrant{}, err
+	}
+	session := m.NewSession(request.SessionID)
+	table.mutex.Lock()
+	table.remoteReaders[session.id] = session
+	table.mutex.Unlock()
+	defer func() {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		if table.remoteReaders[session.id] == session {
+			delete(table.remoteReaders, session.id)
+		}
+	}()
+	return session.acquireReadKeys(ctx, request)
+}
+
+func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) (ReadGrant, error) {
+	scope, err := s.newScope()
+	if err != nil {
+		return ReadGrant{}, err
+	}
+	scope.changeCount.Store(-1) // The read is the victim of any deadlock, since it may be able to pass the lock.
+	granted := ReadGrant{Release: scope.release, IsUnlocked: true}
+	for _, name := range sortTableLocks(request.Names) {
+		if period, _ := scope.table.findWriteLock(name); period != nil && period.CheckAuthority(name.Database) != nil {
+			continue // A cutover or rollback has ended the lock, which an idle holder has not noticed yet.
+		}
+		_, err := scope.acquire(ctx, name.getReadKey(), modeIntentShared, request.Timeout)
+		if period, _ := scope.table.findWriteLock(name); period == nil && errors.Is(err, ErrDeadlock) {
+			granted.IsUnlocked = false
+		} else if err != nil {
+			scope.release()
+			return ReadGrant{}, err
+		}
+	}
+	return granted, nil
+}
+
+// findWriteLock reports whether LOCK TABLES has the read key of name. period is nil until that statement has all of its locks.
+func (t *lockTable) findWriteLock(name TableLock) (period *commit.GatePeriod, isLocked bool) {
+	if scope := t.findExclusiveHolder(name.getReadKey()); scope != nil {
+		return scope.period.Load(), true
+	}
+	return nil, false
+}
+
+func (t *lockTable) findExclusiveHolder(key []byte) *lockScope {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if l := t.locks[string(key)]; l != nil && len(l.holders) > 0 && l.holders[0].modes&modeExclusive != 0 {
+		return l.holders[0].scope
+	}
+	return nil
+}
+
+// conflictsWithReads is false in a database that clients cannot write, so that no reader delays a migration through another session.
+func (t *lockTable) conflictsWithReads(name TableLock) bool {
+	return name.Exclusive && t.epoch.State().Gate.GetMode(name.Database) == logentry.GateOpen
+}
+
+func (t *lockTable) listReadConflicts(names []TableLock) []TableLock {
+	return slices.DeleteFunc(slices.Clone(names), func(name TableLock) bool { return !t.conflictsWithReads(name) })
+}
+
+// WaitForReaders precedes LockForSchemaChange, and waits for the open transactions that have read names. It holds no lock meanwhile,
+// so an idle reader blocks no writer.
+func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout time.Duration) error {
+	scope, err := s.newScope()
+	if err != nil {
+		return ConvertError(err)
+	}
+	// DDL must queue behind LOCK TABLES at once, to precede the waiting writers. The cut-over of gh-ost depends on that.
+	if s.global != nil || slices.ContainsFunc(names, func(name TableLock) bool {
+		_, isLocked := scope.table.findWriteLock(name)
+		holder := scope.table.findExclusiveHolder(name.getKey())
+		return isLocked || holder != nil && holder.session == s
+	}) {
+		return nil
+	}
+	scope.changeCount.Store(math.MaxInt32)
+	var awaited []Reader
+	roundCount := 0
+	return ConvertError(scope.pollReaders(ctx, ReaderQuery{Names: names}, timeout, func(readers []Reader) []Reader {
+		awaited = slices.DeleteFunc(awaited, func(reader Reader) bool { return !slices.Contains(readers, reader) })
+		if len(awaited) == 0 && roundCount < readerRoundCount {
+			awaited = readers
+			roundCount++
+		}
+		return awaited
+	}))
+}
+
+// excludeReaders waits until no transaction has read names, whose read keys s holds, and keeps them marked while it does.
+func (s *lockScope) excludeReaders(ctx context.Context, names []TableLock, timeout time.Duration) error {
+	if len(names) == 0 {
+		return nil
+	}
+	query := ReaderQuery{Names: names, MarksNames: true}
+	err := s.pollReaders(ctx, query, timeout, func(readers []Reader) []Reader { return readers })
+	if err == nil {
+		s.scheduleMarkRenewal(query)
+	}
+	return err
+}
+
+func (s *lockScope) scheduleMarkRenewal(query ReaderQuery) {
+	time.AfterFunc(writeMarkInterval, func() {
+		isHeld := func(name TableLock) bool { return s.table.findExclusiveHolder(name.getReadKey()) == s }
+		if ctx := s.table.epoch.Context(); ctx.Err() == nil && slices.ContainsFunc(query.Names, isHeld) {
+			s.listOtherReaders(ctx, query)
+			s.scheduleMarkRenewal(query)
+		}
+	})
+}
+
+// listOtherReaders asks every node, and omits the session of s.
+func (s *lockScope) listOtherReaders(ctx context.Context, query ReaderQuery) []Reader {
+	if query.Names = s.table.listReadConflicts(query.Names); len(query.Names) == 0 {
+		return nil
+	}
+	readers := s.session.manager.ListReaders(query)
+	if peers := s.session.manager.peers.Load(); peers != nil {
+		readers = append(readers, (*peers).ListReaders(ctx, query)...)
+	}
+	return slices.DeleteFunc(readers, func(reader Reader) bool { return reader.belongsTo(s.session) })
+}
+
+func (r Reader) belongsTo(session *Session) bool {
+	return r.session == session || r.session == nil && r.SessionID == session.id
+}
+
+// pollReaders returns once selectBlockers returns none of the readers of query.
+func (s *lockScope) pollReaders(ctx context.Context, query ReaderQuery, timeout time.Duration, selectBlockers func([]Reader) []Reader) error {
+	admission.ReleaseSlot(ctx)
+	table := s.table
+	w := &waiter{lock: &lock{key: tableLockPrefix}, scope: s, mode: modeExclusive, result: make(chan error, 1), startedAt: time.Now()}
+	defer func() {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.waiting, s.session)
+	}()
+	for backoff := (poll.Backoff{Minimum: time.Millisecond, Maximum: maxReaderPollInterval}); ; {
+		pollTime := time.Now()
+		blockers := selectBlockers(s.listOtherReaders(ctx, query))
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case table.epoch.Context().Err() != nil:
+			return commit.ErrNotLeader
+		case len(blockers) == 0:
+			return nil
+		case time.Since(w.startedAt) >= timeout:
+			return ErrLockWaitTimeout
+		}
+		if err := table.setBlockingReaders(w, blockers, pollTime); err != nil {
+			return err
+		}
+		if backoff.Wait(ctx) != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// setBlockingReaders replaces the edges of w in the wait-for graph. A reader's wait counts only if it began before pollTime: a later one
+// may belong to the session's next transaction.
+func (t *lockTable) setBlockingReaders(w *waiter, readers []Reader, pollTime time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(w.result) > 0 {
+		return <-w.result
+	}
+	w.readers, w.readerWaits = nil, nil
+	readersByID := map[uint64][]Reader{}
+	for _, reader := range readers {
+		w.readers = append(w.readers, cmp.Or(reader.session, &Session{id: reader.SessionID}))
+		readersByID[reader.SessionID] = append(readersByID[reader.SessionID], reader)
+	}
+	for session, other := range t.waiting {
+		if other.startedAt.Before(pollTime) && slices.ContainsFunc(readersByID[session.id], func(reader Reader) bool { return reader.belongsTo(session) }) {
+			w.readerWaits = append(w.readerWaits, other)
+		}
+	}
+	t.waiting[w.scope.session] = w
+	t.resolveDeadlocks(w)
+	return nil
+}

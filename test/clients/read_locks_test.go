@@ -1,0 +1,152 @@
+package clients
+
+import (
+	"database/sql"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+// readLockFixture has three sessions on one node.
+type readLockFixture struct {
+	reader, other, observer client
+	// beginStatements start a transaction of reader.
+	beginStatements []string
+}
+
+// startBlocked returns once statement waits for a metadata lock.
+func (f readLockFixture) startBlocked(session client, statement string) <-chan error {
+	result := session.start(statement)
+	clustertest.WaitUntil(session.t, func() error {
+		require.Empty(session.t, result, "%s did not wait", statement)
+		if !strings.Contains(f.observer.query("SHOW FULL PROCESSLIST"), "Waiting for table metadata lock,"+statement) {
+			return sql.ErrNoRows
+		}
+		return nil
+	})
+	return result
+}
+
+func TestPlainReadsTakeMetadataLocks(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3)
+	leader, follower := cluster.Leader().Endpoint, cluster.Followers()[0].Endpoint
+	for _, placement := range []struct {
+		name            string
+		endpoint        sqlclient.Endpoint
+		beginStatements []string
+	}{
+		{"leader", leader, []string{"BEGIN"}},
+		{"shared_snapshot", follower, []string{"BEGIN", "SELECT * FROM unrelated"}},
+		{"read_only", follower, []string{"START TRANSACTION READ ONLY"}},
+	} {
+		for name, check := range map[string]func(*testing.T, readLockFixture){
+			"ddl": checkDDLWaitsForReader, "release": checkReadLockRelease, "lock_tables": checkReaderWaitsForTableLock,
+			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork,
+		} {
+			t.Run(placement.name+"/"+name, func(t *testing.T) {
+				endpoint := placement.endpoint
+				database := createDatabase(t, endpoint, "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 10), (2, 20)",
+					"CREATE TABLE u LIKE t", "CREATE TABLE unrelated LIKE t", "CREATE VIEW v AS SELECT * FROM t")
+				check(t, readLockFixture{connect(t, endpoint, database), connect(t, endpoint, database), connect(t, endpoint, database), placement.beginStatements})
+			})
+		}
+	}
+}
+
+func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {
+	f.reader.execute(f.beginStatements...)
+	f.reader.requireRows("30", "SELECT SUM(n) FROM v")
+	otherID := f.other.query("SELECT CONNECTION_ID()")
+	for _, statement := range []string{
+		"RENAME TABLE t TO old, u TO t", "ALTER TABLE t DROP n, ADD n INT", "CREATE INDEX n ON t (n)", "TRUNCATE t", "DROP VIEW v", "LOCK TABLES t WRITE",
+	} {
+		result := f.startBlocked(f.other, statement)
+		f.reader.requireRows("30", "SELECT SUM(n) FROM v")
+		f.observer.execute("KILL QUERY " + otherID)
+		requireErrorNumber(t, sqlerror.QueryInterrupted, <-result, statement)
+	}
+	f.other.execute("LOCK TABLES t READ", "UNLOCK TABLES", "FLUSH TABLES WITH READ LOCK", "UNLOCK TABLES", "DROP TABLE u")
+	result := f.startBlocked(f.other, "DROP TABLE t")
+	f.observer.execute("SELECT * FROM t", "INSERT INTO t VALUES (3, 30)")
+	f.reader.execute("COMMIT")
+	require.NoError(t, <-result)
+}
+
+func checkReadLockRelease(_ *testing.T, f readLockFixture) {
+	for _, statement := range []string{"ROLLBACK TO start", "COMMIT AND CHAIN", "BEGIN", "ROLLBACK"} {
+		f.reader.execute(f.beginStatements...)
+		f.reader.execute("SAVEPOINT start", "SELECT * FROM t", statement)
+		f.other.execute("TRUNCATE t")
+		f.reader.execute("COMMIT")
+	}
+	f.reader.execute("BEGIN", "SELECT * FROM u", "SELECT * FROM t", "TRUNCATE t")
+	f.reader.execute(f.beginStatements...)
+	f.reader.execute("SELECT * FROM t")
+	f.reader.Close()
+	f.other.execute("DROP TABLE t")
+}
+
+func checkReaderWaitsForTableLock(t *testing.T, f readLockFixture) {
+	readerID := f.reader.query("SELECT CONNECTION_ID()")
+	f.other.execute("LOCK TABLES t WRITE", "UPDATE t SET n = n - 5 WHERE id = 1")
+	f.reader.execute("SET lock_wait_timeout = 1")
+	f.reader.execute(f.beginStatements...)
+	f.reader.requireError(sqlerror.LockWaitTimeout, "SELECT SUM(n) FROM v")
+	f.reader.execute("SET lock_wait_timeout = DEFAULT")
+	result := f.startBlocked(f.reader, "SELECT SUM(n) FROM t")
+	f.observer.execute("KILL QUERY " + readerID)
+	requireErrorNumber(t, sqlerror.QueryInterrupted, <-result, "the killed read")
+	f.reader.execute("COMMIT")
+	f.observer.execute("SET transload_read_consistency = 'local'", "SELECT * FROM t")
+
+	result = f.startBlocked(f.reader, "SELECT SUM(n) INTO @total FROM t")
+	f.other.execute("UPDATE t SET n = n + 6 WHERE id = 2", "UNLOCK TABLES")
+	require.NoError(t, <-result)
+	f.reader.requireRows("31", "SELECT @total")
+}
+
+func checkReadLockDeadlocks(t *testing.T, f readLockFixture) {
+	f.reader.execute(f.beginStatements...)
+	f.reader.execute("SELECT * FROM t")
+	result := f.startBlocked(f.other, "LOCK TABLES t WRITE, u WRITE")
+	f.reader.execute("SELECT * FROM u")
+	f.reader.requireError(sqlerror.Deadlock, "SELECT * FROM t FOR SHARE")
+	require.NoError(t, <-result)
+
+	f.reader.execute(f.beginStatements...)
+	f.reader.execute("SELECT * FROM unrelated", "DO GET_LOCK(DATABASE(), 0)")
+	result = f.startBlocked(f.reader, "SELECT * FROM t")
+	namedLockResult := f.other.start("DO GET_LOCK(DATABASE(), -1)")
+	requireErrorNumber(t, sqlerror.Deadlock, <-result, "the read of the named lock's holder")
+	f.reader.execute("DO RELEASE_ALL_LOCKS()")
+	require.NoError(t, <-namedLockResult)
+}
+
+func checkReadsSeeNoPartialWork(t *testing.T, f readLockFixture) {
+	const transferCount = 10
+	statements := []string{"LOCK TABLES t WRITE", "UPDATE t SET n = n - 1 WHERE id = 1", "UPDATE t SET n = n + 1 WHERE id = 2", "UNLOCK TABLES"}
+	writers, ctx := errgroup.WithContext(t.Context())
+	for _, writer := range []client{f.other, f.observer} {
+		writers.Go(func() (err error) {
+			for i := 0; i < transferCount*len(statements) && err == nil; i++ {
+				err = writer.try(statements[i%len(statements)])
+			}
+			return err
+		})
+	}
+	result := make(chan error, 1)
+	go func() { result <- writers.Wait() }()
+	for ctx.Err() == nil {
+		f.reader.requireRows("30", "SELECT SUM(n) FROM t")
+		f.reader.execute(f.beginStatements...)
+		f.reader.execute("SELECT * FROM t", "SELECT * FROM v", "COMMIT")
+	}
+	require.NoError(t, <-result)
+}
