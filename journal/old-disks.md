@@ -60,3 +60,7 @@ A unit test also found that a lone member with an old disk retried forever inste
 ## Can the tests fail?
 
 Six bugs were planted one at a time, and each failed its test: no log sync, no poll, no floor for votes, a read without a quorum, no pin during a snapshot, and compaction past the flushed index.
+
+## One empty disk of three beside a reboot
+
+The two intact nodes wait for `--trust-disk`, like three of five beside two empty disks. Starting would be safe if at most a minority is damaged, and the change is one line in `evaluatePoll`. It was not made: the empty disk uses up the whole minority, so one old disk more would lose acknowledged writes without any sign. The manual now lists the case.

@@ -22,6 +22,8 @@ import (
 const (
 	incarnationsName          = "incarnations"
 	incarnationsFormatVersion = 1
+	// maxUpgradeIncarnation is below every number that beginIncarnation takes from the clock.
+	maxUpgradeIncarnation = 1 << 40
 )
 
 // incarnationTable has the highest incarnation of each peer, by member id.
@@ -100,6 +102,23 @@ func (s peerStatusSet) findOwnIncarnation() (incarnation uint64) {
 func (s *store) beginIncarnation(previous uint64) error {
 	s.identity.WitnessToken, s.identity.Incarnation = rand.Uint64(), max(previous+1, uint64(time.Now().UnixMilli()))
 	return s.writeIdentity()
+}
+
+// numberUpgradedDirectory gives a directory of an earlier release its first incarnation, and keeps its witness. The number decreases
+// with time: of two such copies, the one that is upgraded later was not running in the cluster.
+func (s *store) numberUpgradedDirectory() error {
+	if s.identity.CountsIncarnations || s.identity.Incarnation != 0 {
+		return nil
+	}
+	s.identity.Incarnation = maxUpgradeIncarnation - uint64(time.Now().UnixMilli()/10)
+	return s.writeIdentity()
+}
+
+// isSupersededPeer reports whether another copy of the sender's directory has a higher incarnation. A node that has returned from an
+// upgrade to the earlier release sends none, and is accepted.
+func (n *Node) isSupersededPeer(hello transport.Hello) bool {
+	highest := n.findPeerIncarnation(hello.From)
+	return hello.Incarnation < highest && (hello.Incarnation != 0 || highest > maxUpgradeIncarnation)
 }
 
 // discardWitness makes the node verify its directory, in an incarnation above superseding and its own.

@@ -262,7 +262,7 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 		return fmt.Errorf("cluster id %q differs from this node's %q", hello.ClusterID, current.clusterID())
 	case hello.To != 0 && hello.To != current.id:
 		return fmt.Errorf("member id %d differs from this node's %d", hello.To, current.id)
-	case hello.To != 0 && hello.Incarnation < n.findPeerIncarnation(hello.From):
+	case hello.To != 0 && n.isSupersededPeer(hello):
 		return fmt.Errorf("member %d has run with a later incarnation than %d", hello.From, hello.Incarnation)
 	}
 	return nil

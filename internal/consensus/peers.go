@@ -164,7 +164,7 @@ func (r *replica) receiveFrames(reader io.Reader, hello transport.Hello) error {
 		}
 		buffer = encoded
 		switch {
-		case incoming.message.GetType() == raftpb.MsgVoteResp && hello.Incarnation < r.node.findPeerIncarnation(from):
+		case incoming.message.GetType() == raftpb.MsgVoteResp && r.node.isSupersededPeer(hello):
 			return errStaleWitness // The entry that shows it has arrived after the handshake.
 		case incoming.message != nil:
 			buffer = nil // The message aliases it.

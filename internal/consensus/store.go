@@ -39,6 +39,8 @@ type identity struct {
 	WitnessToken uint64 `json:"witness_token"`
 	// Incarnation increases whenever a member replaces WitnessToken.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// CountsIncarnations is false for a directory from a release that started copies without raising Incarnation.
+	CountsIncarnations bool `json:"counts_incarnations,omitempty"`
 	// HasLedUnverified is true once the node has run as the only voter, with no witness and no peer to show that its directory was current.
 	HasLedUnverified bool `json:"has_led_unverified,omitempty"`
 	// HasLostEntries forbids any further use of ID.
@@ -195,7 +197,7 @@ func checkSameCluster(own, applied *membership.Configuration) error {
 // An id that was read from disk may have been used, by a newer copy of it.
 func (s *store) prepareEmpty() error {
 	if s.isNew || s.identity.PeerAddress != s.settings.PeerAddress {
-		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress}, true
+		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, CountsIncarnations: true}, true
 	}
 	s.identity.WitnessToken = rand.Uint64()
 	return s.writeIdentity()
@@ -218,7 +220,7 @@ func (s *store) checkWitness() error {
 		s.adoptExternalMembership()
 	}
 	if verdict == witness.Current {
-		return nil
+		return s.numberUpgradedDirectory()
 	}
 	return s.beginIncarnation(s.identity.Incarnation)
 }

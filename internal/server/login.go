@@ -275,21 +275,24 @@ func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *stateme
 			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
 		}
 	}
-	if err := c.confirmLogin(ctx, parsed.keyword.Is(adminKeyword)); err != nil {
+	if err := c.confirmLogin(ctx, parsed); err != nil {
 		return err
 	}
 	return c.confirmDefaults(ctx, parsed)
 }
 
 // confirmLogin checks a login that used stale accounts, or the bootstrap password, again once the accounts are current:
-// the password may have changed meanwhile. Until then the session can do only what needs no quorum.
-func (c *connection) confirmLogin(ctx context.Context, isAdmin bool) error {
-	used, server := c.unconfirmedAccount, c.server
+// the password may have changed meanwhile. Until then, an account other than root can run only what isAllowedUnconfirmed accepts.
+func (c *connection) confirmLogin(ctx context.Context, parsed *statement) error {
+	used, server, isAdmin := c.unconfirmedAccount, c.server, parsed.keyword.Is(adminKeyword)
 	if used == nil {
 		return nil
 	}
-	isCurrent := false
-	if !isAdmin {
+	isCurrent, requiresConfirmation := false, used.User != accounts.Root.User && !isAllowedUnconfirmed(parsed)
+	if requiresConfirmation {
+		_, _, err := server.waitForLeader(ctx, getLeaderDeadline())
+		isCurrent = err == nil && server.config.Cluster.ReadIndex(ctx) == nil
+	} else if !isAdmin {
 		if set, _ := server.getAccounts(); set == server.bootstrapAccounts {
 			_, _, _ = server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
 		}
@@ -325,8 +328,13 @@ func (c *connection) confirmLogin(ctx context.Context, isAdmin bool) error {
 	}
 	if isCurrent {
 		c.unconfirmedAccount = nil
-	} else if !isAdmin && used.User != accounts.Root.User && c.session.engine.ReadsLocally() {
+	} else if requiresConfirmation {
 		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
 	}
 	return nil
+}
+
+// isAllowedUnconfirmed accepts the commands of an operator, and what a driver needs to open a connection.
+func isAllowedUnconfirmed(parsed *statement) bool {
+	return parsed.keyword.Is(adminKeyword) || parsed.keyword.Is("KILL") || parsed.engine != nil && parsed.engine.UsesOnlyVariables()
 }

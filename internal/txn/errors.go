@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
@@ -51,7 +52,7 @@ var (
 
 // newSpillError has the number of a deadlock, because that is what tells a client that its whole transaction is undone.
 func newSpillError(cause error) error {
-	return sqlerror.New(sqlerror.Deadlock, "The transaction was rolled back because its temporary storage on the leader failed: %s", cause)
+	return sqlerror.New(sqlerror.Deadlock, "The transaction was rolled back because its temporary storage failed: %s", cause)
 }
 
 // DuplicateKeyError means that a row equals an existing one in a unique index. The existing row is
@@ -92,13 +93,17 @@ func ConvertError(err error) error {
 		converted = sqlerror.New(sqlerror.OptionPrevents, "%s", describeGate(gate.Mode))
 	case IsUnavailable(err):
 		converted = sqlerror.New(sqlerror.OptionPrevents, "The statement was not executed: %s", err)
-	case storage.IsCorruption(err):
-		// Corruption of the state ends the process, so this is a temporary file.
+	case isTemporaryFileFault(err):
 		converted = newSpillError(err)
 	default:
 		return err
 	}
 	return fmt.Errorf("%w: %w", converted, err)
+}
+
+// isTemporaryFileFault needs no path, since such a fault of the state or the log ends the process.
+func isTemporaryFileFault(err error) bool {
+	return storage.IsCorruption(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)
 }
 
 // IsUnavailable reports whether err means that the node, the cluster or the database does not accept the statement at present.

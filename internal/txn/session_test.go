@@ -2,12 +2,15 @@ package txn_test
 
 import (
 	"context"
+	"io/fs"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
 )
@@ -117,4 +120,12 @@ func TestNamedLocks(t *testing.T) {
 	_, err = b.AcquireNamedLock(t.Context(), "y", 0)
 	require.ErrorIs(t, err, txn.ErrSessionLocksLost)
 	require.True(t, acquire(a, "y", 0))
+}
+
+func TestDeviceErrorOnATemporaryFileRollsTheTransactionBack(t *testing.T) {
+	transaction := newFixture(t, twoRows...).manager.Begin(txn.Options{})
+	require.NoError(t, transaction.BeginStatement())
+	err := transaction.EndStatement(t.Context(), &fs.PathError{Op: "write", Path: "run", Err: syscall.EIO})
+	require.True(t, sqlerror.HasNumber(err, sqlerror.Deadlock), err)
+	require.False(t, transaction.IsActive())
 }

@@ -186,7 +186,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	}
 	var err error
 	switch {
-	case storage.IsCorruption(statementErr):
+	case isTemporaryFileFault(statementErr):
 		err = statementErr
 	case statementErr != nil && (ctx.Err() != nil || errors.Is(statementErr, ErrSchemaChanged) || errors.Is(statementErr, commit.ErrNoQuorum)):
 		// Such an error tells nothing about the rows.
@@ -247,7 +247,7 @@ func (t *Transaction) handleError(err error) error {
 		err = ErrLeaderChanged
 	}
 	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) || errors.Is(err, commit.ErrAuthorityChanged) ||
-		errors.Is(err, errLockedRowChanged) || errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || storage.IsCorruption(err) {
+		errors.Is(err, errLockedRowChanged) || errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || isTemporaryFileFault(err) {
 		t.finish(err)
 	}
 	return ConvertError(err)

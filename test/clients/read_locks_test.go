@@ -150,3 +150,24 @@ func checkReadsSeeNoPartialWork(t *testing.T, f readLockFixture) {
 	}
 	require.NoError(t, <-result)
 }
+
+func TestSubqueriesOfAReadOnlyTransactionLockCurrentRows(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3)
+	leader, follower := cluster.Leader().Endpoint, cluster.Followers()[0].Endpoint
+	database := createDatabase(t, leader, "CREATE TABLE t (n INT)", "INSERT INTO t VALUES (0)", "CREATE PROCEDURE assign(value INT) SET @n = value",
+		"CREATE PROCEDURE assign_subquery() SET @n = (SELECT n FROM t)")
+	writer := connect(t, leader, database)
+	statements := []string{"SET @n = (SELECT n FROM t)", "DO @n := (SELECT n FROM t)", "CALL assign((SELECT n FROM t))", "CALL assign_subquery()"}
+	for reader, statements := range map[client][]string{connect(t, leader, database): statements, connect(t, follower, database): statements[:3]} {
+		for _, statement := range statements {
+			reader.execute("START TRANSACTION READ ONLY")
+			snapshotValue := reader.query("SELECT n FROM t")
+			writer.execute("UPDATE t SET n = n + 1")
+			reader.execute(statement)
+			reader.requireRows(writer.query("SELECT n FROM t")+","+snapshotValue, "SELECT @n, n FROM t")
+			writer.requireError(sqlerror.LockNoWait, "SELECT * FROM t FOR UPDATE NOWAIT")
+			reader.execute("COMMIT")
+		}
+	}
+}

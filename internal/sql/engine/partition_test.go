@@ -20,7 +20,9 @@ func TestPartitionsUnderAnEarlierSnapshot(t *testing.T) {
 	}
 	reader.MustExecute("START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	client.MustExecute("ALTER TABLE t ADD PARTITION (PARTITION p2 VALUES LESS THAN MAXVALUE)")
+	reader.MustExecute("SAVEPOINT unlocked")
 	reader.RequireRows("SELECT id FROM t PARTITION (p1)", "2")
+	reader.MustExecute("ROLLBACK TO unlocked")
 	client.MustExecute("ALTER TABLE t DROP PARTITION p0")
 	reader.RequireRows("SELECT id FROM t ORDER BY id", "1; 2")
 	reader.RequireError("SELECT id FROM t PARTITION (p1)", sqlerror.TableDefinitionStale)

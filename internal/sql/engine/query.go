@@ -89,7 +89,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 }
 
 // locksSubqueries reports whether query is an expression of SET, DO, CALL or a stored program whose reads take shared locks, as they
-// do in InnoDB at every isolation level. Outside a write or a read-write transaction, nothing could depend on these locks.
+// do in InnoDB at every isolation level. Outside a write or a transaction, nothing could depend on these locks.
 func (s *Session) locksSubqueries(query *ast.Query) bool {
 	switch {
 	case query.IsCursor || !query.IsExpression && !query.DiscardsRows:
@@ -97,9 +97,15 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	case s.statement.isRunning:
 		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
 	case s.transaction == nil:
-		return !s.settings.autocommit && !s.isNextTransactionReadOnly()
+		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || s.canLockWhileReadOnly(query))
 	}
-	return s.InTransaction() && !s.current.ReadOnly
+	return s.InTransaction() && (!s.current.ReadOnly || s.canLockWhileReadOnly(query))
+}
+
+// canLockWhileReadOnly is false for local reads, and for a stored program on a follower: on the leader, its plain reads would lack the snapshot.
+func (s *Session) canLockWhileReadOnly(query *ast.Query) bool {
+	_, err := s.engine.config.Pipeline.Epoch()
+	return !s.settings.readsLocally && (err == nil || len(s.running) == 0 && !callsStoredFunction(query))
 }
 
 // runAssignment runs body, which evaluates and assigns values, as one statement if one of them calls a stored function. A failed

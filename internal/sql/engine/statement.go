@@ -73,6 +73,22 @@ func (s *Session) IsAutocommitRead(statement *Statement) bool {
 	return isQuery && query.HasFromClause && !query.Writes && !query.Locks && s.transaction == nil && s.settings.autocommit && !s.settings.readsLocally
 }
 
+// UsesOnlyVariables reports whether the statement uses no table or stored program, and changes nothing but its session.
+func (s *Statement) UsesOnlyVariables() bool {
+	usesServer := func(query *ast.Query) bool {
+		return query != nil && (query.Writes || query.Locks || mayStartTransaction(query))
+	}
+	switch command := s.command.(type) {
+	case *ast.Query:
+		return !usesServer(command)
+	case *ast.Set:
+		return !slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return a.Scope == ast.ScopeGlobal || usesServer(a.Value) })
+	case *ast.EndTransaction:
+		return !command.Chain
+	}
+	return readsDiagnostics(s.command)
+}
+
 // IsPlainBegin reports whether the statement is BEGIN or START TRANSACTION without options.
 func (s *Statement) IsPlainBegin() bool {
 	begin, isBegin := s.command.(*ast.Begin)
