@@ -42,6 +42,7 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	if recordError := t.recordCutoverResult(current, err); recordError != nil {
 		return recordError
 	}
+	areEventsFenced := false
 	for tuner := (reverseTuner{term: t, session: session}); err == nil; {
 		t.switchTask.setRetryError(nil)
 		if err = t.detectSourceWrites(ctx, session, current); err == nil && current.Reverse != nil {
@@ -66,6 +67,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			if err == nil {
 				err = t.extendSchemaFence(ctx, session)
 			}
+		}
+		if err == nil && !areEventsFenced {
+			areEventsFenced, err = t.completeEventFence(ctx, session, current)
 		}
 		if err == nil {
 			err = t.serveReverseView(ctx, session)

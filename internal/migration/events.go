@@ -224,14 +224,19 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 			databases = append(databases, event.Database)
 		}
 	}
+	if len(current.Fence.DisabledEvents) > 0 { // An earlier release may not have copied them.
+		if databases, err = listMigratedDatabases(ctx, conn, current); err != nil {
+			return nil, 0, err
+		}
+	}
 	states, err := conn.ListEvents(ctx, slices.Compact(databases))
 	for _, onSource := range states {
 		event := state.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
-		if event == nil {
+		if event == nil && current.HasEvents {
 			continue
 		}
-		if event.Schedule.Status == catalog.EventDisabledOnReplica {
-			if current.Fence.hasDisabled(onSource) && preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name) {
+		if event == nil || event.Schedule.Status == catalog.EventDisabledOnReplica {
+			if current.Fence.hasDisabled(onSource) && (event == nil || preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)) {
 				statements = append(statements, listStatusStatements(conn, onSource, catalog.EventEnabled))
 			}
 			continue

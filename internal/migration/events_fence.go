@@ -30,14 +30,7 @@ func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current re
 	if method.IsExternal || conn.Dialect() != source.MySQL8 {
 		return nil, nil
 	}
-	if value, err := conn.ReadVariable(ctx, "event_scheduler"); err != nil || value == "DISABLED" {
-		return nil, err
-	}
-	databases, err := conn.ListDatabases(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	enabled, err := listEnabledEvents(ctx, conn, databases)
+	enabled, err := listRunnableEvents(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +53,18 @@ func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current re
 		return schemas, err
 	}
 	return nil, nil
+}
+
+// listRunnableEvents returns the events of all databases that a restart of the source may run.
+func listRunnableEvents(ctx context.Context, conn *source.Conn) ([]source.EventState, error) {
+	if value, err := conn.ReadVariable(ctx, "event_scheduler"); err != nil || value == "DISABLED" {
+		return nil, err
+	}
+	databases, err := conn.ListDatabases(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return listEnabledEvents(ctx, conn, databases)
 }
 
 // mayAlterEvent changes nothing: it alters a missing event with the same definer, and MySQL checks the privileges first.
@@ -91,12 +96,7 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 		return err
 	}
 	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
-		disabled := map[string]int64{}
-		for _, event := range enabled {
-			disabled[event.QualifiedName()] = event.AlteredAt
-		}
-		maps.Copy(disabled, updated.Fence.DisabledEvents)
-		updated.Fence.DisabledEvents = disabled
+		updated.Fence.addDisabledEvents(enabled)
 		return nil
 	})
 	if err != nil {
@@ -114,6 +114,15 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 		}
 	}
 	return nil
+}
+
+func (f *fence) addDisabledEvents(enabled []source.EventState) {
+	disabled := map[string]int64{}
+	for _, event := range enabled {
+		disabled[event.QualifiedName()] = event.AlteredAt
+	}
+	maps.Copy(disabled, f.DisabledEvents)
+	f.DisabledEvents = disabled
 }
 
 // hasDisabled reports whether event has its status from disableSourceEvents.

@@ -135,6 +135,11 @@ func (t *term) cleanUpSource(ctx context.Context, current record) error {
 	if err := session.endReverseStream(ctx, current.Cleanup.OriginalValues); err != nil || current.IsDetached {
 		return err
 	}
+	if current.Phase == PhaseCompleted {
+		if _, err := t.completeEventFence(ctx, session, current); err != nil {
+			return err
+		}
+	}
 	return session.completeSchemaFence(ctx, current)
 }
 
