@@ -4,6 +4,6 @@ Found by `TestExpiredCutoverLiftsSchemaFenceAfterSourceRestart`, which failed on
 
 **Cause.** A node reported itself as the leader before it had applied its predecessor's entries, with the state of its last flush.
 
-**Fix.** The status waits for those entries, for up to a second, so that a stuck leader can still be seen. A longer replay can therefore still show an earlier phase. The existing test is unchanged.
+**Fix.** The status waits for those entries, for up to a second, so that a stuck leader can still be seen. During a longer replay, the phase is `unknown`, and `wait`, `cutover` and `rollback` keep waiting.
 
-**Test.** `TestNewLeaderReportsNoEarlierPhase`, which failed without the fix. **Cost.** That wait.
+**Test.** `TestNewLeaderReportsNoEarlierPhase`, which failed without the fix, and `TestSlowNewLeaderReportsAnUnknownPhase`. **Cost.** That wait.

@@ -31,6 +31,8 @@ const (
 	PhaseRolledBack Phase = "rolled_back"
 	// PhaseAborted: nothing runs. The copied data and its position remain, and Start resumes from them.
 	PhaseAborted Phase = "aborted"
+	// PhaseUnknown is never recorded. A new leader reports it until it has applied the entries of its predecessor.
+	PhaseUnknown Phase = "unknown"
 )
 
 // StartRequest is the request of Check and Start.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
 )
 
@@ -20,22 +21,26 @@ const (
 	inheritedEntryTimeout = time.Second
 )
 
-// getConsensusStatus lets a new leader apply its predecessor's entries first, so that it reports no earlier migration phase.
-func (n *node) getConsensusStatus() consensus.Status {
-	status := n.consensus.Status()
+// getConsensusStatus lets a new leader apply its predecessor's entries first, and reports whether it is still doing so.
+func (n *node) getConsensusStatus() (status consensus.Status, hasInheritedEntries bool) {
+	status = n.consensus.Status()
 	if _, err := n.pipeline.Epoch(); err == nil || status.Role != consensus.RoleLeader {
-		return status
+		return status, false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), inheritedEntryTimeout)
 	defer cancel()
-	_, _ = n.pipeline.WaitForEpoch(ctx)
-	return n.consensus.Status()
+	_, err := n.pipeline.WaitForEpoch(ctx)
+	status = n.consensus.Status()
+	return status, err != nil && status.Role == consensus.RoleLeader
 }
 
 func (n *node) GetStatus() admin.Status {
-	status := n.getConsensusStatus()
+	status, hasInheritedEntries := n.getConsensusStatus()
 	leader, _ := n.consensus.Leader()
 	binlogUsage, migrationStatus := n.binlog.MeasureUsage(), n.migration.Status()
+	if hasInheritedEntries {
+		migrationStatus = migration.Status{Phase: migration.PhaseUnknown}
+	}
 	if reverse := migrationStatus.ReverseStream; reverse != nil && !reverse.Running && binlogUsage.LastEvictedNumber > 0 {
 		annotated := *reverse
 		annotated.Error += fmt.Sprintf("; the binlog exceeded its size limit and was purged through GTID number %d, "+

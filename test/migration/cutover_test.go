@@ -2,6 +2,8 @@ package migration_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -254,11 +256,33 @@ func TestNewLeaderReportsNoEarlierPhase(t *testing.T) {
 		ctx := clustertest.NewContext(t)
 		for attempt := 0; ; attempt++ {
 			require.NoError(t, ctx.Err())
-			if status, err := admin.GetStatus.CallNode(ctx, k.Nodes[attempt%len(k.Nodes)].Endpoint, admin.Empty{}); err == nil && status.IsFromLeader() {
+			if status, err := admin.GetStatus.CallNode(ctx, k.Nodes[attempt%len(k.Nodes)].Endpoint, admin.Empty{}); err == nil && status.IsFromLeader() &&
+				status.Migration.Phase != migration.PhaseUnknown {
 				require.Equal(t, migration.PhaseFollowing, status.Migration.Phase)
 				require.Equal(t, isPaused, status.Migration.Paused)
 				break
 			}
 		}
 	}
+}
+
+func TestSlowNewLeaderReportsAnUnknownPhase(t *testing.T) {
+	k := newUpstreamTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	require.NoError(t, k.Nodes[0].Kill(t.Context()))
+	k.armFailpoint("before-apply", failpoint.WaitAction)
+	require.NoError(t, k.Nodes[0].Start(t.Context()))
+	k.waitForFailpoint("before-apply")
+	var status admin.Status
+	clustertest.WaitUntil(t, func() (err error) {
+		status, err = admin.GetStatus.CallNode(clustertest.NewContext(t), k.Nodes[0].Endpoint, admin.Empty{})
+		if err == nil && !status.IsFromLeader() {
+			return admin.ErrNoLeader
+		}
+		return err
+	})
+	require.Equal(t, migration.PhaseUnknown, status.Migration.Phase)
+	require.NoError(t, os.Remove(filepath.Join(k.failpointDirectory, "before-apply"+failpoint.WaitingSuffix)))
+	k.RunCLI("migrate", "cutover")
 }

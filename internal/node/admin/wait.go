@@ -12,9 +12,22 @@ import (
 
 const progressInterval = 50 * time.Millisecond
 
+// WaitForKnownPhase returns the status of a leader that has applied the entries of its predecessor.
+func (c *Client) WaitForKnownPhase(ctx context.Context) (Status, error) {
+	for {
+		status, err := c.WaitForLeader(ctx)
+		if err != nil || status.Migration.Phase != migration.PhaseUnknown {
+			return status, err
+		}
+		if err := poll.Sleep(ctx, progressInterval); err != nil {
+			return status, fmt.Errorf("the leader is still applying its log: %w", err)
+		}
+	}
+}
+
 // ReadAttemptNumber returns the value for the AttemptNumber of a cutover or rollback request.
 func (c *Client) ReadAttemptNumber(ctx context.Context) (uint64, error) {
-	status, err := c.WaitForLeader(ctx)
+	status, err := c.WaitForKnownPhase(ctx)
 	return status.Migration.AttemptNumber, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -18,6 +19,7 @@ const targetBatchSize = 1 << 20
 // Apply applies consecutive committed entries, and ignores those that are already applied. It skips
 // a transaction that State.Advance refuses, as every member does. An error stops the Machine.
 func (m *Machine) Apply(entries []logentry.Entry) error {
+	failpoint.Trigger("before-apply")
 	m.writeMutex.Lock()
 	defer m.writeMutex.Unlock()
 	if err := m.Err(); err != nil {

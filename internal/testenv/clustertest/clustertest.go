@@ -156,7 +156,7 @@ func (c *Cluster) StartNodes() {
 func (c *Cluster) Status() (status admin.Status) {
 	c.t.Helper()
 	WaitUntil(c.t, func() (err error) {
-		status, err = c.Admin().WaitForLeader(NewContext(c.t))
+		status, err = c.Admin().WaitForKnownPhase(NewContext(c.t))
 		return err
 	})
 	return status
