@@ -28,6 +28,8 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	phase := string(status.Phase)
 	if status.Paused {
 		phase += " (paused)"
+	} else if status.Phase == migration.PhaseUnknown {
+		phase += " (the leader is still applying its log)"
 	}
 	printField("Migration", phase)
 	printField("Source", status.Source)
@@ -141,6 +143,9 @@ func printVerifyReport(output io.Writer, report *verify.Report) {
 	}
 	for _, name := range report.UncomparedTables {
 		fmt.Fprintf(output, "%s was not compared, because it is being copied again.\n", name)
+	}
+	for _, sentence := range report.InconclusiveObjects {
+		fmt.Fprintf(output, "%s; compare SHOW CREATE on both sides.\n", sentence)
 	}
 	if report.RecopyCommand != "" {
 		fmt.Fprintln(output, "To copy those tables again, run:", report.RecopyCommand)

@@ -135,6 +135,9 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 		if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
 			return err
 		}
+		if err := v.compareObjects(ctx, snapshot, schema, view.Catalog); err != nil {
+			return err
+		}
 	}
 	if err := v.compareTables(ctx, snapshot, schema, view); err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -105,6 +105,8 @@ type Report struct {
 	Seconds         float64 `json:"seconds"`
 	// UncomparedTables were being copied again at the last snapshot.
 	UncomparedTables []string `json:"uncompared_tables,omitempty"`
+	// InconclusiveObjects are sentences about the views and stored programs that were shown neither equal nor different.
+	InconclusiveObjects []string `json:"inconclusive_objects,omitempty"`
 	// Replica, which Run leaves to its caller, names the server that was read if that is not the migration's source.
 	Replica string `json:"replica,omitempty"`
 	// RecopyCommand, which Run leaves to its caller, repairs DifferingTables.
@@ -125,7 +127,7 @@ func (r *Report) addSchemaDifferences(table ddl.Name, differences ...string) {
 
 // beginSnapshot forgets the findings about definitions, and returns selection without the tables of cluster that are not readable.
 func (r *Report) beginSnapshot(cluster *catalog.Catalog, selection source.Selection) source.Selection {
-	r.SchemaDifferences, r.UncomparedTables, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, false
+	r.SchemaDifferences, r.UncomparedTables, r.InconclusiveObjects, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, nil, false
 	var unreadable []ddl.Name
 	for _, table := range cluster.ListRecopiedTables() {
 		if unreadable = append(unreadable, ddl.GetTableName(table)); table.Recopy.State == catalog.RecopyBlocked {

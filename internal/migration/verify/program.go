@@ -1,0 +1,155 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/ddl/syntax"
+)
+
+// MySQL prints parts of a view or stored program in its own form, and the cluster keeps the text that it has received. A mismatch
+// counts as a difference only if no such rewriting can cause it. Any other is reported as inconclusive, and blocks nothing.
+
+const queryPart = "query"
+
+// objectComparison names the parts of an object that are not equal.
+type objectComparison struct {
+	differingParts, inconclusiveParts []string
+}
+
+func (c *objectComparison) addPart(name string, isEqual, isConclusive bool) {
+	if !isEqual && isConclusive {
+		c.differingParts = append(c.differingParts, name)
+	} else if !isEqual {
+		c.inconclusiveParts = append(c.inconclusiveParts, name)
+	}
+}
+
+// addText compares a text that both sides store as the client wrote it.
+func (c *objectComparison) addText(name string, onSource, inCluster []textToken) {
+	c.addPart(name, slices.Equal(onSource, inCluster), !slices.Equal(listPortableTokens(onSource), listPortableTokens(inCluster)))
+}
+
+// compareObjects compares the views and stored programs that both sides have.
+func (v *verifier) compareObjects(ctx context.Context, snapshot *source.Snapshot, schema *source.Schema, cluster *catalog.Catalog) error {
+	if len(cluster.AllObjects()) == 0 {
+		return nil
+	}
+	conn, err := source.Connect(ctx, v.options.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	// The default database of this session would change the result of SHOW CREATE VIEW.
+	queryConn, err := source.Connect(ctx, v.options.Source)
+	if err != nil {
+		return err
+	}
+	defer queryConn.Close()
+	lastOrderByGroup := map[[4]string]int{}
+	for _, definition := range schema.Definitions {
+		object := cluster.Object(catalog.ObjectKind(definition.Kind), definition.Database, definition.Name)
+		if object == nil {
+			continue
+		}
+		comparison, err := compareObject(ctx, conn, queryConn, definition, object)
+		if number := source.GetErrorNumber(err); number != 0 && !source.IsTransient(err) {
+			comparison.addPart(fmt.Sprintf("definition (error %d on the source)", number), false, false)
+		} else if err != nil {
+			return err
+		}
+		if object.Kind == catalog.ObjectTrigger {
+			group := [4]string{object.Database, object.Table, object.Timing, object.Event}
+			comparison.addPart("firing order", object.Order >= lastOrderByGroup[group], true)
+			lastOrderByGroup[group] = object.Order
+		}
+		// After the cutover, no recopy could remove a mismatch that MySQL's rewriting has caused, and it would block the rollback.
+		isTolerated := v.options.IsReverse && slices.Equal(comparison.differingParts, []string{queryPart})
+		if len(comparison.differingParts) > 0 && !isTolerated {
+			if isRedefined, err := snapshot.IsObjectRedefined(ctx, definition); err != nil {
+				return err
+			} else if !isRedefined && (v.options.Followed == nil || v.options.Followed.State().Catalog.Version == cluster.Version) {
+				v.report.addSchemaDifferences(definition.GetTableName(), definition.Describe()+" differs in its "+strings.Join(comparison.differingParts, ", "))
+				continue
+			}
+		}
+		if parts := slices.Concat(comparison.differingParts, comparison.inconclusiveParts); len(parts) > 0 {
+			v.report.InconclusiveObjects = append(v.report.InconclusiveObjects, definition.Describe()+" may differ in its "+strings.Join(parts, ", "))
+		}
+	}
+	return nil
+}
+
+func compareObject(ctx context.Context, conn, queryConn *source.Conn, definition source.Definition, object *catalog.Object) (comparison objectComparison, err error) {
+	if err := conn.ReadObjectDefinition(ctx, &definition); err != nil {
+		return comparison, err
+	}
+	session := ddl.Session{Origin: ddl.OriginDefinition, Database: object.Database, SQLMode: object.SQLMode}
+	inCluster, clusterError := ddl.ParseProgram(session, object.SQL)
+	session.SQLMode, session.ServerVersion = definition.SQLMode, definition.ServerVersion
+	onSource, sourceError := ddl.ParseProgram(session, definition.SQL)
+	if comparison.addPart("syntax", cmp.Or(clusterError, sourceError) == nil, false); onSource == nil || inCluster == nil {
+		return comparison, nil
+	}
+	// ALTER EVENT replaces the definer.
+	comparison.addPart("definer", hasDefiner(onSource, object), object.Kind != catalog.ObjectEvent)
+	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
+	if object.Kind == catalog.ObjectView {
+		comparison.addPart("CHECK OPTION", onSource.CheckOption == object.CheckOption, true)
+		err := comparison.addQuery(ctx, queryConn, onSource, object)
+		return comparison, err
+	}
+	sourceParameters, sourceResult := splitSignature(listTokens(onSource.Signature, definition.SQLMode))
+	clusterParameters, clusterResult := splitSignature(listTokens(inCluster.Signature, object.SQLMode))
+	comparison.addText("parameters", sourceParameters, clusterParameters)
+	comparison.addText("body", listTokens(onSource.Body, definition.SQLMode), listTokens(inCluster.Body, object.SQLMode))
+	comparison.addPart("table or event", strings.EqualFold(definition.Table, object.Table) && onSource.Timing == object.Timing && onSource.Event == object.Event, true)
+	comparison.addPart("result type", slices.Equal(sourceResult, clusterResult), false)
+	comparison.addPart("sql_mode", slices.Equal(listSQLModes(definition.SQLMode), listSQLModes(object.SQLMode)), false)
+	if object.Kind == catalog.ObjectEvent {
+		comparison.addPart("schedule", slices.Equal(listScheduleTokens(definition.SQL, definition.SQLMode), listScheduleTokens(object.SQL, object.SQLMode)), false)
+	}
+	return comparison, nil
+}
+
+// hasDefiner accepts the account that the binlog has in place of the cluster's root.
+func hasDefiner(program *syntax.Program, object *catalog.Object) bool {
+	isClusterRoot := object.DefinerUser == "root" && object.DefinerHost == "%" && program.DefinerHost == "localhost"
+	return program.DefinerUser == object.DefinerUser && (strings.EqualFold(program.DefinerHost, object.DefinerHost) || isClusterRoot)
+}
+
+// addQuery has the source resolve both queries of a view, unless the cluster has the source's own text.
+func (c *objectComparison) addQuery(ctx context.Context, conn *source.Conn, onSource *syntax.Program, view *catalog.Object) error {
+	// MySQL 5.7 prints a column list as aliases.
+	if len(onSource.ColumnNames) > 0 && len(view.ColumnNames) > 0 {
+		c.addPart("column names", slices.Equal(onSource.ColumnNames, view.ColumnNames), false)
+	}
+	if onSource.Body == view.Body {
+		return nil
+	}
+	sourceBlocks, err := conn.ExpandQuery(ctx, view.Database, "", replaceExistsColumns(onSource.Body, ""))
+	if err != nil {
+		return err
+	}
+	// The other modes add checks, which can reject a view that another session may read.
+	parsingModes := slices.DeleteFunc(listSQLModes(view.SQLMode), func(mode string) bool {
+		return !slices.Contains([]string{"ANSI_QUOTES", "HIGH_NOT_PRECEDENCE", "IGNORE_SPACE", "NO_BACKSLASH_ESCAPES", "PIPES_AS_CONCAT", "REAL_AS_FLOAT"}, mode)
+	})
+	clusterBlocks, err := conn.ExpandQuery(ctx, cmp.Or(view.DefaultDatabase, view.Database), strings.Join(parsingModes, ","), replaceExistsColumns(view.Body, view.SQLMode))
+	if err != nil {
+		return err
+	}
+	sourceTokens, clusterTokens := listQueryTokens(sourceBlocks, view), listQueryTokens(clusterBlocks, view)
+	isTraced := len(sourceBlocks) > 0 && len(clusterBlocks) > 0
+	// MySQL generates such a name for a view's column only when it stores the view.
+	isEqual := slices.EqualFunc(sourceTokens, clusterTokens, func(a, b textToken) bool { return a == b || strings.HasPrefix(a.text, "name_exp_") })
+	hasExists := strings.Contains(onSource.Body, "exists(")
+	c.addPart(queryPart, isTraced && isEqual, isTraced && !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists)))
+	return nil
+}
