@@ -1,9 +1,13 @@
-# A full MyISAM table stops the old source (open)
+# A full MyISAM table stopped the old source
 
-Found by an independent model's test (`test/repro/open/progress/full_myisam_table_stops_reverse_stream.py`).
+Found by an independent model's test (`full_myisam_table_stops_reverse_stream.py`).
 
-**Symptom.** The cluster accepts rows beyond the file size that `MAX_ROWS` allows. The reverse stream stops, and the rollback is refused; no row is lost.
+**Symptom.** The cluster accepted rows beyond the file size that `MAX_ROWS` allows. The reverse stream stopped, and the rollback was refused.
 
-**Cause.** `SourceLimits.GetMaxRowCount` covers only MEMORY tables.
+**Fix.** After that error, the leader removes `MAX_ROWS` from the source's table and [refills](bug-large-memory-table-is-not-refilled.md) it. The limits of a repair apply.
 
-**No fix was tried.** For rows of variable length, the limit is in bytes of the source's file, whose fragmentation the cluster does not know. The existing row count would also scan tables of up to 4 GiB at their first insert after the cutover.
+**Rejected.** Refusing the rows. The limit is in bytes of the source's file, whose fragmentation the cluster does not know, so a safe bound would refuse writes that MySQL accepts.
+
+**Test.** `TestRollbackEnlargesAFullMyISAMTable`.
+
+**Cost.** `super_read_only` is off during that `ALTER TABLE`.

@@ -4,6 +4,6 @@ Found by an independent model's test of an earlier fix (`full_nontransactional_t
 
 The limit ignored ALTER TABLE, and the intermediate size of a transaction. Both now count, at the cost of one scan for such DDL.
 
-**Still open.** A MyISAM table with a small MAX_ROWS: `test/repro/open/progress/full_myisam_table_stops_reverse_stream.py`.
+**Sibling.** [A MyISAM table with a small MAX_ROWS](bug-full-myisam-table-stops-reverse-stream.md).
 
 **Test.** `test/repro/regression/full_nontransactional_table_stops_reverse_stream.py`.

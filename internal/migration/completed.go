@@ -45,7 +45,7 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	areEventsFenced := false
 	for tuner := (reverseTuner{term: t, session: session}); err == nil; {
 		t.switchTask.setRetryError(nil)
-		if err = t.detectSourceWrites(ctx, session, current); err == nil && current.Reverse != nil {
+		if err = t.detectSourceWrites(ctx, &refill, current); err == nil && current.Reverse != nil {
 			var status *ReverseStreamStatus
 			if status, err = t.measureReverseStream(ctx, session); err == nil {
 				err = tuner.adaptSettings(ctx, current, status)
@@ -135,23 +135,30 @@ func (t *term) restoreSchemaFence(ctx context.Context, session controlSession, e
 }
 
 // detectSourceWrites records the transactions that the old source has committed by itself since the cutover.
-func (t *term) detectSourceWrites(ctx context.Context, session controlSession, expected record) error {
+func (t *term) detectSourceWrites(ctx context.Context, refill *memoryRefill, expected record) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	latest, err := readRecord(t.machine.State())
 	if err != nil {
 		return err
 	}
-	executed, err := session.ReadExecutedGTIDSet(ctx)
+	executed, err := refill.session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
 	}
 	sourceOnly, err := t.subtractCommittedGTIDs(ctx, executed.Subtract(latest.ImplicitTruncations))
-	if sourceOnly == "" {
+	if sourceOnly == "" || sourceOnly == latest.SourceOnlyGTIDSet {
 		return err
 	}
+	// The applier may open a MEMORY table at any time after memoryRefill.begin.
+	if latest.Reverse != nil {
+		if err := refill.recordImplicitTruncations(ctx, expected, nil); err != nil {
+			return err
+		}
+	}
 	return t.advancePhase(expected, func(current *record, _ *logentry.Transaction) error {
-		if sourceOnly == current.SourceOnlyGTIDSet {
+		sourceOnly = executed.Subtract(current.ImplicitTruncations).Subtract(t.machine.State().ExecutedGTIDSet()).String()
+		if sourceOnly == "" || sourceOnly == current.SourceOnlyGTIDSet {
 			return errNoChange
 		}
 		t.logger.Error("the old source has committed transactions after the cutover, which the cluster lacks", "gtid_set", sourceOnly)

@@ -46,6 +46,10 @@ func (t *term) planEventFence(ctx context.Context, conn *source.Conn, current re
 			if !isMigrated || !method.StopsEventScheduler {
 				continue // It may never run, or never write to a migrated database.
 			}
+			if method.WasSuperReadOnly {
+				return nil, fmt.Errorf("super_read_only keeps the cutover from disabling event %s, which a restart of the source could then run; "+
+					"run SET GLOBAL super_read_only = OFF there, which keeps read_only, or use --external-fence if its option file has super_read_only", event.QualifiedName())
+			}
 			err = fmt.Errorf("a restart of the source could run event %s after the cutover, because that cannot disable it, and %w. Grant the source account ALTER, "+
 				"on MySQL 8.0.22 or later; or grant it SET_ANY_DEFINER (SET_USER_ID in 8.0) and SYSTEM_USER, and create the event again if the collation "+
 				"of its database has changed; or disable the event, and enable it on the cluster afterward", event.QualifiedName(), errNoSchemaFence)

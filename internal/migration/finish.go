@@ -28,7 +28,7 @@ func (r *record) forgetReverseStream(transaction *logentry.Transaction, state *s
 		r.Cleanup = &sourceCleanup{OriginalValues: r.getOriginalValues()}
 	}
 	if r.needsRefill() {
-		r.Cleanup.OriginalValues = map[string]string{applierModeVariable: "STRICT"}
+		r.Cleanup.OriginalValues = r.Reverse.getValuesBeforeRefill()
 		maps.Copy(r.Cleanup.OriginalValues, r.getOriginalValues())
 	}
 	r.Reverse = nil

@@ -145,6 +145,12 @@ type reverseStream struct {
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
 	// NeedsRefill means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
 	NeedsRefill bool `json:"needs_refill,omitempty"`
+	// IsRefillDeferred becomes NeedsRefill once no member runs an earlier release.
+	IsRefillDeferred bool `json:"is_refill_deferred,omitempty"`
+	// CrashedTableIDs are the source's MyISAM tables that the refill includes.
+	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
+	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
+	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`
 	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
 	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
 	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.

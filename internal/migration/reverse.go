@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -231,6 +232,7 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 		if updated.Reverse == nil {
 			return errSuperseded
 		}
+		restrictions.MaxHeapTableSize = cmp.Or(updated.Reverse.OriginalHeapLimit, restrictions.MaxHeapTableSize)
 		updated.Reverse.Restrictions, updated.Reverse.IsUnlogged = restrictions, logsUpdates != "1"
 		return changeAccounts(transaction, t.machine.State(), listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
 	})

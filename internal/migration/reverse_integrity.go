@@ -46,6 +46,10 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 		return err
 	}
 	onSource, inCluster, err := t.listMemoryTables(ctx, session.Conn, last)
+	var crashed []*catalog.Table
+	if err == nil {
+		crashed, err = t.listCrashedTables(ctx, session.Conn, last)
+	}
 	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
 	if err == nil && last.getOriginalValues()[workerCountVariable] != "" {
 		err = channel{session.Conn, reverseChannel}.remove(ctx)
@@ -68,7 +72,12 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 				tuning.OriginalValues, tuning.ServerStart = nil, ""
 			}
 		}
-		reverse.ServerStart, reverse.NeedsRefill = start, len(onSource)+len(inCluster) > 0 && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
+		for _, table := range crashed {
+			reverse.addCrashedTable(table.ID)
+		}
+		hasLostRows, canRefill := len(onSource)+len(inCluster)+len(reverse.CrashedTableIDs) > 0, t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
+		reverse.ServerStart, reverse.OriginalHeapLimit = start, 0
+		reverse.NeedsRefill, reverse.IsRefillDeferred = hasLostRows && canRefill, hasLostRows && !canRefill
 		return nil
 	})
 }
@@ -119,6 +128,9 @@ func (t *term) confirmReverseStreamEnd(ctx context.Context, session controlSessi
 		if err := ignoreMissingChannel(t.restartApplier(ctx, channel{session.Conn, reverseChannel})); err != nil {
 			return err
 		}
+	}
+	if err := t.detectSourceWrites(ctx, &memoryRefill{term: t, session: session}, current); err != nil {
+		return err
 	}
 	if err := t.unmarkReplicatedAccounts(ctx, session); err != nil {
 		return err

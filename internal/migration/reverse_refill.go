@@ -1,10 +1,12 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,7 +22,8 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// A restart empties the old source's MEMORY tables. While reverseStream.NeedsRefill is set, each leader repeats these steps:
+// A restart empties the old source's MEMORY tables, and a crash can damage its MyISAM tables. While reverseStream.NeedsRefill is set,
+// each leader repeats these steps:
 //
 //  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
 //  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change.
@@ -30,16 +33,31 @@ const (
 	memoryEngine = "MEMORY"
 	// applierModeVariable is STRICT on each source that a cutover accepts.
 	applierModeVariable = "slave_exec_mode"
+	heapLimitVariable   = "max_heap_table_size"
+	// A table that exceeds maxHeapLimit is limited by its MAX_ROWS.
+	maxHeapLimit = 1 << 50
 )
 
-var errRefilling = errors.New("the source's MEMORY tables are being refilled after its restart")
+var errRefilling = errors.New("the source's MEMORY or MyISAM tables are being refilled")
+
+// errRefillIsDue ends the session, so that the next one begins the refill.
+var errRefillIsDue = fmt.Errorf("%w: %w", errRefilling, source.ErrRetry)
 
 func (r *record) needsRefill() bool { return r.Reverse != nil && r.Reverse.NeedsRefill }
+
+// getValuesBeforeRefill returns the source's own values of the global variables that a refill changes.
+func (r *reverseStream) getValuesBeforeRefill() map[string]string {
+	values := map[string]string{applierModeVariable: "STRICT"}
+	if r.OriginalHeapLimit != 0 {
+		values[heapLimitVariable] = strconv.FormatUint(r.OriginalHeapLimit, 10)
+	}
+	return values
+}
 
 // checkRefillHasEnded returns errRefilling until the source has the rows of its MEMORY tables again.
 func (t *term) checkRefillHasEnded() error {
 	current, err := readRecord(t.machine.State())
-	if err == nil && current.needsRefill() {
+	if err == nil && (current.needsRefill() || current.Reverse != nil && t.isDeferredRefillDue(current.Reverse)) {
 		if t.machine.State().Gate.Mode == logentry.GateReadOnly && current.Phase == PhaseCompleted {
 			return fmt.Errorf("%w, which needs read_only = OFF on the cluster", errRefilling)
 		}
@@ -70,13 +88,20 @@ type memoryRefill struct {
 	session         controlSession
 	isRunning       bool
 	pendingTableIDs []uint32
+	// tableNames are those of the source's MEMORY tables at begin.
+	tableNames source.TableNames
+	// heapLimit is the max_heap_table_size of the applier.
+	heapLimit uint64
 	// required is the cluster's GTID set after the last table that was logged.
 	required gtid.Set
 }
 
 // begin follows detectSourceRestart, and precedes startReverseStream, which restarts an applier that has missed a row.
 func (r *memoryRefill) begin(ctx context.Context, expected record) error {
-	current, err := readRecord(r.term.machine.State())
+	current, err := r.repairTables(ctx, expected)
+	if err == nil && current.Reverse != nil {
+		err = r.resumeDeferred(expected, current.Reverse)
+	}
 	if err != nil {
 		return err
 	} else if !current.needsRefill() {
@@ -87,19 +112,77 @@ func (r *memoryRefill) begin(ctx context.Context, expected record) error {
 	if err != nil {
 		return err
 	}
-	r.isRunning, r.required = true, r.term.machine.State().ExecutedGTIDSet()
+	r.isRunning, r.tableNames, r.required = true, onSource, r.term.machine.State().ExecutedGTIDSet()
 	for _, table := range inCluster {
 		r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
 	}
 	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
 		return err
 	}
-	return r.setApplierMode(ctx, "IDEMPOTENT")
+	if err := r.raiseHeapLimit(ctx, expected, inCluster); err != nil {
+		return err
+	}
+	r.pendingTableIDs = append(r.pendingTableIDs, current.Reverse.CrashedTableIDs...)
+	return r.setVariables(ctx, map[string]string{applierModeVariable: "IDEMPOTENT"})
 }
 
-func (r *memoryRefill) setApplierMode(ctx context.Context, mode string) error {
+// raiseHeapLimit makes room for tables that were created under a session's larger max_heap_table_size, which a restart forgets.
+// It may stop the applier, which reads that variable when it starts.
+func (r *memoryRefill) raiseHeapLimit(ctx context.Context, expected record, tables []*catalog.Table) error {
+	text, err := r.session.ReadVariable(ctx, heapLimitVariable)
+	if err == nil {
+		r.heapLimit, err = strconv.ParseUint(text, 10, 64)
+	}
+	if err != nil {
+		return err
+	}
+	requiredLimit := r.heapLimit
+	for _, table := range tables {
+		rowCount, err := r.term.epoch.CountRows(ctx, table)
+		if err != nil {
+			return err
+		}
+		for exceedsHeapLimit(table, rowCount, requiredLimit) && !exceedsHeapLimit(table, rowCount, maxHeapLimit) {
+			requiredLimit *= 2
+		}
+	}
+	if requiredLimit == r.heapLimit {
+		return nil
+	}
+	err = r.term.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
+		reverse.OriginalHeapLimit = cmp.Or(reverse.OriginalHeapLimit, r.heapLimit)
+	})
+	if err == nil {
+		err = ignoreMissingChannel(r.term.stopApplier(ctx, channel{r.session.Conn, reverseChannel}))
+	}
+	if err == nil {
+		err = r.session.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = %d", heapLimitVariable, requiredLimit))
+	}
+	if source.IsAccessDenied(err) {
+		return nil
+	}
+	r.heapLimit = requiredLimit
+	return err
+}
+
+func (t *term) isDeferredRefillDue(reverse *reverseStream) bool {
+	return reverse.IsRefillDeferred && t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
+}
+
+// resumeDeferred returns errRefillIsDue if it has set NeedsRefill.
+func (r *memoryRefill) resumeDeferred(expected record, reverse *reverseStream) error {
+	if !r.term.isDeferredRefillDue(reverse) {
+		return nil
+	}
+	err := r.term.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
+		reverse.NeedsRefill, reverse.IsRefillDeferred = true, false
+	})
+	return cmp.Or(err, errRefillIsDue)
+}
+
+func (r *memoryRefill) setVariables(ctx context.Context, values map[string]string) error {
 	// After --external-fence the account may lack the privilege. The refill then succeeds unless the applier misses a row.
-	if err := r.session.Execute(ctx, formatSetGlobal(map[string]string{applierModeVariable: mode})); !source.IsAccessDenied(err) {
+	if err := r.session.Execute(ctx, formatSetGlobal(values)); !source.IsAccessDenied(err) {
 		return err
 	}
 	return nil
@@ -123,10 +206,12 @@ func (r *memoryRefill) recordImplicitTruncations(ctx context.Context, expected r
 	}
 	readContext, cancel := context.WithTimeout(ctx, reverseStepTimeout/2)
 	defer cancel()
-	found, err := findImplicitTruncations(readContext, current.Source, executed, unread, names)
+	found, err := findImplicitTruncations(readContext, current.Source, executed, unread, r.tableNames)
 	if source.GetErrorNumber(err) == binlog.ErrorNumberFatal || err != nil && readContext.Err() != nil && ctx.Err() == nil {
 		// The binlog is long, is purged or has an anonymous transaction. Only openTables has written to the fenced source since before.
-		found = found.Union(unread.Subtract(before))
+		if len(names) > 0 {
+			found = found.Union(unread.Subtract(before))
+		}
 	} else if err != nil {
 		return err
 	}
@@ -174,11 +259,18 @@ func isImplicitTruncation(transaction *binlog.Transaction, names source.TableNam
 
 // advance follows each measurement of the reverse stream.
 func (r *memoryRefill) advance(ctx context.Context, expected record) error {
+	current, err := readRecord(r.term.machine.State())
+	if err != nil || current.Reverse == nil {
+		return err
+	}
+	if repair, err := r.planRepair(ctx, current); err != nil || repair != nil {
+		return cmp.Or(err, errRefillIsDue)
+	}
 	if !r.isRunning {
-		return nil
+		return r.resumeDeferred(expected, current.Reverse)
 	}
 	for ; len(r.pendingTableIDs) > 0; r.pendingTableIDs = r.pendingTableIDs[1:] {
-		if err := r.term.logTableAgain(ctx, r.pendingTableIDs[0]); err != nil {
+		if err := r.term.logTableAgain(ctx, r.pendingTableIDs[0], r.heapLimit); err != nil {
 			// The error would restart the channel, which is not its cause.
 			r.term.switchTask.setRetryError(fmt.Errorf("%w: %w", errRefilling, err))
 			return nil
@@ -188,7 +280,10 @@ func (r *memoryRefill) advance(ctx context.Context, expected record) error {
 	if executed, err := r.session.ReadExecutedGTIDSet(ctx); err != nil || !executed.ContainsSet(r.required) {
 		return err
 	}
-	if err := r.setApplierMode(ctx, "STRICT"); err != nil {
+	if err := r.term.detectSourceWrites(ctx, r, expected); err != nil {
+		return err
+	}
+	if err := r.setVariables(ctx, current.Reverse.getValuesBeforeRefill()); err != nil {
 		return err
 	}
 	// The applier of an early MySQL 5.7 logs its first write to such a table without a GTID, and no stream could pass that.
@@ -203,7 +298,7 @@ func (r *memoryRefill) advance(ctx context.Context, expected record) error {
 }
 
 // logTableAgain commits a transaction that replaces the rows of a table on a replica. The table's writers wait meanwhile.
-func (t *term) logTableAgain(ctx context.Context, id uint32) error {
+func (t *term) logTableAgain(ctx context.Context, id uint32, heapLimit uint64) error {
 	const lockTimeout = 200 * time.Millisecond
 	locked := t.machine.State().Catalog.TableByID(id)
 	if locked == nil {
@@ -228,7 +323,7 @@ func (t *term) logTableAgain(ctx context.Context, id uint32) error {
 	}
 	var future *commit.Future
 	rowCount, err := t.epoch.CountRows(ctx, table)
-	if err == nil && t.exceedsSourceHeap(table, rowCount) {
+	if err == nil && table.Engine != myISAMEngine && exceedsHeapLimit(table, rowCount, heapLimit) {
 		t.logger.Error("a MEMORY table is not refilled, because it exceeds the old source's max_heap_table_size", "table", table.QualifiedName())
 		return nil
 	}
@@ -246,15 +341,11 @@ func (t *term) logTableAgain(ctx context.Context, id uint32) error {
 	return t.logCounter(ctx, table)
 }
 
-// exceedsSourceHeap reports whether rowCount rows would stop the applier. A restart resets a table's limit to the global one.
-func (t *term) exceedsSourceHeap(table *catalog.Table, rowCount int64) bool {
-	current, err := readRecord(t.machine.State())
-	if err != nil || current.Reverse == nil {
-		return true
-	}
+// exceedsHeapLimit reports whether rowCount rows would stop an applier whose max_heap_table_size is heapLimit.
+func exceedsHeapLimit(table *catalog.Table, rowCount int64, heapLimit uint64) bool {
 	onSource := *table
 	onSource.Engine = memoryEngine
-	limit := current.Reverse.Restrictions.GetMaxRowCount(&onSource)
+	limit := (&ddl.SourceLimits{MaxHeapTableSize: heapLimit}).GetMaxRowCount(&onSource)
 	return limit > 0 && rowCount > limit
 }
 

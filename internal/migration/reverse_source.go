@@ -27,7 +27,8 @@ type reverseSource struct {
 	nextIndex     int
 	selectionTime time.Time
 	// runningTime is the last time at which neither thread of the channel was stopped.
-	runningTime time.Time
+	runningTime      time.Time
+	attemptedRepairs []tableRepair
 }
 
 // selectReverseSource returns the SQL address that a source with executed should follow.

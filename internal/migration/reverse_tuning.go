@@ -48,6 +48,9 @@ const (
 	// These two are tuned only on MySQL 5.7. Like commitOrderVariable, they concern only the applier.
 	workerCountVariable  = "slave_parallel_workers"
 	parallelTypeVariable = "slave_parallel_type"
+	// replicaWorkerCountVariable is workerCountVariable from firstVersionWithCommitOrder on. The workers share each sync of the redo log.
+	replicaWorkerCountVariable = "replica_parallel_workers"
+	relaxedWorkerCount         = 32
 )
 
 // getRelaxedSettings returns the global variables of originalValues with the values for a source that lags.
@@ -61,7 +64,10 @@ func getRelaxedSettings(conn *source.Conn, originalValues map[string]string) map
 		settings[commitOrderVariable] = "0"
 	}
 	if settings[workerCountVariable] == "0" {
-		settings[workerCountVariable], settings[parallelTypeVariable] = "32", "LOGICAL_CLOCK"
+		settings[workerCountVariable], settings[parallelTypeVariable] = strconv.Itoa(relaxedWorkerCount), "LOGICAL_CLOCK"
+	}
+	if workerCount, _ := strconv.Atoi(settings[replicaWorkerCountVariable]); workerCount > 1 {
+		settings[replicaWorkerCountVariable] = strconv.Itoa(max(workerCount, relaxedWorkerCount))
 	}
 	return settings
 }
@@ -69,7 +75,7 @@ func getRelaxedSettings(conn *source.Conn, originalValues map[string]string) map
 func readTunedSettings(ctx context.Context, conn *source.Conn) (values map[string]string, err error) {
 	names := []string{binlogSyncVariable, redoSyncVariable}
 	if conn.VersionNumber() >= firstVersionWithCommitOrder {
-		names = append(names, commitOrderVariable)
+		names = append(names, commitOrderVariable, replicaWorkerCountVariable)
 	} else if conn.Dialect() == source.MySQL57 {
 		names = append(names, workerCountVariable, parallelTypeVariable)
 	}

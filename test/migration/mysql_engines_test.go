@@ -119,7 +119,7 @@ func TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback(t *testing.T
 	require.Equal(t, "2", queryValue(t, cluster, "SELECT id FROM carts"))
 }
 
-func TestRefillSkipsATableThatTheSourceCannotHold(t *testing.T) {
+func TestRefillRaisesTheHeapLimitForALargeTable(t *testing.T) {
 	k, server := newRestartableTakeover(t, 1)
 	k.execute("CREATE TABLE sessions (id INT PRIMARY KEY) ENGINE = MEMORY", "INSERT INTO sessions VALUES (1)")
 	k.follow()
@@ -129,7 +129,53 @@ func TestRefillSkipsATableThatTheSourceCannotHold(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	server.Kill()
 	require.NoError(t, server.Restart(t.Context()))
-	k.waitForCondition(k.source, "COUNT(*) FROM sessions")
-	clustertest.Execute(t, k.connect(k.Leader()), "DROP TABLE cache")
 	k.RunCLI("migrate", "rollback", "--timeout", "50s")
+	require.Equal(t, "8000 16777216", queryValue(t, k.source, "SELECT CONCAT(COUNT(*), ' ', @@global.max_heap_table_size) FROM cache"))
+}
+
+func TestRollbackRefillsCrashedMyISAMTables(t *testing.T) {
+	for name, options := range map[string][]string{"8": nil, "5.7": {mysqltest.MySQL57}} {
+		t.Run(name, func(t *testing.T) {
+			k, server := newRestartableTakeover(t, 1, options...)
+			k.execute("CREATE TABLE pages (id INT PRIMARY KEY) ENGINE = MyISAM DELAY_KEY_WRITE = 1", "CREATE TABLE links LIKE pages")
+			k.follow()
+			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+			cluster := k.connect(k.Leader())
+			clustertest.Execute(t, cluster, "INSERT INTO pages VALUES (1), (2)", "INSERT INTO links VALUES (1)")
+			k.waitForCondition(k.source, "GTID_SUBSET('"+readExecutedSet(t, cluster).String()+"', @@global.gtid_executed)")
+			server.Kill()
+			clustertest.Execute(t, cluster, "UPDATE pages SET id = 3 WHERE id = 2", "INSERT INTO pages VALUES (4)")
+			require.NoError(t, server.Restart(t.Context()))
+			k.RunCLI("migrate", "rollback", "--timeout", "50s")
+			k.requireCaughtUp()
+			require.Equal(t, "8", queryValue(t, k.source, "SELECT SUM(id) FROM pages"))
+		})
+	}
+}
+
+func TestRollbackEnlargesAFullMyISAMTable(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE pages (id INT AUTO_INCREMENT PRIMARY KEY, body VARCHAR(2000)) ENGINE = MyISAM MAX_ROWS = 10 AVG_ROW_LENGTH = 10")
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO pages (body) VALUES ('')"+strings.Repeat(", (REPEAT('a', 1000))", 200), "DELETE FROM pages WHERE id = 150")
+		k.RunCLI("migrate", "rollback", "--timeout", "50s")
+		require.Equal(t, "200", queryValue(t, k.source, "SELECT COUNT(*) FROM pages"))
+	})
+}
+
+// The leader starts the applier only after its first search for such truncations.
+func TestLateTruncationOfAMemoryTableIsNoWriteOfTheSource(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE DATABASE other", "CREATE TABLE other.carts (id INT PRIMARY KEY) ENGINE = MEMORY")
+	k.follow("--databases", database)
+	k.RunCLI("migrate", "cutover")
+	server.Kill()
+	server.AddOptions("--skip-replica-start")
+	clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO entries (note) VALUES ('during the restart')")
+	require.NoError(t, server.Restart(t.Context()))
+	k.waitForCondition(k.source, "COUNT(*) FROM entries")
+	k.execute("SELECT * FROM other.carts")
+	k.RunCLI("migrate", "rollback", "--timeout", "50s")
+	require.Empty(t, k.Status().Migration.SourceOnlyGTIDSet)
 }

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	settingsQuery     = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@replica_preserve_commit_order)"
+	settingsQuery     = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@replica_preserve_commit_order, @@replica_parallel_workers)"
 	syncSettingsQuery = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit)"
-	durableSettings   = "1,1,1"
+	durableSettings   = "1,1,1,4"
 )
 
 // makeSourceLag gives the source slow syncs, and a backlog above the leader's limit.
@@ -54,12 +54,12 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 	k.relaxSource()
-	require.Equal(t, "1000,1,0", queryValue(t, k.source, settingsQuery))
+	require.Equal(t, "1000,1,0,32", queryValue(t, k.source, settingsQuery))
 	clustertest.Restart(t, k.Nodes[0])
 	k.armFailpoint("before-unfence", failpoint.StopAction)
 	waitForRollback := k.startCLI("migrate", "rollback")
 	k.waitForFailpoint("before-unfence")
-	require.Equal(t, "1,1,0", queryValue(t, k.source, settingsQuery))
+	require.Equal(t, "1,1,0,4", queryValue(t, k.source, settingsQuery))
 	require.EqualValues(t, errorReadOnly, tryWrite(t, k.source))
 	output, err := k.continueStoppedNode(waitForRollback)
 	require.NoError(t, err, output)
