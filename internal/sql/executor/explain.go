@@ -60,7 +60,7 @@ func describe(operator Operator) description {
 	case *Window:
 		return description{"Window", nil, []*Operator{&o.Input}}
 	case *Join:
-		return description{joinKindNames[o.Kind] + o.Method + "Join", o.Conditions, []*Operator{&o.Left, &o.Right}}
+		return description{joinKindNames[o.Kind] + o.Method + "Join", slices.Concat(o.Guards, o.Conditions), []*Operator{&o.Left, &o.Right}}
 	case *HashLookup:
 		return description{"HashTable", nil, []*Operator{&o.Input}}
 	case *Concatenation:

@@ -14,7 +14,8 @@ import (
 type Join struct {
 	Kind        plan.JoinKind
 	Left, Right Operator
-	Conditions  []expression.Expression
+	// Guards read no column of Right, which does not run for a row that fails them.
+	Guards, Conditions []expression.Expression
 	// Nullable has the columns of Right that an outer join sets to NULL.
 	Nullable expression.ColumnSet
 	// Method names the kind of Right for EXPLAIN.
@@ -37,7 +38,10 @@ func (j *Join) Run(ctx *expression.Context, emit func() error) error {
 	}
 	return j.Left.Run(ctx, func() error {
 		hasMatch = false
-		err := j.Right.Run(ctx, visitRight)
+		mayMatch, err := expression.TestConditions(ctx, j.Guards)
+		if mayMatch {
+			err = j.Right.Run(ctx, visitRight)
+		}
 		switch {
 		case err != nil && (!j.Kind.IsPartial() || !errors.Is(err, errMatchFound)):
 			return err

@@ -14,7 +14,7 @@ import (
 // needsJoinedRow reports whether condition, which reads only input, must be tested after the join. It can fail, and applications rely
 // on the join to exclude the rows for which it does. A condition that a functional index may serve stays with its table.
 func needsJoinedRow(condition plan.Expression, input plan.Node) bool {
-	if !expression.Contains(condition, isFallible) || !expression.ListColumns(condition).IsSubsetOf(plan.ListDefinedColumns(input)) {
+	if !containsFallibleCall(condition) || !expression.ListColumns(condition).IsSubsetOf(plan.ListDefinedColumns(input)) {
 		return false
 	}
 	hasFunctionalIndex := false
@@ -40,6 +40,8 @@ func newPrefilter(condition plan.Expression) plan.Expression {
 }
 
 var jsonReaders = strings.Fields("json_extract json_value json_contains json_contains_path json_overlaps json_search json_keys json_length json_depth json_type")
+
+func containsFallibleCall(e plan.Expression) bool { return expression.Contains(e, isFallible) }
 
 // isFallible reports whether e parses a text column as JSON, or subtracts from an unsigned column.
 func isFallible(e plan.Expression) bool {

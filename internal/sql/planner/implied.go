@@ -55,7 +55,7 @@ func (g *joinGraph) projectBranches(input *joinInput, branches [][]joinCondition
 		local, _ := partition(branch, func(c joinCondition) bool {
 			operands := c.expression.Operands()
 			return len(c.columns) == 1 && c.columns.IsSubsetOf(input.columns) && len(operands) > 1 && isColumn(operands[0]) && expression.IsMovable(c.expression) &&
-				!expression.Contains(c.expression, isFallible)
+				!containsFallibleCall(c.expression)
 		})
 		switch len(local) {
 		case 0:

@@ -15,6 +15,8 @@ const (
 	hashBuildCost, hashProbeCost, hashMatchCost = 4, 2, 0.5
 	// hashSetupCost favors lookups in small tables, which lock fewer rows.
 	hashSetupCost = 500
+	// fallibleHashPenalty favors lookups if a condition can fail, because a hash table evaluates it for unmatched rows too.
+	fallibleHashPenalty = 10
 	// Above maxHashedRows, a hash table may not fit in memory, so any index is preferred.
 	maxHashedRows = 500_000
 	// derivedLookupCost is the cost of starting one evaluation of a derived table.
@@ -60,7 +62,8 @@ func (g *joinGraph) planLookup(input *joinInput, conditions []plan.Expression) l
 
 // planTableLookup requires the number of rows that pass the table's own conditions.
 func (b *Builder) planTableLookup(table filteredTable, conditions []plan.Expression, filteredRowCount float64) lookup {
-	r := b.newRestriction(filteredTable{table.Scan, slices.Concat(conditions, table.conditions)})
+	fallible, infallible := partition(conditions, containsFallibleCall)
+	r := b.newRestriction(filteredTable{table.Scan, slices.Concat(infallible, table.conditions, fallible)})
 	cheapest := r.findCheapest()
 	isServed := func(e plan.Expression) bool { return r.serves(cheapest, e) }
 	servedKeys, unservedKeys := partition(conditions, isServed)
@@ -96,7 +99,11 @@ func (g *joinGraph) chooseMethod(step *joinStep, leftRowCount float64) (matchCou
 	if nested.usesKeys || keys == nil {
 		cost = (cost + hashSetupCost) * max(whole.rowCount/maxHashedRows, 1)
 	}
-	if nested.node == nil || cost < step.cost {
+	maxHashCost := step.cost
+	if nested.usesKeys && slices.ContainsFunc(append(listExpressions(step.conditions), plan.ListTreeExpressions(input.node)...), containsFallibleCall) {
+		maxHashCost /= fallibleHashPenalty
+	}
+	if nested.node == nil || cost < maxHashCost {
 		step.lookup, step.keys, step.cost = nil, keys, cost
 	}
 	return matchCount
@@ -144,6 +151,10 @@ func (g *joinGraph) buildSteps(steps []joinStep, above request) (_ executor.Oper
 		table := &executor.HashLookup{Input: b.buildAll(input.node, above.required), Saved: above.required.Intersection(input.columns), Outer: input.outer}
 		for _, key := range step.keys {
 			table.Keys = append(table.Keys, executor.HashKey{Probe: b.compile(key.Probe), Build: b.compile(key.Build), Comparator: key.Comparator})
+		}
+		if slices.ContainsFunc(conditions, containsFallibleCall) {
+			join.Guards, conditions = partition(conditions, func(e plan.Expression) bool { return isFixed(e, input.columns) && !containsFallibleCall(e) })
+			join.Guards = b.compileConditions(join.Guards)
 		}
 		join.Method, join.Right, join.Conditions = "Hash", table, b.compileConditions(conditions)
 	}

@@ -200,7 +200,7 @@ func propagatesNull(e plan.Expression, columns expression.ColumnSet) bool {
 		if comparison, left, right, ok := expression.MatchComparison(e); ok {
 			return comparison != expression.NullSafeEqual && (propagatesNull(left, columns) || propagatesNull(right, columns))
 		}
-		return slices.Contains([]string{"not", "in", "between", "like"}, e.Name) && propagatesNull(e.Operands()[0], columns)
+		return slices.Contains([]string{"not", "in", "between", "like", "json_valid"}, e.Name) && propagatesNull(e.Operands()[0], columns)
 	}
 	return false
 }

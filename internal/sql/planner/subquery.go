@@ -40,7 +40,7 @@ func (b *Builder) compileConditions(conditions []plan.Expression) []plan.Express
 	costly, cheap := partition(conditions, func(e plan.Expression) bool {
 		hasSubquery := expression.HasSubquery(e)
 		followsSubquery = followsSubquery || hasSubquery
-		return hasSubquery || followsSubquery && expression.Contains(e, isFallible)
+		return hasSubquery || followsSubquery && containsFallibleCall(e)
 	})
 	equalities, cheap := partition(cheap, isSimpleEquality)
 	return mapExpressions(slices.Concat(equalities, cheap, costly), b.compile)

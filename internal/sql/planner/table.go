@@ -64,6 +64,11 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 	r.groupKeys = above.groupKeys
 	r.setOutputs(r.columns.Intersection(above.required))
 	guards, conditions := partition(table.conditions, func(e plan.Expression) bool { return isFixed(e, r.columns) })
+	for i, guard := range guards {
+		if containsFallibleCall(guard) && expression.IsMovable(guard) { // The other conditions may exclude the outer rows for which it fails.
+			guards[i], conditions = newPrefilter(guard), append(conditions, guard)
+		}
+	}
 	scan := &executor.Scan{Source: table.Scan, Guards: b.compileConditions(guards), Conditions: b.compileConditions(conditions)}
 	if scan.Passes, scan.IsUnion, isOrdered = r.choosePasses(above); slices.ContainsFunc(scan.Passes, func(p executor.Pass) bool { return !p.Condition.IsEmpty() }) {
 		scan.Operands = r.compileOperands(scan.Passes)
