@@ -1,11 +1,21 @@
-# Some stored functions run in another number or order
+# Some stored functions ran in another number or order
 
-Found by an independent model's test. Open.
+Found by an independent model's test. Partly open.
 
-**Symptom.** A function that counts its calls or reads the target gives other rows than in MySQL: in a derived table without `FROM` inside a correlated subquery, in `IN`, `ANY` or `ALL` of a `UNION` without `FROM`, and in `UPDATE a STRAIGHT_JOIN b SET b.n = f()`. For some of these, 443ddc7 stored MySQL's rows, because it read all rows first and called a value once for each updated row. `RAND(seed)` in a subquery's derived table also runs too often.
+**Symptom.** A function that counts its calls or reads the target gave other rows than in MySQL. For some inputs, 443ddc7 stored MySQL's rows.
 
-**Cause.** MySQL materializes such a derived table once, caches some of these unions, and obeys `STRAIGHT_JOIN`.
+| Form | Cause | Fix |
+|---|---|---|
+| An unmerged derived table in a correlated subquery | MySQL materializes it once. | It is stored once if it selects a volatile call without columns. |
+| `<= ALL` or `ANY` of a `UNION` without `FROM` | MySQL computes its minimum once in a condition. | Likewise. |
+| `UPDATE` or `INSERT ... SELECT` with `STRAIGHT_JOIN` | The planner chose another order. | With a volatile value, the first table stays first. |
+| A write with `IN (SELECT f() ...)` | MySQL chooses by cost whether it repeats the subquery. | Error 1235 if `f` has only constant arguments, and has side effects or reads the target. |
 
-**What failed.** [Caching every union](bug-tableless-subquery-repeats-function.md). No fix was attempted for the others.
+**Siblings.** 229 statements were compared with MySQL 8.4 and 443ddc7. Still different: such a function in the `WHERE` of an `IN` subquery, one assigned to the nullable table of
+a `LEFT JOIN`, and `RAND(seed)` in these subqueries. A refusal there would also reject ordinary lookup and audit functions.
 
-**Test.** test/repro/open/answers/function_call_counts_differ.py, which is expected to fail.
+**What failed.** [Caching every union](bug-tableless-subquery-repeats-function.md), and caching `ALL` inside `COALESCE`, which MySQL repeats.
+
+**Test.** tableless_derived_calls.txt in internal/sql/engine/testdata and `TestWriteWithStatefulMemberIsRefused`. test/repro/open/answers/function_call_counts_differ.py has the open forms.
+
+**Cost.** The refusal. A stored derived table has no index, so its subquery reads all of its rows.

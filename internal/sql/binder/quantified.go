@@ -25,6 +25,14 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	refuseIf(test.comparison.Swap() != test.comparison && left.Type().IsNumber() &&
 		(result.columns[0].Type.Kind == catalog.KindEnum || result.columns[0].Type.Kind == catalog.KindSet),
 		"ANY or ALL that orders a number and the ENUM or SET values of a subquery; add 0 to the column")
+	if test.comparison.Swap() != test.comparison && (s.clause == clauseWhere || s.clause == clauseOn) && isLogicalTerm(s.conjunct, e) {
+		// MySQL computes the minimum or maximum of an uncorrelated union once, even without FROM.
+		if _, isSetOperation := result.node.(*plan.SetOperation); isSetOperation {
+			if query := plan.NewSubquery(result.node); query.IsVolatile && !query.PreventsCaching && len(query.Outer) == 0 {
+				result.node = &plan.Derived{Input: result.node, Shared: &plan.CommonTable{IsEvaluatedOnce: true}}
+			}
+		}
+	}
 	if e.All { // value < ALL (query) is NOT (value >= ANY (query)).
 		test.comparison = test.comparison.Negate()
 		return s.newCall(ast.OperatorNot, s.compareWithMembers(left, result, test))
@@ -37,6 +45,13 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 		result.node = s.Allocator.NewProject(result.node, []plan.Expression{convertText(result.node.Columns()[0], exactNumberType, true)})
 	}
 	return s.compareWithMembers(left, result, test)
+}
+
+// isLogicalTerm reports whether only AND, OR and NOT lie between condition and term.
+func isLogicalTerm(condition, term ast.Expression) bool {
+	operation, isOperation := condition.(*ast.Operation)
+	return condition == term || isOperation && slices.Contains([]string{ast.OperatorAnd, ast.OperatorOr, ast.OperatorNot}, operation.Name) &&
+		slices.ContainsFunc(operation.Operands, func(operand ast.Expression) bool { return isLogicalTerm(operand, term) })
 }
 
 // memberTest describes a comparison with ANY.

@@ -81,7 +81,25 @@ func (s *scope) newTable(name string, reference *Reference, source relation) *ta
 			}
 		}
 	}
+	if derived, isDerived := source.node.(*plan.Derived); isDerived && derived.Shared != nil {
+		derived.Shared.IsMerged = created.isMerged && s.environment.AllowsMerging()
+		// MySQL keeps a materialized table for all evaluations of its subquery. A view is exempt, so that its indexes remain usable.
+		derived.Shared.IsEvaluatedOnce = s.isInSubquery && !created.isMerged && reference == nil && selectsVolatileConstant(derived)
+	}
 	return created
+}
+
+// selectsVolatileConstant reports whether a select list in query has a volatile call that reads no column.
+func selectsVolatileConstant(query plan.Node) (isFound bool) {
+	isVolatileConstant := func(e plan.Expression) bool { return expression.IsVolatile(e) && len(expression.ListColumns(e)) == 0 }
+	plan.VisitNodes(query, func(node plan.Node) {
+		if project, isProject := node.(*plan.Project); isProject {
+			isFound = isFound || slices.ContainsFunc(project.Items, func(item plan.Definition) bool {
+				return expression.IsVolatile(item.Value) && expression.Contains(item.Value, isVolatileConstant)
+			})
+		}
+	})
+	return isFound
 }
 
 func isVolatileFunction(e plan.Expression) bool {

@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,8 @@ type changeRun struct {
 	// visited has the rows that another alias of their table can reach, or that have moved within a scanned index.
 	visited       visitedRows
 	isInterleaved bool
+	// previousKey is the primary key of the last visited row.
+	previousKey []byte
 }
 
 func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome, error) {
@@ -51,11 +54,12 @@ func (r *changeRun) visitRows(ctx *expression.Context) error {
 
 // visitRow writes the current row of the target with the given index.
 func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
-	r.writer.rowNumber++
 	row, _ := ctx.Registers[r.targets[index].storedRow].(*executor.StoredRow)
-	if row == nil {
+	if row == nil || r.streamsJoin && bytes.Equal(row.PrimaryKey, r.previousKey) {
 		return nil
 	}
+	r.writer.rowNumber++
+	r.previousKey = row.PrimaryKey
 	earlier := r.visited.targets[string(row.PrimaryKey)]
 	if earlier.contains(index) || earlier != 0 && r.targets[index].assignments == nil {
 		return nil

@@ -2,56 +2,113 @@ package dml
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// MySQL deletes each row of the first table of a join before it reads the next, so a cascade can remove the partner of a later row.
+// MySQL deletes each row of the first table of a join before it reads the next. So a stored function sees the earlier deletions,
+// and a cascade can remove the partner of a later row.
 
-// interleaveDeletion returns the input of change. If that is a DELETE whose target MySQL must read first, and whose join can
-// see its cascades, the result repeats the join for each row of the target.
-func interleaveDeletion(change *plan.Change) plan.Node {
+// interleaveDeletion reports whether change is a DELETE whose target MySQL must read first, and whose join can see its effects. It
+// then marks the tables of change, so that the planner builds a join that can run between the deletions.
+func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 	target := change.Targets[0].Scan
-	if len(change.Targets) > 1 || change.Targets[0].Assignments != nil || isReadTwice(change.Input, target) ||
-		!cascadesToOtherPartners(change.Input, target) || !isRepeatableJoin(change.Input) {
-		return change.Input
+	if len(change.Targets) > 1 || change.Targets[0].Assignments != nil || findFirstScan(change.Input) != target || isReadTwice(change.Input, target) {
+		return false
 	}
-	var conditions []plan.Expression
-	partners := removeFirstTable(change.Input, target, &conditions)
-	if partners == nil || mayImplyIndexRange(plan.ListTreeExpressions(partners), target) {
-		return change.Input
+	joined := joinedTables{schema: schema, target: target.Table}
+	joined.addNode(change.Input)
+	if !slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, isVolatileStoredCall) }) &&
+		!slices.ContainsFunc(joined.scans, joined.cascadesToOtherPartners) {
+		return false
 	}
-	query := plan.NewSubquery(partners)
-	query.IsVolatile = true
-	return plan.AddFilter(target, append(conditions, &expression.Exists{Query: query}))
+	target.Options.IsReadFirst = true
+	for _, scan := range joined.scans {
+		scan.Options.IsChanging = scan != target && joined.isChanged(scan.Table)
+	}
+	for _, derived := range joined.materialized {
+		plan.VisitAllNodes(derived, func(node plan.Node) {
+			if scan, isScan := node.(*plan.Scan); isScan && joined.isChanged(scan.Table) {
+				derived.Shared.IsEvaluatedOnce = true
+			}
+		})
+	}
+	return true
 }
 
-// listJoinedColumns returns the columns that conditions equate with another column.
-func listJoinedColumns(conditions []plan.Expression) (joined expression.ColumnSet) {
-	for _, condition := range conditions {
-		comparison, left, right, _ := expression.MatchComparison(condition)
-		leftColumn, _ := left.(*plan.Column)
-		if rightColumn, _ := right.(*plan.Column); comparison == expression.Equal && leftColumn != nil && rightColumn != nil {
-			joined = joined.Union(expression.NewColumnSet(leftColumn, rightColumn))
+func isVolatileStoredCall(e plan.Expression) bool {
+	function, isFunction := e.(*expression.Function)
+	return isFunction && function.Definition.IsStored && !function.Definition.IsStable
+}
+
+// joinedTables has the tables that MySQL reads again for each row of target: also those of merged views and correlated subqueries.
+type joinedTables struct {
+	schema       *catalog.Catalog
+	target       *catalog.Table
+	scans        []*plan.Scan
+	expressions  []plan.Expression
+	materialized []*plan.Derived
+}
+
+func (j *joinedTables) addNode(node plan.Node) {
+	switch node := node.(type) {
+	case *plan.Scan:
+		j.scans = append(j.scans, node)
+	case *plan.Derived:
+		if node.Shared != nil && !node.Shared.IsMerged && len(plan.ListOuterColumns(node)) == 0 {
+			j.materialized = append(j.materialized, node)
+			return
 		}
 	}
-	return joined
+	for _, root := range plan.ListExpressions(node) {
+		j.expressions = append(j.expressions, root)
+		expression.Visit(root, func(e plan.Expression) {
+			if subquery, isSubquery := e.(*expression.Subquery); isSubquery && len(subquery.Outer) > 0 {
+				j.addNode(subquery.Plan)
+			}
+		})
+	}
+	for _, input := range plan.ListInputs(node) {
+		j.addNode(input)
+	}
 }
 
-// cascadesToOtherPartners reports whether input joins a child of target by other columns than the foreign key.
-func cascadesToOtherPartners(input plan.Node, target *plan.Scan) (isFound bool) {
-	joined := listJoinedColumns(plan.ListTreeExpressions(input))
-	plan.VisitNodes(input, func(node plan.Node) {
-		if child, isScan := node.(*plan.Scan); isScan && child != target {
-			isFound = isFound || slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
-				return hasAction(key) && key.ReferencedDatabase == target.Table.Database && key.ReferencedTable == target.Table.Name &&
-					!joined.Contains(child.Output[key.Columns[0]].ID)
+// isChanged reports whether the deletion or its cascades can change table, which may be nil.
+func (j *joinedTables) isChanged(table *catalog.Table) bool {
+	return table == j.target || table != nil && cascadesFrom(j.schema, table, j.target, map[*catalog.Table]bool{})
+}
+
+// cascadesToOtherPartners reports whether a cascade reaches child through a foreign key by which it is not joined.
+func (j *joinedTables) cascadesToOtherPartners(child *plan.Scan) bool {
+	return slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+		parent := j.schema.Table(key.ReferencedDatabase, key.ReferencedTable)
+		return child.Table != j.target && hasAction(key) && j.isChanged(parent) &&
+			!slices.ContainsFunc(j.scans, func(scan *plan.Scan) bool {
+				return scan.Table == parent && isJoinedByKey(child, scan, key, j.expressions)
 			})
-		}
 	})
-	return isFound
+}
+
+func isJoinedByKey(child, parent *plan.Scan, key *catalog.ForeignKey, conditions []plan.Expression) bool {
+	for i, position := range key.Columns {
+		if !slices.ContainsFunc(conditions, func(condition plan.Expression) bool {
+			comparison, left, right, _ := expression.MatchComparison(condition)
+			childName, parentName := child.Table.Columns[position].Name, key.ReferencedColumns[i]
+			return comparison == expression.Equal && (isColumnOf(left, child, childName) && isColumnOf(right, parent, parentName) ||
+				isColumnOf(right, child, childName) && isColumnOf(left, parent, parentName))
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+func isColumnOf(e plan.Expression, scan *plan.Scan, name string) bool {
+	column, isColumn := e.(*plan.Column)
+	return isColumn && scan.FindPosition(column.ID) >= 0 && strings.EqualFold(scan.Table.Columns[scan.FindPosition(column.ID)].Name, name)
 }
 
 func isReadTwice(input plan.Node, target *plan.Scan) (isFound bool) {
@@ -60,60 +117,4 @@ func isReadTwice(input plan.Node, target *plan.Scan) (isFound bool) {
 		isFound = isFound || isScan && scan != target && scan.Table == target.Table
 	})
 	return isFound
-}
-
-// isRepeatableJoin reports whether input has no derived table, subquery or volatile call, whose evaluation count a repetition would change.
-func isRepeatableJoin(input plan.Node) bool {
-	switch input.(type) {
-	case *plan.Scan, *plan.Join, *plan.Filter:
-		return !slices.ContainsFunc(plan.ListExpressions(input), func(e plan.Expression) bool { return expression.IsVolatile(e) || expression.HasSubquery(e) }) &&
-			!slices.ContainsFunc(plan.ListInputs(input), func(node plan.Node) bool { return !isRepeatableJoin(node) })
-	}
-	return false
-}
-
-// mayImplyIndexRange reports whether conditions test an indexed column of target, and may have a constant that equalities propagate to it.
-// Inside a subquery they would give target no range, so all of its rows would be locked.
-func mayImplyIndexRange(conditions []plan.Expression, target *plan.Scan) bool {
-	targetColumns := expression.NewColumnSet(target.Output...)
-	propagated := targetColumns.Union(listJoinedColumns(conditions))
-	return slices.ContainsFunc(conditions, func(condition plan.Expression) bool { return restrictsIndex(target, condition, targetColumns) }) &&
-		slices.ContainsFunc(conditions, func(condition plan.Expression) bool {
-			return expression.ListColumns(condition).Intersects(propagated) && slices.ContainsFunc(condition.Operands(), func(operand plan.Expression) bool {
-				_, isColumn := operand.(*plan.Column)
-				return !isColumn
-			})
-		})
-}
-
-// removeFirstTable returns node with the columns of target as outer columns, and moves the filters on target alone to conditions. It
-// returns nil unless STRAIGHT_JOIN or LEFT JOIN makes target the first table.
-func removeFirstTable(node plan.Node, target *plan.Scan, conditions *[]plan.Expression) plan.Node {
-	var remaining []plan.Expression
-	if filter, isFilter := node.(*plan.Filter); isFilter {
-		for _, condition := range filter.Conditions {
-			if expression.ListColumns(condition).IsSubsetOf(expression.NewColumnSet(target.Output...)) {
-				*conditions = append(*conditions, condition)
-			} else {
-				remaining = append(remaining, condition)
-			}
-		}
-		node = filter.Input
-	}
-	// Any other condition may turn an outer join into an inner one.
-	keepsOuterJoins := !slices.ContainsFunc(remaining, func(e plan.Expression) bool {
-		call, isCall := e.(*expression.Call)
-		return !isCall || call.Name != "isnull"
-	})
-	first := &node
-	for *first != target {
-		join, isJoin := (*first).(*plan.Join)
-		if !isJoin || !join.IsStraight && (join.Kind != plan.LeftJoin || !keepsOuterJoins) {
-			return nil
-		}
-		copied := *join
-		*first, first = &copied, &copied.Left
-	}
-	*first = plan.NewSingleRow()
-	return plan.AddFilter(node, remaining)
 }

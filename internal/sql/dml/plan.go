@@ -34,12 +34,13 @@ func (p *Planned) Execute(ctx *expression.Context, writer *Writer) (Outcome, err
 // writePlanner keeps the first error of its builder.
 type writePlanner struct {
 	builder *planner.Builder
+	schema  *catalog.Catalog
 	err     error
 }
 
 // Plan plans a bound write, whose slices it may modify.
-func Plan(builder *planner.Builder, write plan.Write) (*Planned, error) {
-	p, planned := &writePlanner{builder: builder}, &Planned{}
+func Plan(builder *planner.Builder, schema *catalog.Catalog, write plan.Write) (*Planned, error) {
+	p, planned := &writePlanner{builder: builder, schema: schema}, &Planned{}
 	var option, partitionCheck *plan.CheckOption
 	switch write := write.(type) {
 	case *plan.Insert:

@@ -13,7 +13,8 @@ import (
 
 func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change, isSorted, mayRepeat := &rowChange{ignoresErrors: bound.Ignores}, false, false
-	bound.Input = interleaveDeletion(bound)
+	change.streamsJoin = interleaveDeletion(p.schema, bound)
+	p.checkStatefulMembers(bound.Input, bound.Targets[0].Scan.Table)
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
 		_, isSort := node.(*plan.Sort)
@@ -30,6 +31,7 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 			expressions = append(expressions, a.value)
 		}
 	}
+	keepStraightJoinOrder(input, expressions)
 	singleTable := bound.Targets[0].Scan
 	if bound.IsPlannedAsQuery {
 		singleTable = nil
@@ -40,11 +42,11 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
 	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
-	change.feedback.isBuffered = mayRepeat || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
+	change.feedback.isBuffered = mayRepeat && !change.streamsJoin || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
 		isSorted && (isUpdate || !readsInIndexOrder(bound.Input, bound.Targets[0].Scan))
-	if mayRepeat {
+	if mayRepeat && !change.streamsJoin {
 		change.rowKey = p.builder.NewColumn(expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit))
-	} else if !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
+	} else if !mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table
 	}
 	return change

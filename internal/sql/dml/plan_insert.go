@@ -20,6 +20,8 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
 		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)
+		p.checkStatefulMembers(bound.Query, bound.Table)
+		keepStraightJoinOrder(bound.Query, nil)
 		columns := bound.Query.Columns()
 		_, hasLimit := bound.Query.(*plan.Limit)
 		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns, hasLimit: hasLimit}

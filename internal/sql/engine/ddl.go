@@ -280,6 +280,9 @@ func (s *Session) defineSelectColumns(ctx *expression.Context, f *frame, query s
 	if err := cmp.Or(bound.DeferredError, binder.CheckColumnNames(bound.Columns)); err != nil {
 		return nil, err
 	}
+	if name := findWrittenTable(bound.Query); name != "" {
+		return nil, sqlerror.New(1746, "Can't update table %s while a table is being created.", name)
+	}
 	return s.defineColumns(bound.Columns)
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/txn"
 )
 
 // volatileBuiltins are the functions of package builtin with Function.IsVolatile.
@@ -41,3 +43,42 @@ func (s *Session) isStableCall(p *program, arguments []expression.Expression) bo
 }
 
 func outlivesProgram(variable ast.Variable) bool { return variable.Scope != ast.ScopeBare }
+
+func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.RoutineUses) {
+	expansion := lockExpansion{session: s, schema: s.statement.catalog, isQueued: map[txn.TableLock]bool{}, programs: []*catalog.Object{routine}}
+	search := commandSearch{
+		matchQuery:  func(*ast.Query) bool { return false },
+		matchTarget: func(variable ast.Variable) bool { return variable.Scope == ast.ScopeUser },
+		matchOther:  func(ast.Command) bool { return false },
+	}
+	for programIndex, lockIndex := 0, 0; programIndex < len(expansion.programs); programIndex++ {
+		for expansion.visitProgram(expansion.programs[programIndex]); lockIndex < len(expansion.locks); lockIndex++ {
+			expansion.visitLock(expansion.locks[lockIndex])
+		}
+		if parsed, err := s.getProgram(expansion.schema, expansion.programs[programIndex]); err == nil && search.matchCommand(parsed.Body) {
+			uses.AssignsUserVariable = true
+		}
+	}
+	for _, lock := range expansion.locks {
+		if table := expansion.schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {
+			uses.WrittenTables = append(uses.WrittenTables, table.QualifiedName())
+		} else if table != nil {
+			uses.ReadTables = append(uses.ReadTables, table.QualifiedName())
+		}
+	}
+	return uses
+}
+
+// findWrittenTable returns the qualified name of a table that a stored function of query writes, or "".
+func findWrittenTable(query plan.Node) (name string) {
+	plan.VisitAllNodes(query, func(node plan.Node) {
+		for _, root := range plan.ListExpressions(node) {
+			expression.Visit(root, func(e plan.Expression) {
+				if function, isFunction := e.(*expression.Function); isFunction && len(function.Definition.Uses.WrittenTables) > 0 {
+					name = function.Definition.Uses.WrittenTables[0]
+				}
+			})
+		}
+	})
+	return name
+}

@@ -164,7 +164,7 @@ func (s *Session) optimizePlan(ctx *expression.Context, built *queryPlan, bound 
 			built.detachedItems = detachSelectList(bound.Query, built.root)
 		}
 	} else {
-		write, err := dml.Plan(builder, bound.Write)
+		write, err := dml.Plan(builder, s.statement.catalog, bound.Write)
 		if err != nil {
 			return err
 		}

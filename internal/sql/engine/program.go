@@ -214,7 +214,7 @@ func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arg
 	}
 	return expression.NewFunction(&expression.FunctionDefinition{
 		Name: strings.ToLower(object.Database + "." + object.Name), MaximumCount: len(arguments), Type: resultType,
-		IsStable: s.isStableCall(p, arguments), IsStored: true, IsDeterministic: p.IsDeterministic,
+		IsStable: s.isStableCall(p, arguments), IsStored: true, IsDeterministic: p.IsDeterministic, Uses: s.analyzeRoutineUses(object),
 		EvaluateLazily: func(ctx *expression.Context, arguments []expression.Expression) (sqlvalue.Datum, error) {
 			return getSession(ctx).callStoredFunction(ctx, object, arguments, views)
 		},

@@ -18,10 +18,19 @@ type FunctionDefinition struct {
 	IsStable bool
 	// IsStored marks a stored function. IsDeterministic is its declaration, which may be false.
 	IsStored, IsDeterministic bool
+	// Uses is set for a stored function.
+	Uses RoutineUses
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.
 	Evaluate func(ctx *Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error)
 	// EvaluateLazily, unless nil, replaces Evaluate and evaluates the arguments itself.
 	EvaluateLazily func(ctx *Context, arguments []Expression) (sqlvalue.Datum, error)
+}
+
+// RoutineUses is what the text of a stored function shows, with that of its views, triggers and nested routines.
+type RoutineUses struct {
+	// ReadTables and WrittenTables have the qualified names of stored tables.
+	ReadTables, WrittenTables []string
+	AssignsUserVariable       bool
 }
 
 // Function is a call of a FunctionDefinition.

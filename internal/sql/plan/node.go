@@ -43,6 +43,10 @@ type TableOptions struct {
 	NoWait, SkipLocked bool
 	// IsUpdated is true for the targets of UPDATE, whose scans are semi-consistent in READ COMMITTED.
 	IsUpdated bool
+	// IsReadFirst makes the table, which must be the leftmost one of its join, the outermost loop.
+	IsReadFirst bool
+	// IsChanging is true if cascades may change the table while its join runs, so that no copy of its rows may be reused.
+	IsChanging bool
 	// SelectsPartitions is true if a filter on the scan depends on the current bounds of the table's partitions.
 	SelectsPartitions bool
 	// OnlyIndexes comes from USE INDEX and FORCE INDEX, and IgnoredIndexes from IGNORE INDEX.
@@ -248,6 +252,8 @@ type CommonTable struct {
 	ReferenceCount int
 	// IsTemporary is ALGORITHM = TEMPTABLE.
 	IsTemporary bool
+	// IsMerged is true if MySQL merges the query into its reader. IsEvaluatedOnce requires one stored result for the statement.
+	IsMerged, IsEvaluatedOnce bool
 }
 
 // IsStoredOnce reports whether all readers must get one stored result, because another evaluation could select other rows.
@@ -261,7 +267,8 @@ func (d *Derived) IsStoredOnce() bool {
 		_, isWindow := node.(*Window)
 		hasLimit, hasOtherChoice = hasLimit || isLimit, hasOtherChoice || isWindow || d.Shared.ReferenceCount > 1 && slices.ContainsFunc(ListExpressions(node), callsAnyValue)
 	})
-	return d.Shared.ReferenceCount > 1 && (hasLimit || hasOtherChoice) || (d.Shared.ReferenceCount > 1 || hasLimit) && IsVolatile(d.Input) ||
+	return d.Shared.IsEvaluatedOnce ||
+		d.Shared.ReferenceCount > 1 && (hasLimit || hasOtherChoice) || (d.Shared.ReferenceCount > 1 || hasLimit) && IsVolatile(d.Input) ||
 		d.Shared.ReferenceCount == 1 && isVolatileWithoutMergedCalls(d.Input)
 }
 

@@ -68,3 +68,40 @@ func (g *joinGraph) projectBranches(input *joinInput, branches [][]joinCondition
 	}
 	return g.builder.newCondition("or", alternatives...)
 }
+
+// propagateConstants adds a = constant for the first input if a = b and b = constant, so that it does not lock all its rows.
+func (g *joinGraph) propagateConstants() {
+	conditions := listExpressions(g.conditions)
+	for _, input := range g.inputs[1:] {
+		if table, isTable := g.builder.matchTable(input.node); isTable && input.kind == plan.InnerJoin {
+			conditions = append(conditions, table.conditions...)
+		}
+	}
+	constants := map[expression.ColumnID]plan.Expression{}
+	for previousCount := -1; previousCount < len(constants); {
+		previousCount = len(constants)
+		for _, condition := range conditions {
+			operands := matchCall(condition, string(expression.Equal))
+			for side, operand := range operands {
+				column, isColumn := operand.(*plan.Column)
+				if !isColumn || constants[column.ID] != nil {
+					continue
+				}
+				value := operands[1-side]
+				if other, isColumn := value.(*plan.Column); isColumn && compareAlike(column.ValueType, other.ValueType) {
+					value = constants[other.ID]
+				}
+				if value == nil || !isFixed(value, g.columns) {
+					continue
+				}
+				implied := g.builder.newCondition(string(expression.Equal), column, value)
+				if implied == nil || g.builder.matchOwnTypeComparison(implied) == nil {
+					continue
+				}
+				if constants[column.ID] = value; g.inputs[0].columns.Contains(column.ID) {
+					g.conditions = append(g.conditions, newJoinConditions(implied)...)
+				}
+			}
+		}
+	}
+}

@@ -29,6 +29,8 @@ type joinInput struct {
 	kind       plan.JoinKind
 	conditions []joinCondition
 	isVolatile bool
+	// isChanging and isReadFirst are true if a table of node has the option of that name.
+	isChanging, isReadFirst bool
 	// lookups caches the result of planLookup for each set of columns that the conditions read.
 	lookups map[string]lookup
 }
@@ -75,6 +77,9 @@ func (b *Builder) newJoinGraph(root plan.Node) *joinGraph {
 		}
 	}
 	g.addImpliedConditions()
+	if g.inputs[0].isReadFirst {
+		g.propagateConstants()
+	}
 	for _, input := range g.inputs {
 		var local []joinCondition
 		local, g.conditions = partition(g.conditions, func(c joinCondition) bool { return input.kind == plan.InnerJoin && g.isLocal(c, input) })
@@ -115,6 +120,11 @@ func (g *joinGraph) addNode(node plan.Node) {
 func (g *joinGraph) addInput(node plan.Node, kind plan.JoinKind, conditions []plan.Expression) {
 	input := &joinInput{node: node, columns: plan.ListDefinedColumns(node), outer: plan.ListOuterColumns(node), kind: kind,
 		conditions: newJoinConditions(conditions...), isVolatile: plan.IsVolatile(node), lookups: map[string]lookup{}}
+	plan.VisitNodes(node, func(node plan.Node) {
+		if scan, isScan := node.(*plan.Scan); isScan {
+			input.isChanging, input.isReadFirst = input.isChanging || scan.Options.IsChanging, input.isReadFirst || scan.Options.IsReadFirst
+		}
+	})
 	g.inputs, g.columns = append(g.inputs, input), g.columns.Union(input.columns)
 }
 
@@ -135,16 +145,16 @@ func (i *joinInput) needs(columns expression.ColumnSet) bool {
 	return i.outer.Intersects(columns) || slices.ContainsFunc(i.conditions, func(c joinCondition) bool { return c.columns.Intersects(columns) })
 }
 
-// findHashKeys returns the equalities among conditions between input and other inputs.
-func (g *joinGraph) findHashKeys(input *joinInput, conditions []joinCondition) (keys []executor.HashKey) {
+// findHashKeys returns the equalities among conditions between the input that has columns and other inputs.
+func (b *Builder) findHashKeys(columns expression.ColumnSet, conditions []joinCondition) (keys []executor.HashKey) {
 	for _, condition := range conditions {
 		operands := matchCall(condition.expression, string(expression.Equal))
 		for side, own := range operands {
 			other, ownColumns := operands[1-side], expression.ListColumns(own)
-			if len(ownColumns) == 0 || !ownColumns.IsSubsetOf(input.columns) || expression.IsVolatile(own) || !isFixed(other, input.columns) {
+			if len(ownColumns) == 0 || !ownColumns.IsSubsetOf(columns) || expression.IsVolatile(own) || !isFixed(other, columns) {
 				continue
 			}
-			if comparator, err := expression.NewComparator(g.builder.ctx, string(expression.Equal), other, own); err == nil {
+			if comparator, err := expression.NewComparator(b.ctx, string(expression.Equal), other, own); err == nil {
 				keys = append(keys, executor.HashKey{Probe: other, Build: own, Comparator: comparator})
 			}
 		}
@@ -160,7 +170,7 @@ func (g *joinGraph) convertSemiJoin(index int) *joinGraph {
 		return nil
 	}
 	distinct := &plan.Distinct{Input: input.node}
-	for _, key := range g.findHashKeys(input, input.conditions) {
+	for _, key := range g.builder.findHashKeys(input.columns, input.conditions) {
 		// Two keys that are distinct must not both equal one value, and two that are not must equal the same ones.
 		probe, build := key.Probe.Type(), key.Build.Type()
 		if column, isColumn := key.Build.(*plan.Column); isColumn &&

@@ -85,10 +85,16 @@ func (g *joinGraph) chooseMethod(step *joinStep, leftRowCount float64) (matchCou
 		nested.cost = executor.LookupCost + nested.cost/max(nested.rowCount, 1)
 	}
 	step.lookup, step.cost, matchCount = nested.node, leftRowCount*nested.cost, nested.rowCount
+	if input.isChanging {
+		if step.lookup == nil {
+			step.lookup = g.builder.pushConditions(input.node, listExpressions(step.conditions))
+		}
+		return matchCount
+	}
 	if input.outer.Intersects(g.columns) || nested.usesKeys && nested.takesLocks {
 		return matchCount
 	}
-	keys, testedCount := g.findHashKeys(input, step.conditions), whole.rowCount
+	keys, testedCount := g.builder.findHashKeys(input.columns, step.conditions), whole.rowCount
 	if keys != nil {
 		if !nested.usesKeys {
 			matchCount = max(whole.rowCount/max(leftRowCount, 1), 1)

@@ -78,6 +78,9 @@ func (g *joinGraph) listOrders() []joinOrder {
 		graph *joinGraph
 		first *joinInput
 	}
+	if g.inputs[0].isReadFirst {
+		return []joinOrder{g.orderFrom(g.inputs[0], 1)}
+	}
 	var starts []start
 	for i, input := range g.inputs {
 		switch converted := g.convertSemiJoin(i); {

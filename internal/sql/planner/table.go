@@ -60,6 +60,11 @@ func (t filteredTable) listPositions(columns expression.ColumnSet) (positions []
 }
 
 func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Operator, isOrdered bool) {
+	if table.Options.IsChanging {
+		if operator := b.buildHashedKeyLookup(table, above.required); operator != nil {
+			return operator, false
+		}
+	}
 	r := b.newRestriction(table)
 	r.groupKeys = above.groupKeys
 	r.setOutputs(r.columns.Intersection(above.required))

@@ -175,7 +175,7 @@ func (g *joinGraph) findLookupIndex(input *joinInput, available expression.Colum
 	if !isTable { // MySQL adds an index to a derived table.
 		return true, false
 	}
-	for _, key := range g.findHashKeys(input, slices.Concat(g.conditions, input.conditions)) {
+	for _, key := range g.builder.findHashKeys(input.columns, slices.Concat(g.conditions, input.conditions)) {
 		column, isColumn := key.Build.(*plan.Column)
 		for _, index := range listUsableIndexes(table.Scan) {
 			if isColumn && table.FindPosition(column.ID) == index.Parts[0].Column && expression.ListColumns(key.Probe).IsSubsetOf(available) {

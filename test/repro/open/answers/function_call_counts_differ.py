@@ -6,12 +6,10 @@ Trigger: each of STATEMENTS, whose comment has the cause. Control: the function 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
 STATEMENTS = [
-    # MySQL materializes the derived table once, although its subquery is correlated.
-    "INSERT INTO invoices SELECT id, (SELECT d.n + id FROM (SELECT get_next() AS n) d) FROM orders",
-    # MySQL computes the minimum of the union once.
-    "INSERT INTO invoices SELECT id, 0 FROM orders WHERE id <= ALL (SELECT get_next() UNION SELECT 77)",
-    # The planner ignores STRAIGHT_JOIN, so the calls have another order.
-    "UPDATE orders STRAIGHT_JOIN invoices SET n = get_next()",
+    # MySQL's plan repeats this uncorrelated subquery for each row.
+    "INSERT INTO invoices SELECT id, 0 FROM orders WHERE id IN (SELECT MAX(id) FROM orders WHERE id <= get_next() DIV 6)",
+    # MySQL calls the function for each joined row, and not for each updated row.
+    "UPDATE orders o LEFT JOIN invoices i ON i.id = 11 + o.id DIV 2 SET n = get_next()",
 ]
 
 

@@ -1,18 +1,16 @@
 """SQL-1: a joined DELETE removes MySQL's rows, or gets error 1235.
 
-Trigger: LEFT JOIN or STRAIGHT_JOIN makes the target the first table, and the statement reads its own deletions through a stored function,
-or its cascades through a merged derived table or a join that gives the target an index range.
+Trigger: a DELETE with several targets reads the deletions from its first table through a stored function or a cascade.
 Expected: MySQL 8.4 deletes each row before it tests the next. Actual: all rows are tested first.
-Control: the cascading child is joined directly.
+Control: one target.
 Cause: interleaveDeletion (internal/sql/dml/joined_deletion.go) excludes these forms.
 """
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
 STATEMENTS = ["DELETE o FROM orders o LEFT JOIN items i ON i.id = o.n WHERE i.id IS NULL"] if IS_CONTROL else [
-    "DELETE o FROM orders o LEFT JOIN items ON order_id = o.id WHERE sum_orders() > 10",
-    "DELETE o FROM orders o LEFT JOIN (SELECT * FROM items) i ON i.id = o.n WHERE i.id IS NULL",
-    "DELETE o FROM orders o STRAIGHT_JOIN items i ON i.id = o.id WHERE i.id > 1",
+    "DELETE o, i FROM orders o LEFT JOIN items i ON i.id = o.n WHERE i.id IS NULL",
+    "DELETE o, i FROM orders o LEFT JOIN items i ON i.id = -o.id WHERE sum_orders() > 10",
 ]
 
 

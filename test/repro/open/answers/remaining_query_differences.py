@@ -7,7 +7,7 @@ import pymysql
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
 SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT, b BIT(8))", "INSERT INTO t VALUES (1, 2, 1)",
-          "CREATE TABLE u (id INT)", "CREATE FUNCTION clear_rows() RETURNS INT DETERMINISTIC BEGIN DELETE FROM u; RETURN 1; END",
+          "CREATE TABLE u (id INT)",
           "PREPARE delete_row FROM 'DELETE FROM t WHERE id = 77 + ?'", "SET @empty = ''",
           "SET @number = -3", "PREPARE compare_number FROM 'SELECT @number > 2'", "SET @number = 18446744073709551615"]
 STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
@@ -17,9 +17,6 @@ STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
     "EXECUTE compare_number",
     # MySQL keeps the aggregate as an integer in its temporary table.
     "SELECT MAX(NULLIF(b, n)) FROM t GROUP BY n",
-    # Error 1746 is reported only when the function runs, and only for a stored table.
-    "CREATE TABLE copied SELECT clear_rows() AS n FROM u",
-    "CREATE TEMPORARY TABLE copied SELECT clear_rows() AS n",
     # Error 1093 considers one level of derived tables.
     "UPDATE t JOIN (SELECT id FROM u WHERE id IN (SELECT id FROM (SELECT id FROM t) a)) b USING (id) SET n = 3",
 ]
