@@ -182,6 +182,24 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 	k.requireRefusal("differ", "migrate", "cutover")
 }
 
+func TestDroppedProgramIsRecordedBeforeCrash(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1), (2), (3)", "CREATE DATABASE other",
+		"CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)", "INSERT INTO items TABLE orders")
+	k.follow("--databases", database)
+	k.execute("DELETE FROM orders WHERE id = 3")
+	k.waitUntilApplied()
+	k.RunCLI("migrate", "verify")
+	k.RunCLI("migrate", "pause")
+	k.execute("CREATE FUNCTION other.remove_orders() RETURNS INT DETERMINISTIC BEGIN DELETE FROM shop.orders WHERE id = 1; " +
+		"SET foreign_key_checks = 0; DELETE FROM shop.orders WHERE id = 2; RETURN 1; END")
+	creation := getLastGTID(t, k.source)
+	k.execute("DO other.remove_orders()", "DROP DATABASE other")
+	k.resumeAndCrashAfter(creation)
+	k.waitUntilApplied()
+	k.requireRefusal("differ", "migrate", "cutover")
+}
+
 func TestParentWithSubstitutedEngineCascades(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--disabled-storage-engines=MyISAM", "--sql-mode=")
 	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)")

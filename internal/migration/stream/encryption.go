@@ -2,32 +2,64 @@ package stream
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// invalidateEncryptedTables follows statement, and finds the encryption that refuseUnloggedOptions cannot: that of a tablespace, and that
-// of a table which the source had renamed when it was asked. The copy then blocks those tables.
-func (r *resolver) invalidateEncryptedTables(ctx context.Context, id gtid.GTID, statement *classifiedStatement) error {
-	classification, cursor := statement.classification, lexer.NewCursor(statement.SQL, r.getLexerMode(statement.Statement))
-	encryptsTablespace := cursor.Accept("ALTER", "TABLESPACE") && source.DeclaresEncryption(statement.SQL)
-	isRename := classification.Object == ddl.ObjectTable && classification.Action != ddl.ActionDrop && len(classification.Targets) > 1
-	if r.options.replay != nil || r.options.StoresUnencrypted || ddl.IsMySQL57(r.serverVersion) ||
-		(!encryptsTablespace && (!isRename || !r.options.IncludesStatement(classification))) {
+// These functions find the encryption that refuseUnloggedOptions cannot: that of a tablespace, and that of a table which the source had
+// renamed when it was asked. The copy then blocks those tables. No later connection repeats the checks, so their result
+// commits before the statement's GTID, or with it.
+
+const encryptionCause = "the source encrypts the table"
+
+// invalidateEncryptedTablespace returns an Invalidation if statement encrypts a tablespace, until its tables are invalid.
+func (r *resolver) invalidateEncryptedTablespace(ctx context.Context, statement *classifiedStatement) error {
+	if cursor := lexer.NewCursor(statement.SQL, r.getLexerMode(statement.Statement)); !cursor.Accept("ALTER", "TABLESPACE") || !source.DeclaresEncryption(statement.SQL) {
 		return nil
+	}
+	names, err := r.listEncryptedTables(ctx, nil)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name ddl.Name) bool { return r.rows.catalog.Table(name.Database, name.Name) == nil })
+	return r.requireInvalidation(&Invalidation{Tables: names, Cause: encryptionCause})
+}
+
+// listEncryptedRenameTargets returns the names for markEncryptedTables.
+func (r *resolver) listEncryptedRenameTargets(ctx context.Context, classification ddl.Classification) ([]ddl.Name, error) {
+	if classification.Object != ddl.ObjectTable || classification.Action == ddl.ActionDrop || len(classification.Targets) < 2 {
+		return nil, nil
+	}
+	return r.listEncryptedTables(ctx, classification.Targets)
+}
+
+// listEncryptedTables is source.Conn.ListEncryptedTables, but returns nothing if encryption needs no check.
+func (r *resolver) listEncryptedTables(ctx context.Context, candidates []ddl.Name) ([]ddl.Name, error) {
+	if r.options.replay != nil || r.options.StoresUnencrypted || ddl.IsMySQL57(r.serverVersion) {
+		return nil, nil
 	}
 	conn, err := r.connectToSource(ctx)
 	if err != nil || !conn.Capabilities().HasStorageEngines {
-		return err
+		return nil, err
 	}
-	names, err := conn.ListEncryptedTables(ctx, classification.Targets)
-	names = slices.DeleteFunc(names, func(name ddl.Name) bool { return r.rows.catalog.Table(name.Database, name.Name) == nil })
-	if len(names) == 0 {
-		return err
+	return conn.ListEncryptedTables(ctx, candidates)
+}
+
+// markEncryptedTables makes change, which is that of the transaction id and may be nil, invalidate its tables with one of names.
+func markEncryptedTables(change *catalog.Change, id gtid.GTID, names []ddl.Name) {
+	if change == nil {
+		return
 	}
-	return r.commitInvalidation(ctx, id, Invalidation{Tables: names, Cause: "the source encrypts the table"})
+	for index, table := range change.PutTables {
+		if slices.Contains(names, ddl.GetTableName(table)) {
+			invalid := Invalidation{Cause: fmt.Sprintf("transaction %s: %s", id, encryptionCause)}
+			change.PutTables[index] = table.WithRecopy(invalid.advanceMark(table.Recopy))
+		}
+	}
 }

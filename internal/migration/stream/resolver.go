@@ -68,7 +68,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.rows.ctx = ctx
 	r.startGeneration(1)
-	err := r.checkUnloggedState(ctx, gtid.GTID{}, nil)
+	err := r.checkUnloggedState(ctx, gtid.GTID{})
 	if err == nil {
 		err = r.resolveGroups(ctx, reader)
 	}
@@ -149,13 +149,13 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 		if transaction.HasMore {
 			continue
 		}
-		if transaction.Statement != nil {
-			if err := r.checkUnloggedState(ctx, transaction.GTID, transaction.classified); err != nil {
-				return err
-			}
-		}
 		if failpoint.Enabled {
 			r.triggerFailpoint(ctx, reader, transaction.GTID)
+		}
+		if transaction.Statement != nil {
+			if err := r.checkUnloggedState(ctx, transaction.GTID); err != nil {
+				return err
+			}
 		}
 		if err := r.finishTransaction(ctx, transaction.GTID); err != nil || r.hasReachedUntil() {
 			return err
@@ -165,15 +165,13 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 }
 
 // checkUnloggedState asks the source for what the binlog omits. It runs at the start of a connection, with a zero id,
-// and after each DDL statement. statement is nil at the start, and after CREATE TABLE ... SELECT.
-func (r *resolver) checkUnloggedState(ctx context.Context, id gtid.GTID, statement *classifiedStatement) error {
+// and after each DDL statement. A connection can end between the statement's commit and this call, so each check here must
+// depend only on the committed state and the source, and not on the statement.
+func (r *resolver) checkUnloggedState(ctx context.Context, id gtid.GTID) error {
 	if err := r.recordKeyCheckPrograms(ctx, id == gtid.GTID{}); err != nil {
 		return err
 	}
-	if err := r.invalidateSubstitutedParents(ctx, id); err != nil || statement == nil {
-		return err
-	}
-	return r.invalidateEncryptedTables(ctx, id, statement)
+	return r.invalidateSubstitutedParents(ctx, id)
 }
 
 // decodeAgain replaces what a decoder produced from an outdated catalog or view.

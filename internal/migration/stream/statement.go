@@ -81,7 +81,7 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement)); err != nil {
+	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
@@ -128,6 +128,10 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	}
 	if !isMigrated {
 		r.trackUnmigratedProgram(statement, text)
+		// The next connection cannot read a program that the source has dropped, so its record precedes the GTID.
+		if err := r.recordKeyCheckPrograms(ctx, false); err != nil {
+			return err
+		}
 		r.pending.open.addTransaction(transaction, nil)
 		return nil
 	}
@@ -289,9 +293,14 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err := r.rows.spool.refuseChange(plan.Change); err != nil {
 		return err
 	}
+	encryptedNames, err := r.listEncryptedRenameTargets(ctx, statement.classification)
+	if err != nil {
+		return err
+	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
-	releaseLock := func() {}
+	id, releaseLock := transaction.GTID, func() {}
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
+		markEncryptedTables(transaction.Catalog, id, encryptedNames)
 		// Clients may lock the tables during the build, which changes nothing that they see.
 		releaseLock()
 		release, err := r.lockTables(ctx, transaction.CommitTime, nil, transaction.Catalog)

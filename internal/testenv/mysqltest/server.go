@@ -29,6 +29,9 @@ const NoDefaults = "--no-defaults"
 // MySQL57 is an option that selects the MySQL 5.7 in $MYSQL57_PREFIX, with the settings that it needs to follow a cluster.
 const MySQL57 = "--mysql-5.7"
 
+// MySQL80 is an option that selects the MySQL 8.0 in $MYSQL80_PREFIX.
+const MySQL80 = "--mysql-8.0"
+
 // LowerCaseTableNames is an option that also applies to the initialization, as MySQL 8 requires.
 const LowerCaseTableNames = "--lower-case-table-names=1"
 
@@ -61,6 +64,8 @@ func Launch(ctx context.Context, directory string, options ...string) (*Server, 
 	if index := slices.Index(options, MySQL57); index >= 0 {
 		options = slices.Concat(options[:index], options[index+1:])
 		prefixVariable, versionOptions = "MYSQL57_PREFIX", []string{"--master-info-repository=TABLE", "--relay-log-info-repository=TABLE", "--log-slave-updates"}
+	} else if index := slices.Index(options, MySQL80); index >= 0 {
+		options, prefixVariable = slices.Concat(options[:index], options[index+1:]), "MYSQL80_PREFIX"
 	}
 	prefix := os.Getenv(prefixVariable)
 	if _, err := os.Stat(filepath.Join(prefix, "bin", "mysqld")); err != nil || prefix == "" {
