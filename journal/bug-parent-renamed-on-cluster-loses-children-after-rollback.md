@@ -11,9 +11,11 @@ Found by a tester, on real processes.
 **Fix.**
 - The cluster refuses that ALTER TABLE while the old source follows, where it would also make every new child row fail after a rollback. Two statements work.
 - The first streamed transaction in which a foreign key's action changes a row commits a record (`stream/first_cascade.go`). It is part of the child's revision, so the child is compared again and the cutover refuses a difference. A recopy, or a rename or change of the parent, makes the next cascade a first one again.
+- Before that first cascade commits, the stream asks the source whether it still has the child row and not its parent. If so, the child is copied again, and no read lacks the row.
 
-**Remaining.** On such a source, reads on the cluster lack the children from the cascade until the recopy (`test/repro/open/answers/detached_cascade_is_served_until_recopy.py`).
+**Remaining.** If the source has the parent row again by then, as after `REPLACE`, it looks like a healthy one whose application has inserted both rows again. Copying the child in that case would never end for such applications, since each copy makes the next cascade a first one.
+Reads on the cluster then lack the children from the cascade until the recopy (`test/repro/open/answers/detached_cascade_is_served_until_recopy.py`).
 
 **Test.** `TestDetachedCascadeRefusesTheCutover`.
 
-**Cost.** One more scan of a child for each foreign key whose first cascade follows the table's comparison. If that is just before a freeze, the scan is part of the freeze.
+**Cost.** One query for each first cascade. One more scan of a child for each foreign key whose first cascade follows the table's comparison. If that is just before a freeze, the scan is part of the freeze.

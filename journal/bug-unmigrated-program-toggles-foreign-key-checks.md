@@ -6,8 +6,11 @@ Found by a developer, as a sibling of the same bug in migrated programs, and rep
 
 **Fix.** `stream/unmigrated_programs.go` reads those programs from the source when the stream starts, if the migration omits anything and has a cascade. It then follows their CREATE and DROP statements. If such a program has changed or gone while no stream ran, the tables are compared again.
 
-**Remaining.** A program that the account cannot see, and whose CREATE precedes the position, leaves no trace in the binlog or the dictionary. Only `migrate verify` finds its effect (`test/repro/open/loss/hidden_trigger_toggles_foreign_key_checks.py`). Distrusting every multi-row change of a parent instead would copy ordinary tables without end.
+**Hidden triggers.** An account without `TRIGGER` on an unmigrated database cannot see its triggers. It first seemed that they leave no trace, but MySQL logs a table map for every table that a statement has locked for writing, even one without a changed row.
+The stream now distrusts a rows event with several parent rows if its statement has mapped a table of such a database (`stream/hidden_triggers.go`). An ordinary audit trigger does not cause that, because its rows separate those of the parent into events of their own.
 
-**Test.** `TestUnmigratedProgramTogglesKeyChecks`.
+**Remaining.** The map of a table outside InnoDB is logged in another transaction, so its hidden trigger is not noticed (`test/repro/open/loss/hidden_trigger_toggles_foreign_key_checks.py`). Distrusting every multi-row change of a parent instead would copy ordinary tables without end.
 
-**Cost.** Two dictionary queries at each start of such a stream.
+**Tests.** `TestUnmigratedProgramTogglesKeyChecks`, `TestHiddenTriggerTogglesKeyChecks`.
+
+**Cost.** Three dictionary queries at each start of such a stream. With limited grants, a statement that changes several parent rows and writes to another database has the children copied again.

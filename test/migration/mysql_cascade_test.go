@@ -106,10 +106,15 @@ func TestMyISAMParentDoesNotCascade(t *testing.T) {
 func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.execute("CREATE TABLE orders (id INT PRIMARY KEY, total INT)", "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
-		"INSERT INTO orders (id) VALUES (1), (2), (3), (4)", "INSERT INTO items SELECT id FROM orders", "ALTER TABLE orders RENAME sales, MODIFY total BIGINT")
+		"INSERT INTO orders (id) VALUES (1), (2), (3), (4), (5)", "INSERT INTO items SELECT id FROM orders", "ALTER TABLE orders RENAME sales, MODIFY total BIGINT")
 	k.follow()
 	// A recopy does not repair the source.
-	for _, statement := range []string{"DELETE FROM sales WHERE id = 1", "DELETE FROM sales WHERE id = 2"} {
+	for _, statement := range []string{"DELETE FROM sales WHERE id = 4", "DELETE FROM sales WHERE id = 5"} {
+		k.execute(statement)
+		k.requireRecopied()
+	}
+	// These leave no orphan.
+	for _, statement := range []string{"REPLACE INTO sales VALUES (1, 1)", "REPLACE INTO sales VALUES (2, 2)"} {
 		k.RunCLI("migrate", "verify")
 		k.execute(statement)
 		k.requireRefusal("differ", "migrate", "cutover")
@@ -180,6 +185,31 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 	k.RunCLI("migrate", "resume")
 	k.waitUntilApplied()
 	k.requireRefusal("differ", "migrate", "cutover")
+}
+
+func TestHiddenTriggerTogglesKeyChecks(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10)",
+		"CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)", "INSERT INTO items TABLE orders",
+		"CREATE DATABASE other", "CREATE TABLE other.requests (id INT)", "INSERT INTO other.requests VALUES (3)",
+		"CREATE TRIGGER other.remove_orders BEFORE UPDATE ON other.requests FOR EACH ROW BEGIN DELETE FROM shop.orders WHERE id = NEW.id; "+
+			"SET foreign_key_checks = 0; DELETE FROM shop.orders WHERE id = NEW.id + 1; END",
+		"CREATE USER limited IDENTIFIED BY '"+k.sourceEndpoint.Password+"'", "GRANT ALL ON *.* TO limited", "REVOKE TRIGGER ON *.* FROM limited", "GRANT TRIGGER ON shop.* TO limited")
+	k.sourceEndpoint.User = "limited"
+	k.follow("--databases", database)
+	k.execute("BEGIN", "INSERT INTO other.requests VALUES (0)", "DELETE FROM orders WHERE id > 8", "DELETE FROM other.requests WHERE id = 0", "COMMIT",
+		"CREATE TABLE other.audit (id INT)", "CREATE TRIGGER audit_orders AFTER DELETE ON orders FOR EACH ROW INSERT INTO other.audit VALUES (OLD.id)",
+		"DELETE FROM orders WHERE id > 6", "DROP TRIGGER audit_orders")
+	k.requireCaughtUp()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+	// The first statement logs no row of the trigger's table.
+	for _, statements := range [][]string{
+		{"UPDATE other.requests SET id = 3"}, {"UPDATE other.requests SET id = 1"},
+		{"XA START 'x'", "UPDATE other.requests SET id = 5", "XA END 'x'", "XA PREPARE 'x'", "XA COMMIT 'x'"},
+	} {
+		k.execute(statements...)
+		k.requireRecopied()
+	}
 }
 
 func TestDroppedProgramIsRecordedBeforeCrash(t *testing.T) {

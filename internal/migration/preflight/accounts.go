@@ -3,49 +3,15 @@ package preflight
 import (
 	"context"
 	"errors"
-	"regexp"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
-// grantPattern matches a row of SHOW GRANTS up to the name of the account.
-var grantPattern = regexp.MustCompile("^GRANT .*? ON (?:\\*|`(?:[^`]|``)*`)\\.\\* TO ")
-
-// readOwnAccess returns the global and database privileges of the migration's account, with those
-// of its active roles, and the rows that restrict them.
-func readOwnAccess(ctx context.Context, conn *source.Conn) (access *accounts.Access, revocations []string, err error) {
-	rows, err := conn.Query(ctx, "SHOW GRANTS")
-	if err != nil {
-		return nil, nil, err
-	}
-	// The grants are given to another name, because the account's own may be reserved.
-	name := accounts.Name{User: "checked", Host: "%"}
-	statements := []string{"CREATE USER " + name.Quote()}
-	for _, row := range rows {
-		if prefix := grantPattern.FindString(row[0]); prefix != "" {
-			statements = append(statements, prefix+name.Quote())
-		} else if strings.HasPrefix(row[0], "REVOKE ") {
-			revocations = append(revocations, row[0])
-		}
-	}
-	set, err := accounts.Decode(nil)
-	for _, statement := range statements {
-		if err == nil {
-			set, err = set.ApplyReplicated(accounts.Session{}, statement)
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return set.GetAccess(name), revocations, nil
-}
-
 // checkPrivileges reports whether the account can read the whole schema.
 func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
-	access, revocations, err := readOwnAccess(ctx, c.conn)
+	access, err := c.conn.ReadOwnAccess(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -79,11 +45,7 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 			// Without the global lock, a snapshot locks the tables.
 			required |= accounts.LockTables
 		}
-		isRevoked := false
-		for _, revocation := range revocations {
-			isRevoked = isRevoked || strings.Contains(revocation, " ON "+quoted+".* ")
-		}
-		if isRevoked || access.CheckDatabase(required, database) != nil {
+		if !access.HasOnDatabase(required, database) {
 			c.addError("DATABASE "+quoted, "the account needs "+required.String()+" on it; MySQL hides the objects that an account may not use",
 				formatGrant(required.String(), quoted+".*"))
 			canReadSchema = false

@@ -15,7 +15,7 @@ func (c *checker) listLockedCopyTables(ctx context.Context) ([]ddl.Name, error) 
 	if len(tables) == 0 || c.options.DumpPath != "" {
 		return nil, err
 	}
-	access, _, err := readOwnAccess(ctx, c.conn)
+	access, err := c.conn.ReadOwnAccess(ctx)
 	if err != nil || (c.conn.Dialect() == source.MySQL57 && !access.HasGlobal(accounts.Super)) {
 		return nil, err
 	}

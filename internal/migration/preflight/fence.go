@@ -19,7 +19,7 @@ func CheckSchemaFence(ctx context.Context, conn *source.Conn, databases []string
 	if conn.VersionNumber() < firstVersion {
 		return newFinding("before MySQL 8.0.22", "start it with an option file that sets a variable"), nil
 	}
-	access, _, err := readOwnAccess(ctx, conn)
+	access, err := conn.ReadOwnAccess(ctx)
 	if err != nil {
 		return nil, err
 	}

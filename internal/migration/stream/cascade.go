@@ -139,7 +139,9 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 				updatedImage = encodeImage(child, updated)
 			}
 			r.cascadedTables[child.ID] = r.cascadedTables[child.ID] || updated != nil
-			r.recordFirstCascade(action)
+			if err := r.recordFirstCascade(action, before, row); err != nil {
+				return err
+			}
 			if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
 				return err
 			}

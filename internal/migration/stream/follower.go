@@ -152,7 +152,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	defer stream.Close()
 
 	resolver := newResolver(f, position)
-	resolver.serverVersion = stream.ServerVersion()
+	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)
 	defer func() {
 		cancel()

@@ -2,16 +2,21 @@ package stream
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
 // checkKeyCheckFlag invalidates the children of row's table if the binlog cannot tell whether row has cascaded. A rows event has the
 // foreign_key_checks of its first row, and a function or trigger can change that variable between the rows of one statement.
 func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
+	if row.event != nil {
+		r.currentEvent = row.event
+	}
 	// The rows events of a cluster, which a replay reads, have exact flags.
 	if row.event != nil || !row.before.exists() || (!row.needsCascade && !row.hasLoggedCascade) || r.tracksAutoIncrement {
 		return nil
@@ -23,8 +28,11 @@ func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
 		}
 		r.mixedKeyCheckTables = listMixedKeyCheckTables(append(unmigrated, r.catalog.AllObjects()...), r.catalog.NameCase)
 	}
+	var hidden *binlog.TableMap
 	if !r.mixedKeyCheckTables[ddl.GetTableName(row.table)] {
-		return nil
+		if hidden = r.options.UnmigratedPrograms.findHiddenTriggerTable(r.currentEvent); hidden == nil {
+			return nil
+		}
 	}
 	var changed columnSet
 	if row.after.exists() {
@@ -40,7 +48,12 @@ func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
 		}
 	}
 	for _, action := range r.listActions(row.table, changed) {
-		if r.getCoverage(action.Child) != CoverageNone {
+		switch {
+		case r.getCoverage(action.Child) == CoverageNone:
+		case hidden != nil:
+			return newReplayFailure(action.Child, fmt.Errorf("a trigger on %s may have set foreign_key_checks; GRANT TRIGGER ON %s.* to the migration's account, "+
+				"so that it can see the triggers", catalog.QuoteQualifiedName(hidden.Database, hidden.Name), catalog.QuoteIdentifier(hidden.Database)))
+		default:
 			return newReplayFailure(action.Child, errors.New("a function or trigger sets foreign_key_checks, so the binlog does not show which changes cascaded"))
 		}
 	}

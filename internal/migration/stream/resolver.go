@@ -41,6 +41,9 @@ type resolver struct {
 	programs programTexts
 	// conn is nil until connectToSource.
 	conn *source.Conn
+	// connectionContext ends with the connection. lookahead is nil until a build needs it.
+	connectionContext context.Context
+	lookahead         *ddlLookahead
 	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
 	awaited        gtid.Set
 	heartbeatCount uint64
@@ -59,6 +62,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 	r.prefetchVersion.generation.Store(newKnownRows(make([]atomic.Uint64, follower.options.getDigestCount())))
 	r.prefetchVersion.pendingIndex = newPendingIndex(follower.options.getTargetBatchSize())
 	r.rows = newRowResolver(follower.options)
+	r.rows.findsOrphans = true
 	if until := follower.options.Until; until != nil {
 		r.remainingCount = until.Subtract(position).Count()
 	}
@@ -169,6 +173,9 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 // depend only on the committed state and the source, and not on the statement.
 func (r *resolver) checkUnloggedState(ctx context.Context, id gtid.GTID) error {
 	if err := r.recordKeyCheckPrograms(ctx, id == gtid.GTID{}); err != nil {
+		return err
+	}
+	if err := r.invalidateUndroppedIndexes(ctx, id == gtid.GTID{}); err != nil {
 		return err
 	}
 	return r.invalidateSubstitutedParents(ctx, id)

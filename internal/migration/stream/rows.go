@@ -47,10 +47,14 @@ type rowResolver struct {
 	// cascadeRecords commit with the current transaction, and recordedForeignKeys need no further one; see recordFirstCascade.
 	cascadeRecords      []logentry.RecordWrite
 	recordedForeignKeys map[*catalog.ForeignKey]bool
+	// findsOrphans is false where the transactions have been resolved before, or do not come from a source.
+	findsOrphans bool
 	// unorderedForeignKeys caches, by parent and kind of change, the pairs that checkActionOrder refuses.
 	unorderedForeignKeys map[parentChange][][2]*catalog.ForeignKey
 	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
 	mixedKeyCheckTables map[ddl.Name]bool
+	// currentEvent is that of the row being resolved.
+	currentEvent *binlog.RowsEvent
 	// expressions caches the results of compileExpression for generated columns.
 	compileExpression func(*catalog.Table, *catalog.Column) (expression, error)
 	expressions       map[*catalog.Column]expression

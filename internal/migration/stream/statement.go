@@ -122,6 +122,9 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
 		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
 	}
+	if isSkipped, err := r.skipIndexDrop(ctx, transaction); isSkipped || err != nil {
+		return err
+	}
 	isMigrated, err := r.checkDDL(ctx, transaction.GTID, statement)
 	if err != nil {
 		return err
@@ -299,7 +302,12 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
 	id, releaseLock := transaction.GTID, func() {}
+	var stopDropSearch func() *logentry.RecordWrite
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {
+		// From here on, the build may commit.
+		if stopDropSearch() != nil {
+			return errIndexDropped
+		}
 		markEncryptedTables(transaction.Catalog, id, encryptedNames)
 		// Clients may lock the tables during the build, which changes nothing that they see.
 		releaseLock()
@@ -315,8 +323,16 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		return engine.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, access)
 	}
 	build := func(ctx context.Context) error {
-		_, err := schemachange.Execute(ctx, r.epoch, request)
+		buildContext, cancelBuild := context.WithCancel(ctx)
+		defer cancelBuild()
+		stopDropSearch = r.startDropSearch(ctx, id, plan, cancelBuild)
+		_, err := schemachange.Execute(buildContext, r.epoch, request)
 		releaseLock()
+		if record := stopDropSearch(); record != nil {
+			skipped := request.Base
+			skipped.Records = append(skipped.Records, *record)
+			return r.epoch.Commit(ctx, &skipped)
+		}
 		return err
 	}
 	execute := func(base *logentry.Transaction) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -23,6 +24,8 @@ const keyCheckProgramsRecordName = "migration/key_check_programs"
 type UnmigratedPrograms struct {
 	objects map[catalog.ObjectKey]*catalog.Object
 	isRead  bool
+	// access is nil unless the programs were read from MySQL.
+	access *source.OwnAccess
 }
 
 // listObjects reads the source only if something is omitted and schema has a cascade. A nil p has no objects.
@@ -46,6 +49,9 @@ func (p *UnmigratedPrograms) listObjects(ctx context.Context, options *Options, 
 			if p.objects[object.Key()] == nil {
 				p.addObject(object, options, schema.NameCase)
 			}
+		}
+		if p.access, err = readMySQLAccess(ctx, options.Source); err != nil {
+			return nil, err
 		}
 		p.isRead = true
 	}

@@ -103,6 +103,8 @@ func (r *resolver) answerViewRequest(ctx context.Context) error {
 	request := r.viewRequest
 	if extra := r.submitted.Subtract(request.first); len(request.views) == 0 && !extra.IsEmpty() {
 		request.finish(fmt.Errorf("the snapshot lacks the applied transactions %s: %w", extra, source.ErrRetry))
+	} else if r.lacksSkippedIndex() { // Only the snapshot of a replica can be that old.
+		request.finish(fmt.Errorf("the snapshot has an index that the source has dropped: %w", source.ErrRetry))
 	} else if request.views = append(request.views, r.epoch.Machine().View()); r.submitted.ContainsSet(request.last) {
 		request.finish(nil)
 	} else {

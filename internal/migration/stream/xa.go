@@ -45,12 +45,18 @@ func (r *resolver) selectMigratedEvents(events []binlog.RowsEvent) []binlog.Rows
 func (r *resolver) resolveXAPrepare(transaction *binlog.Transaction, events []binlog.RowsEvent) error {
 	record := logentry.RecordWrite{Name: PreparedRecordPrefix + transaction.XID, Value: binlog.AppendRowsEvents(nil, r.selectMigratedEvents(events))}
 	// A write in statement format invalidates its tables again at XA COMMIT, because a snapshot before that lacks it.
-	if len(record.Value) > maxPreparedSize || r.hasStatementWrite {
+	if len(record.Value) > maxPreparedSize || r.hasStatementWrite || slices.ContainsFunc(events, r.needsStatementTables) {
 		record.Value = []byte(referencePrefix + transaction.GTID.String())
 	}
 	r.prepared[record.Name] = record.Value
 	r.pending.open.addTransaction(transaction, []logentry.RecordWrite{record})
 	return nil
+}
+
+// needsStatementTables reports whether checkKeyCheckFlag depends on event.StatementTables, which a record does not store.
+func (r *resolver) needsStatementTables(event binlog.RowsEvent) bool {
+	return event.Operation != binlog.OperationInsert && r.options.UnmigratedPrograms.findHiddenTriggerTable(&event) != nil &&
+		len(listReferences(r.rows.catalog, getEventTableName(&event))) > 0
 }
 
 func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transaction) (err error) {

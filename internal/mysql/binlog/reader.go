@@ -60,6 +60,8 @@ type Reader struct {
 
 	fileName  string
 	tableMaps map[uint64]*TableMap
+	// statementTables are the maps of the current statement. Rows events share the slice if it has more than one.
+	statementTables []*TableMap
 	// rowsEventSlab is unused capacity, shared by successive transactions to save allocations.
 	rowsEventSlab []RowsEvent
 
@@ -150,7 +152,15 @@ func (r *Reader) startTransaction(header Header, body []byte) error {
 		clear(r.tableMaps)
 	}
 	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName}
+	r.resetStatementTables()
 	return nil
+}
+
+func (r *Reader) resetStatementTables() {
+	if len(r.statementTables) > 1 {
+		r.statementTables = nil
+	}
+	r.statementTables = r.statementTables[:0]
 }
 
 func (r *Reader) processTransactionEvent(header Header, body []byte) (*Transaction, error) {
@@ -179,15 +189,22 @@ func (r *Reader) updateTableMap(body []byte) error {
 	id := fields.readUint(tableIDSize)
 	fields.readBytes(2) // flags
 	if cached := r.tableMaps[id]; cached != nil && bytes.Equal(cached.encoded, fields.data) {
+		r.statementTables = append(r.statementTables, cached)
 		return nil
 	}
 	tableMap, err := parseTableMap(bytes.Clone(fields.data))
-	r.tableMaps[id] = tableMap
+	r.tableMaps[id], r.statementTables = tableMap, append(r.statementTables, tableMap)
 	return err
 }
 
 func (r *Reader) addRowsEvent(header Header, body []byte) (part *Transaction, err error) {
 	event, tableID, err := parseRowsEvent(header, body)
+	if len(r.statementTables) > 1 {
+		event.StatementTables = r.statementTables
+	}
+	if event.flags&rowsFlagStatementEnd != 0 {
+		r.resetStatementTables()
+	}
 	if err != nil || len(event.body) == 0 {
 		return nil, err
 	}

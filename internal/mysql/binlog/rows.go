@@ -35,6 +35,8 @@ type RowsEvent struct {
 	Operation Operation
 	// FirstRowID is the hidden ID of the first row that a cluster inserted into a table without a key, or 0. The others follow it.
 	FirstRowID uint64
+	// StatementTables are all tables that the event's statement has mapped, or nil if that is only Table. AppendRowsEvents omits them.
+	StatementTables []*TableMap
 
 	flags           uint16
 	hasValueOptions bool

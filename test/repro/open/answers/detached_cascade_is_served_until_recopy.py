@@ -1,6 +1,7 @@
 """MIG-10: the stream runs the cascades that the source ran.
 
 Trigger: before `migrate start`, one ALTER TABLE on the source renames and rebuilds a parent. MySQL 8 then skips its cascades.
+The first deleted parent row is inserted again before the stream asks the source for the orphan.
 Expected: the cluster keeps the children too, or refuses to read them.
 Actual: it serves the table without them until a recopy. The status reports the difference, and the cutover is refused.
 Control: the rename and the MODIFY are two statements.
@@ -20,8 +21,8 @@ def scenario() -> None:
                  "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
                  "INSERT INTO orders VALUES (1, 1)", "INSERT INTO items VALUES (1)", *STATEMENTS)
     cluster.follow(source)
-    expected = source.query("DELETE FROM d.sales", "TABLE d.items")
-    wait_until(lambda: not cluster.nodes[0].query("TABLE d.sales"), "the DELETE")
+    expected = source.query("REPLACE INTO d.sales VALUES (1, 2)", "TABLE d.items")
+    wait_until(lambda: cluster.nodes[0].query("SELECT 1 FROM d.sales WHERE total = 2"), "the REPLACE")
     try:
         actual = cluster.nodes[0].query("TABLE d.items")
     except pymysql.MySQLError:

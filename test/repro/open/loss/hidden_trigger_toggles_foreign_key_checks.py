@@ -1,10 +1,10 @@
 """P2, MIG-10: the stream runs the cascades that the source ran.
 
-Trigger: a trigger in an unmigrated database, which the migration's account cannot see, sets foreign_key_checks between two deletes.
+Trigger: the trigger of a MyISAM table in an unmigrated database, which the migration's account cannot see, sets foreign_key_checks between two deletes.
 Expected: both sides keep the same children, or the cutover is refused.
 Actual: the cluster deletes a child that the source kept. Only `migrate verify` finds that.
 Control: the account has the TRIGGER privilege on every database.
-Cause: one rows event has both deletes, with the flags of the first; see stream/unmigrated_programs.go.
+Cause: one rows event has both deletes, with the flags of the first, and the MyISAM table is logged in another transaction; see stream/hidden_triggers.go.
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
@@ -13,7 +13,7 @@ def scenario() -> None:
     source, cluster = MySQL(), Cluster(1)
     source.query("CREATE DATABASE d", "USE d", "CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1), (2), (3)",
                  "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)", "INSERT INTO items TABLE orders",
-                 "CREATE DATABASE other", "CREATE TABLE other.requests (id INT)", "CREATE USER app", "GRANT ALL ON *.* TO app",
+                 "CREATE DATABASE other", "CREATE TABLE other.requests (id INT) ENGINE = MyISAM", "CREATE USER app", "GRANT ALL ON *.* TO app",
                  "CREATE DEFINER = app TRIGGER other.remove_orders AFTER INSERT ON other.requests FOR EACH ROW BEGIN "
                  "DELETE FROM d.orders WHERE id = 1; SET foreign_key_checks = 0; DELETE FROM d.orders WHERE id = 2; END")
     if not IS_CONTROL:

@@ -1,9 +1,9 @@
-"""Recurring index changes on the source do not keep a cutover from finishing.
+"""Recurring table rewrites on the source do not keep a cutover from finishing.
 
-Trigger: the source keeps creating and dropping indexes, and builds them faster than the node, which has one core.
+Trigger: the source keeps changing the type of a column, and rewrites the rows faster than the node, which has one core.
 Control: the source only writes rows.
 Actual: the lag grows, and `migrate wait` does not return.
-Cause: the stream applies nothing during a build, and also builds an index that a later transaction drops; see journal/bug-t4-takeover-on-two-cores.md.
+Cause: the stream applies nothing during a rewrite; see journal/bug-t4-takeover-on-two-cores.md.
 """
 import os
 import subprocess
@@ -19,7 +19,7 @@ def change_table(source: MySQL, table: str) -> None:
     while source.is_running():
         source.query(f"UPDATE {table} SET note = UUID() WHERE id = 1")
         if not IS_CONTROL:
-            source.query(f"CREATE INDEX by_note ON {table} (note)", f"DROP INDEX by_note ON {table}")
+            source.query(f"ALTER TABLE {table} MODIFY id BIGINT", f"ALTER TABLE {table} MODIFY id INT")
 
 
 def scenario() -> None:
