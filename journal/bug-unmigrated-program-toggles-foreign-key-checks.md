@@ -9,7 +9,7 @@ Found by a developer, as a sibling of the same bug in migrated programs, and rep
 **Hidden triggers.** An account without `TRIGGER` on an unmigrated database cannot see its triggers. It first seemed that they leave no trace, but MySQL logs a table map for every table that a statement has locked for writing, even one without a changed row.
 The stream now distrusts a rows event with several parent rows if its statement has mapped a table of such a database (`stream/hidden_triggers.go`). An ordinary audit trigger does not cause that, because its rows separate those of the parent into events of their own.
 
-**Remaining.** The map of a table outside InnoDB is logged in another transaction, so its hidden trigger is not noticed (`test/repro/open/loss/hidden_trigger_toggles_foreign_key_checks.py`). Distrusting every multi-row change of a parent instead would copy ordinary tables without end.
+**Siblings.** No map is logged for a database that a binlog filter omits, but the preflight refuses filters. MySQL with GTIDs refuses such a trigger on a MyISAM table (error 1785). Distrusting every multi-row change of a parent instead would copy ordinary tables without end.
 
 **Tests.** `TestUnmigratedProgramTogglesKeyChecks`, `TestHiddenTriggerTogglesKeyChecks`.
 

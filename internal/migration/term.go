@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
@@ -227,6 +228,9 @@ func (t *term) addMeasurements(status *Status, current *record, state *statemach
 	}
 	if status.WaitingFor = source.DescribeLongestWait(current.Source); status.WaitingFor == "" && current.Replica != nil {
 		status.WaitingFor = source.DescribeLongestWait(*current.Replica)
+	}
+	if status.WaitingFor == "" && current.Phase == PhaseLoading {
+		status.WaitingFor = dump.DescribeLongestWait(source.MinimumReportedWait)
 	}
 	measurement := t.streamProgress.Measure()
 	if monitor := t.lagMonitor.Load(); monitor != nil && current.isMigrating() {

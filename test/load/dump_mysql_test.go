@@ -3,6 +3,7 @@
 package load_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,6 +107,40 @@ func testMydumper(f *fixture) {
 	f.execute("SET sql_log_bin = 0", "DELETE FROM unsorted WHERE id = 6000", "SET sql_log_bin = 1")
 	f.runProgram("mydumper", append(f.listConnectionArguments(), "--database="+f.database, "--outputdir="+directory, "--compress", "--triggers", "--routines")...)
 	f.execute("SET sql_log_bin = 0", "INSERT INTO unsorted VALUES (6000, 'not dumped')", "SET sql_log_bin = 1")
+	f.addMydumperPosition(directory)
+	f.requireLoadedFromDump(directory)
+}
+
+func testPartialMydumperTables(f *fixture) {
+	const rowCount = 100_010
+	missingIDs := map[string]int{"first_range": 100_000, "last_range": rowCount, "converted": 1, "complete": 0}
+	for table, id := range missingIDs {
+		f.execute("CREATE TABLE " + table + " (id INT PRIMARY KEY, note INT)")
+		if table == "converted" {
+			f.insertSeries(table, "n, 0", 2)
+		} else {
+			f.insertSeries(table, "n, 0", rowCount)
+		}
+		f.execute(fmt.Sprintf("DELETE FROM %s WHERE id = %d", table, id))
+	}
+	directory := f.t.TempDir()
+	f.runProgram("mydumper", append(f.listConnectionArguments(), "--database="+f.database, "--outputdir="+directory)...)
+	f.addMydumperPosition(directory)
+	f.execute("ALTER TABLE converted ENGINE = MyISAM", "SET sql_log_bin = 0", "UPDATE complete SET note = 1 WHERE id = 1")
+	for table, id := range missingIDs {
+		if id != 0 {
+			f.execute(fmt.Sprintf("INSERT INTO %s VALUES (%d, 0)", table, id))
+		}
+	}
+	f.execute("SET sql_log_bin = 1")
+	require.ErrorContains(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: directory}), "`converted` has engine MyISAM")
+	f.execute("ALTER TABLE converted ENGINE = InnoDB")
+	f.load(load.Options{DumpPath: directory})
+	// This difference shows that the complete table came from the dump.
+	require.Equal(f.t, []string{"`" + f.database + "`.`complete`: row (id=1) differs in note"}, f.verify().ListDifferences())
+}
+
+func (f *fixture) addMydumperPosition(directory string) {
 	path := filepath.Join(directory, "metadata")
 	metadata, err := os.ReadFile(path)
 	require.NoError(f.t, err)
@@ -114,5 +149,4 @@ func testMydumper(f *fixture) {
 		require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: directory}), dump.ErrNoGTIDSet)
 		require.NoError(f.t, os.WriteFile(path, append([]byte("\tGTID:"+f.openSnapshot(1).GTIDSet.String()+"\n"), metadata...), 0o600))
 	}
-	f.requireLoadedFromDump(directory)
 }

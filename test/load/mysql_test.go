@@ -82,6 +82,7 @@ func TestInProcess(t *testing.T) {
 		{"DumpWithTrailingComments", testDumpWithTrailingComments},
 		{"DumpBeforeAChangeOfTheDatabase", testDumpBeforeAChangeOfTheDatabase},
 		{"Mydumper", testMydumper},
+		{"PartialMydumperTables", testPartialMydumperTables},
 		{"PreflightNamesEachProblem", testPreflightNamesEachProblem},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newFixture(t, server)) })

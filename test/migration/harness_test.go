@@ -151,6 +151,10 @@ func (k *takeover) armFailpoint(name, action string) {
 	require.NoError(k.t, os.WriteFile(filepath.Join(k.failpointDirectory, name), []byte(action), 0o600))
 }
 
+func (k *takeover) disarmFailpoint(name string) {
+	require.NoError(k.t, os.Remove(filepath.Join(k.failpointDirectory, name)))
+}
+
 func (k *takeover) waitForFailpoint(name string) {
 	k.t.Helper()
 	clustertest.WaitUntil(k.t, func() error {
@@ -165,7 +169,7 @@ func (k *takeover) waitForFailpoint(name string) {
 func (k *takeover) suspendBackgroundScans() (resume func()) {
 	const name = "skip-background-scans"
 	k.armFailpoint(name, "")
-	return func() { require.NoError(k.t, os.Remove(filepath.Join(k.failpointDirectory, name))) }
+	return func() { k.disarmFailpoint(name) }
 }
 
 // continueStoppedNode returns the result of wait. It repeats SIGCONT to the first node until then, because a failpoint

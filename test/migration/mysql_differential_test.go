@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
@@ -104,18 +105,23 @@ func startRandomTraffic(t *testing.T, seed uint64, mysqldOptions ...string) (k *
 
 func runDifferentialMigration(t *testing.T, seed uint64, mysqldOptions, startArguments []string) {
 	k, waitForTransactions, stopTraffic := startRandomTraffic(t, seed, mysqldOptions...)
-	// Each leader dies after one chunk. Its successor is paused until the source has moved on.
-	k.armFailpoint("load-after-chunk", "")
+	// Each leader dies after one chunk. Its successor is paused before it commits another, and until the source has moved on.
+	const blockFailpoint = "load-block-chunks"
+	k.armFailpoint("load-after-chunk", failpoint.WaitAction)
 	k.startMigration(append(startArguments, "--max-rate", "100KiB")...)
 	for remainingCount := 2; remainingCount >= 0; remainingCount-- {
 		k.waitForFailpoint("load-after-chunk")
+		k.armFailpoint(blockFailpoint, "")
+		k.KillLeader()
+		k.disarmFailpoint("load-after-chunk" + failpoint.WaitingSuffix) // An election may have preceded the kill.
 		k.RunCLI("migrate", "pause")
 		require.Equal(t, migration.PhaseLoading, k.Status().Migration.Phase)
 		k.StartNodes()
 		waitForTransactions(200)
 		if remainingCount > 0 {
-			k.armFailpoint("load-after-chunk", "")
+			k.armFailpoint("load-after-chunk", failpoint.WaitAction)
 		}
+		k.disarmFailpoint(blockFailpoint)
 		k.RunCLI("migrate", "resume")
 	}
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")

@@ -3,8 +3,6 @@
 package migration_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +19,7 @@ func (k *takeover) resumeUntil(id gtid.GTID) {
 	k.armFailpoint("follow-committed-"+id.String(), failpoint.WaitAction)
 	k.RunCLI("migrate", "resume")
 	k.waitForFailpoint("follow-committed-" + id.String())
-	require.NoError(k.t, os.Remove(filepath.Join(k.failpointDirectory, searchFailpoint)))
+	k.disarmFailpoint(searchFailpoint)
 }
 
 func TestIndexThatTheSourceHasDroppedIsNotBuilt(t *testing.T) {

@@ -40,7 +40,7 @@ func (d *Dump) MayLackRows() bool { return !d.needsFooter }
 // Open reads the GTID set of the dump at path and checks that the dump was completed. The
 // truncation of a compressed file shows only in Read.
 func Open(ctx context.Context, path string) (*Dump, error) {
-	info, err := os.Stat(path)
+	info, err := observeCall(os.Stat, path)
 	if err != nil {
 		return nil, fmt.Errorf("open the dump: %w", err)
 	}
@@ -74,6 +74,7 @@ func (headerHandler) LoadBatch(context.Context, *Batch) error     { return errHe
 
 func checkFooter(path string, size int64) error {
 	const footerBytes = 4096
+	defer beginRead(path)()
 	file, err := os.Open(path)
 	if err != nil {
 		return err

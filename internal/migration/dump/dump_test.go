@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/stretchr/testify/require"
@@ -142,6 +144,30 @@ func TestUnusableDumpsAreRefusedWithTheCause(t *testing.T) {
 		_, _, err := readDump(t.Context(), writeFile(t, t.TempDir(), "dump.sql", content))
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestANSIQuotedNameMayEndInBackslash(t *testing.T) {
+	const statement = `CREATE PROCEDURE "p"() SELECT 'it\'s' AS "a\"`
+	_, events, err := readDump(t.Context(), writeFile(t, t.TempDir(), "dump.sql", testHeader+testPosition+"SET sql_mode = 'ANSI_QUOTES';\n"+statement+";\n"+testFooter))
+	require.NoError(t, err)
+	require.Equal(t, []string{"shop ANSI_QUOTES: " + statement}, events)
+}
+
+func TestBlockedReadIsReported(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "dump.sql")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	result := make(chan error)
+	go func() {
+		_, err := Open(t.Context(), path)
+		result <- err
+	}()
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return strings.Contains(DescribeLongestWait(10*time.Millisecond), path) }, time.Minute, time.Millisecond)
+	require.Empty(t, DescribeLongestWait(time.Hour))
+	require.NoError(t, writer.Close())
+	require.Error(t, <-result)
+	require.NotContains(t, DescribeLongestWait(0), path)
 }
 
 func TestMydumperDirectory(t *testing.T) {

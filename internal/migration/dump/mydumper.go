@@ -32,7 +32,7 @@ func openMydumper(directory string) (*Dump, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(directory)
+	entries, err := observeCall(os.ReadDir, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (f mydumperFile) newScript() script {
 func readMetadata(directory string) (gtid.Set, error) {
 	const maximumMetadataBytes = 64 << 20
 	path := filepath.Join(directory, "metadata")
-	file, err := os.Open(path)
+	file, err := observeCall(os.Open, path)
 	if os.IsNotExist(err) {
 		return gtid.Set{}, fmt.Errorf("%s: %w, or is not a mydumper directory: it has no metadata file", directory, ErrTruncated)
 	}
@@ -103,7 +103,7 @@ func readMetadata(directory string) (gtid.Set, error) {
 		return gtid.Set{}, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maximumMetadataBytes))
+	content, err := io.ReadAll(io.LimitReader(observedFile{file}, maximumMetadataBytes))
 	if err != nil {
 		return gtid.Set{}, err
 	}

@@ -63,11 +63,11 @@ func isZstd(start []byte) bool { return bytes.HasPrefix(start, []byte("\x28\xb5\
 
 // openFile returns the decompressed content of the file at path.
 func openFile(path string) (content io.Reader, closeFile func(), err error) {
-	file, err := os.Open(path)
+	file, err := observeCall(os.Open, path)
 	if err != nil {
 		return nil, nil, err
 	}
-	buffered := bufio.NewReaderSize(file, 64<<10)
+	buffered := bufio.NewReaderSize(observedFile{file}, 64<<10)
 	// A short file has no magic number, and the error of any other read recurs.
 	magic, _ := buffered.Peek(4)
 	content, closeFile = buffered, func() { file.Close() }
@@ -95,7 +95,7 @@ func (s *script) runFile(ctx context.Context, handler Handler) error {
 		return err
 	}
 	defer closeFile()
-	info, err := os.Stat(s.path)
+	info, err := observeCall(os.Stat, s.path)
 	if err != nil {
 		return err
 	}
@@ -105,6 +105,8 @@ func (s *script) runFile(ctx context.Context, handler Handler) error {
 
 func (s *script) run(ctx context.Context, splitter *splitter, handler Handler) error {
 	for ctx.Err() == nil {
+		splitter.hasBackslashEscapes = !strings.Contains(s.session.SQLMode, "NO_BACKSLASH_ESCAPES")
+		splitter.hasANSIQuotes = strings.Contains(s.session.SQLMode, "ANSI")
 		token, isComment, err := splitter.next()
 		switch {
 		case errors.Is(err, io.EOF):
@@ -116,7 +118,6 @@ func (s *script) run(ctx context.Context, splitter *splitter, handler Handler) e
 			err = s.addInsert(ctx, handler, token, splitter.line)
 		default:
 			err = s.interpretStatement(ctx, handler, string(token))
-			splitter.hasBackslashEscapes = !strings.Contains(s.session.SQLMode, "NO_BACKSLASH_ESCAPES")
 		}
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", s.path, splitter.line, err)

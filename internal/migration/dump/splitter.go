@@ -28,7 +28,9 @@ type splitter struct {
 	isStop [256]bool
 	// hasBackslashEscapes is false while sql_mode has NO_BACKSLASH_ESCAPES.
 	hasBackslashEscapes bool
-	isComment           bool
+	// hasANSIQuotes is true while double quotes enclose identifiers, which have no escapes.
+	hasANSIQuotes bool
+	isComment     bool
 	// line is the line number at which the current token starts, and nextLine that of the unread input.
 	line, nextLine int
 	isAtStart      bool
@@ -139,6 +141,8 @@ func findCommentEnd(text []byte, isAtEOF bool) int {
 
 // findDelimiter returns the offset of the first delimiter outside quotes and comments, or -1.
 func (s *splitter) findDelimiter(text []byte, isAtEOF bool) int {
+	// mydumper encloses the strings of its rows in double quotes.
+	quotesIdentifiers := s.hasANSIQuotes && !hasKeyword(text, "INSERT") && !hasKeyword(text, "REPLACE")
 	for offset := 0; offset < len(text); {
 		character := text[offset]
 		if !s.isStop[character] {
@@ -150,7 +154,7 @@ func (s *splitter) findDelimiter(text []byte, isAtEOF bool) int {
 		case bytes.HasPrefix(rest, s.delimiter):
 			return offset
 		case character == '\'' || character == '"' || character == '`':
-			length = findQuoteEnd(rest, s.hasBackslashEscapes && character != '`')
+			length = findQuoteEnd(rest, s.hasBackslashEscapes && character != '`' && (character != '"' || !quotesIdentifiers))
 		case isCommentStart(rest):
 			length = findCommentEnd(rest, isAtEOF)
 			// mysqldump appends the delimiter to the last line of a stored program, which may be a comment.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit"
@@ -52,6 +53,11 @@ func countChunksWithin(chunks []*chunk, limit int64) int {
 // commitChunks commits finished chunks together with the progress that they make, and with one sorted run for each index.
 // Apply refuses them unless the load position is position.
 func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, position *gtid.Set) error {
+	for failpoint.IsArmed("load-block-chunks") {
+		if err := poll.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
 	startTime := time.Now()
 	var futures []*commit.Future
 	var covering []*chunk

@@ -3,79 +3,92 @@ package load
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// rowCountTimeout bounds the source's work for one table. A larger table is left to the comparison before the cutover.
-const rowCountTimeout = 10 * time.Second
+// These bound the key range that one query counts.
+const (
+	maximumCountedRows  = 100_000
+	maximumCountedBytes = 64 << 20
+)
 
 // discardIncompleteTables has each table with tableRecord.NeedsRowCount read from the source if it has another number of rows there.
-// The load position must be the snapshot's set. It returns errPlanOutdated if tables remain after duration.
+// The load position must be the snapshot's set. It returns errPlanOutdated if key ranges remain after duration.
 func (l *loader) discardIncompleteTables(ctx context.Context, snapshot *source.Snapshot, duration time.Duration) error {
-	state, deadline, hasCounted := l.epoch.State(), time.Now().Add(duration), false
-	for _, table := range listTables(state) {
-		record, err := readTableRecord(state, table)
-		switch {
-		case err != nil:
-			return err
-		case !record.NeedsRowCount || !record.isComplete() || !table.HasTransactionalEngine():
-			continue
-		case hasCounted && time.Now().After(deadline):
-			return errPlanOutdated
+	deadline, hasCounted := time.Now().Add(duration), false
+	for _, table := range listTables(l.epoch.State()) {
+		for ; ; hasCounted = true {
+			record, err := readTableRecord(l.epoch.State(), table)
+			if err != nil {
+				return err
+			}
+			if !record.NeedsRowCount || !record.isComplete() {
+				break
+			}
+			if hasCounted && time.Now().After(deadline) {
+				return errPlanOutdated
+			}
+			if err := l.countNextRange(ctx, snapshot, table, record); err != nil {
+				return err
+			}
+			l.hasCopiedRange.Store(true)
 		}
-		isDifferent, err := l.hasOtherRowCount(ctx, snapshot, table)
-		if record.NeedsRowCount, hasCounted = false, true; isDifferent {
-			l.options.Logger.Warn("table is read from the source, because the dump has another number of rows", "table", table.QualifiedName())
-			_, err = discardTable(ctx, l.epoch, table, false)
-		} else if err == nil || source.IsCausedByDDL(err) {
-			// Recurring DDL must not stall the load.
-			err = cmp.Or(l.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{record.encode(table)}}), err)
-		}
-		if err != nil {
-			return err
-		}
-		l.hasCopiedRange.Store(true)
 	}
 	return nil
 }
 
-// hasOtherRowCount returns false after an error, or if the source's count exceeds rowCountTimeout.
-func (l *loader) hasOtherRowCount(ctx context.Context, snapshot *source.Snapshot, table *catalog.Table) (bool, error) {
-	var remainingCount int64
-	conn, query := snapshot.Connections[0], source.ReadQuery{
-		Table: table, Hints: fmt.Sprintf("MAX_EXECUTION_TIME(%d)", rowCountTimeout.Milliseconds()), Text: "COUNT(*) FROM " + table.QualifiedName(),
-	}
-	if conn.Capabilities().HasStorageEngines {
-		query.Text += source.IgnoreSecondaryIndexes
-	}
-	_, countError := snapshot.Read(ctx, conn, query, func(cells [][]byte) (err error) {
-		remainingCount, err = strconv.ParseInt(string(cells[0]), 10, 64)
+// countNextRange advances record.CountedBound, or discards the table.
+func (l *loader) countNextRange(ctx context.Context, snapshot *source.Snapshot, table *catalog.Table, record tableRecord) error {
+	discard := func(cause string) error {
+		l.options.Logger.Warn("table is read from the source, because "+cause, "table", table.QualifiedName())
+		_, err := discardTable(ctx, l.epoch, table, false)
 		return err
-	})
-	// The parallel count of MySQL 8 reports its timeout as an interruption.
-	if countError != nil && !source.IsQueryTimeout(countError) && source.GetErrorNumber(countError) != sqlerror.QueryInterrupted {
-		return false, countError
 	}
-	if err := snapshot.FinishRead(ctx, conn, table); err != nil || countError != nil {
-		return false, err
+	if !table.HasTransactionalEngine() {
+		return discard("its engine has no snapshot in which to count its rows")
 	}
+	keys, loadedCount, err := l.findNextCountedRange(ctx, table, record.CountedBound)
+	if err != nil {
+		return err
+	}
+	sourceCount, err := scan.CountRows(ctx, snapshot, table, keys, loadedCount+1)
+	switch {
+	case source.IsCausedByDDL(err) && !scan.IsOrdered(table):
+		// Unlike this count, a copy keeps its progress under recurring DDL.
+		return cmp.Or(discard("DDL has interrupted the count of its rows"), err)
+	case err != nil:
+		return err
+	case sourceCount != loadedCount:
+		return discard("the dump has another number of rows")
+	}
+	record.CountedBound, record.NeedsRowCount = keys.Upper, keys.Upper != nil
+	return l.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{record.encode(table)}})
+}
+
+// findNextCountedRange returns a range that starts at lower, and the number of its rows in the cluster. A table that is not ordered has one range.
+func (l *loader) findNextCountedRange(ctx context.Context, table *catalog.Table, lower scan.Bound) (keys scan.Range, rowCount int64, err error) {
 	view := l.epoch.Machine().View()
 	defer view.Close()
-	iterator, err := view.NewIterator(rowcodec.IndexBounds(table.Primary.ID))
+	keys.Lower = lower
+	iterator, err := view.NewIterator(keys.EncodeKeys(table))
 	if err != nil {
-		return false, err
+		return keys, 0, err
 	}
-	for ctx.Err() == nil && iterator.Next() {
-		remainingCount--
+	for byteCount, isOrdered := 0, scan.IsOrdered(table); ctx.Err() == nil && iterator.Next(); rowCount++ {
+		if isOrdered && (rowCount >= maximumCountedRows || byteCount >= maximumCountedBytes) {
+			var row rowcodec.Row
+			if row, err = rowcodec.DecodeRow(nil, table, iterator.Value()); err == nil {
+				keys.Upper = scan.NewBound(table, row)
+			}
+			break
+		}
+		byteCount += len(iterator.Value())
 	}
-	err = cmp.Or(iterator.Close(), context.Cause(ctx))
-	return err == nil && remainingCount != 0, err
+	return keys, rowCount, cmp.Or(iterator.Close(), err, context.Cause(ctx))
 }

@@ -53,6 +53,8 @@ type tableRecord struct {
 	NeedsSingleSnapshot bool `json:"needs_single_snapshot,omitempty"`
 	// NeedsRowCount marks a table from a dump that may lack rows; see discardIncompleteTables.
 	NeedsRowCount bool `json:"needs_row_count,omitempty"`
+	// CountedBound is the end of the keys whose rows have been counted.
+	CountedBound scan.Bound `json:"counted_bound,omitempty"`
 	// ExecutedAfterCopy is the source's GTID set after the last read of a copy without a snapshot.
 	ExecutedAfterCopy *gtid.Set `json:"executed_after_copy,omitempty"`
 

@@ -31,14 +31,14 @@ func getUsage(config Config) *usage {
 	return stored.(*usage)
 }
 
-// minimumReportedWait exceeds the time limit of every ordinary query.
-const minimumReportedWait = 5 * time.Second
+// MinimumReportedWait exceeds the time limit of every ordinary query.
+const MinimumReportedWait = 5 * time.Second
 
 // DescribeLongestWait names the query of this process to which the server has sent nothing for longest, or returns "".
 // Such a query has no timeout, because a repetition would wait for the same lock, or repeat the same work.
 func DescribeLongestWait(config Config) (description string) {
 	const maximumQueryLength = 2000
-	longest := minimumReportedWait
+	longest := MinimumReportedWait
 	getUsage(config).sessionIDs.Range(func(id, value any) bool {
 		if conn := value.(*Conn); conn.isAwaitingBytes.Load() {
 			if duration := time.Since(time.Unix(0, conn.lastReadTime.Load())); duration > longest {
