@@ -15,10 +15,12 @@ The host was half as busy during the last run. Still, `recurring_index_builds_ou
 
 **Cause.** The stream applies nothing during a build, and built an index even if the source had dropped it since. The [limit on a build](bug-index-build-outlasts-retention.md) keeps the stream's position, but acts only after half of the retention.
 
-**Fix.** During a build, a second binlog connection reads ahead for the table's next statement (`stream/ddl_lookahead.go`). If planning both gives the original definition, the build is cancelled and both GTIDs commit without a change (`stream/skipped_index.go`).
+**Fix.** During a build, a second binlog connection reads ahead for the table's next statement (`stream/ddl_lookahead.go`). If planning both gives the original definition, the build is cancelled and both GTIDs commit without the index (`stream/skipped_index.go`).
 A record between the two lets a new leader skip the second. A build thus lasts no longer than its index does on the source. The stream's own queue could not serve for this, because it is bounded by bytes of rows.
 
 Three cases need care between the statements. A source that loses the second one has the table copied again. A verification against a replica's snapshot is retried. A leader of an earlier release refuses the `DROP INDEX`, and so copies the table again.
+
+**What failed.** At first the table also kept its version. A comparison that had read the source's definition with the index then recorded a lasting difference.
 
 **Test.** `TestIndexThatTheSourceHasDroppedIsNotBuilt` replaces the script, which passes but depends on the host's speed. The check on separate machines was not repeated.
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -140,6 +141,7 @@ func (t *term) compareDefinitions(ctx context.Context, current record, checks []
 			return nil, err
 		}
 	}
+	failpoint.Trigger("check-before-definitions")
 	differences := map[uint32][]string{}
 	for _, check := range checks {
 		if found, err := verify.CompareDefinition(ctx, conn, check.table); err != nil {
@@ -148,6 +150,7 @@ func (t *term) compareDefinitions(ctx context.Context, current record, checks []
 			differences[check.table.ID] = found
 		}
 	}
+	failpoint.Trigger("check-after-definitions")
 	if len(differences) == 0 {
 		return differences, nil
 	}

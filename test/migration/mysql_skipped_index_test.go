@@ -8,13 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
+
+const searchFailpoint = "follow-search-before-build"
 
 // resumeUntil resumes a paused migration, whose builds then wait for the table's next statement, and blocks its stream after id.
 func (k *takeover) resumeUntil(id gtid.GTID) {
 	k.t.Helper()
-	const searchFailpoint = "follow-search-before-build"
 	k.armFailpoint(searchFailpoint, "")
 	k.armFailpoint("follow-committed-"+id.String(), failpoint.WaitAction)
 	k.RunCLI("migrate", "resume")
@@ -52,6 +54,20 @@ func TestIndexThatTheSourceHasDroppedIsNotBuilt(t *testing.T) {
 		restartAfterCreation(creation, test.expectedIndexCount, func() {})
 		require.Zero(t, k.Status().Migration.RecopyCount, test.statements)
 	}
+
+	// A comparison reads the source's definition while it has the index. The skipped build must outdate that result.
+	k.armFailpoint("check-before-definitions", failpoint.WaitAction)
+	k.execute("ALTER TABLE entries COMMENT 'compared'")
+	k.waitForFailpoint("check-before-definitions")
+	k.armFailpoint(searchFailpoint, "")
+	k.execute(createIndex)
+	k.armFailpoint("check-after-definitions", failpoint.WaitAction)
+	k.disarmFailpoint("check-before-definitions" + failpoint.WaitingSuffix)
+	k.waitForFailpoint("check-after-definitions")
+	k.execute(dropIndex)
+	k.waitUntilApplied()
+	k.disarmFailpoint("check-after-definitions" + failpoint.WaitingSuffix)
+	require.Empty(t, k.waitForStatus(func(status migration.Status) bool { return len(status.UncheckedTables) == 0 }).Differences)
 
 	// The source loses the second statement, as in a failover.
 	k.RunCLI("migrate", "pause")

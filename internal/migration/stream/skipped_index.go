@@ -58,7 +58,7 @@ func (r *resolver) startDropSearch(ctx context.Context, id gtid.GTID, plan *ddl.
 		search.Go(func() {
 			next, isFound := r.findNextStatement(searchContext, id, ddl.GetTableName(work.Old))
 			if isFound && restoresDefinition(schema, plan, next) && (r.viewRequest == nil || r.viewRequest.first.Contains(next.id)) {
-				value, _ := json.Marshal(skippedIndex{work.Old.ID, work.Old.Version, next.sql}) // Strings and integers always encode.
+				value, _ := json.Marshal(skippedIndex{work.Old.ID, work.New.Version, next.sql}) // Strings and integers always encode.
 				record = &logentry.RecordWrite{Name: skippedIndexRecordPrefix + next.id.String(), Value: value}
 				cancelBuild()
 			}
@@ -109,6 +109,16 @@ func restoresDefinition(schema *catalog.Catalog, plan *ddl.Result, next laterSta
 	expected, expectedError := json.Marshal(original)
 	actual, actualError := json.Marshal(&restored)
 	return expectedError == nil && actualError == nil && bytes.Equal(expected, actual)
+}
+
+// commitSkippedBuild commits transaction with record instead of work. The table's version advances as after the build,
+// because that outdates each comparison that has read the source's definition with the index.
+func (r *resolver) commitSkippedBuild(ctx context.Context, transaction logentry.Transaction, work *ddl.Work, record logentry.RecordWrite) error {
+	table := *work.Old
+	table.Version, table.IndexChanges = work.New.Version, work.New.IndexChanges
+	transaction.Catalog = &catalog.Change{BaseVersion: r.epoch.State().Catalog.Version, PutTables: []*catalog.Table{&table}}
+	transaction.Records = append(transaction.Records, record)
+	return r.commitUnderLock(ctx, &transaction)
 }
 
 // skipIndexDrop commits transaction if it is the second statement of a skipped pair.

@@ -329,9 +329,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		_, err := schemachange.Execute(buildContext, r.epoch, request)
 		releaseLock()
 		if record := stopDropSearch(); record != nil {
-			skipped := request.Base
-			skipped.Records = append(skipped.Records, *record)
-			return r.epoch.Commit(ctx, &skipped)
+			return r.commitSkippedBuild(ctx, request.Base, plan.Work, *record)
 		}
 		return err
 	}
