@@ -11,7 +11,7 @@ The next snapshot counts the cluster's rows up to that key, and the source skips
 
 **Rejected.** Classes of row hashes would cost the source a whole scan each.
 
-**Limits.** The source's skip must fit between two interruptions, as in the load. A table with partitions, or one that is hashed for a slow link, still starts over.
+**Limits.** The source's skip must fit between two interruptions, as in the load. A table with partitions, or one that is hashed for a slow link, still starts over (`test/repro/open/progress/partitioned_keyless_comparison_starts_over.py`). With partitions, an insert shifts the skipped rows, and duplicates could then hide a difference.
 
 **Test.** `TestComparisonOfATableWithoutAKeyResumes`.
 

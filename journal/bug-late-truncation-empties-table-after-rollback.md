@@ -1,6 +1,6 @@
 # A late truncation of a MEMORY table reached the cluster
 
-Found by `TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback`, which failed once on a busy host.
+Found by `TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback`, which failed once on a busy host, and by an independent model's test (`rollback_empties_refilled_memory_table.py`).
 
 **Symptom.** After the rollback, the cluster lacked the row of a table that had replaced a MEMORY table.
 

@@ -93,12 +93,13 @@ type channelState struct {
 	applierError                       string
 }
 
+// applierErrorExpression allows for a server without its message files, which reports only the number.
+const applierErrorExpression = "MAX(IF(LAST_ERROR_MESSAGE = '' AND LAST_ERROR_NUMBER <> 0, CONCAT('error ', LAST_ERROR_NUMBER), LAST_ERROR_MESSAGE))"
+
 func (c channel) readState(ctx context.Context) (channelState, error) {
-	// A server without its message files reports only the number.
-	const applierError = "MAX(IF(LAST_ERROR_MESSAGE = '' AND LAST_ERROR_NUMBER <> 0, CONCAT('error ', LAST_ERROR_NUMBER), LAST_ERROR_MESSAGE))"
 	rows, err := c.conn.Query(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
-		"(SELECT "+applierError+" FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
-		"(SELECT "+applierError+" FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
+		"(SELECT "+applierErrorExpression+" FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
+		"(SELECT "+applierErrorExpression+" FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
 		"(SELECT MAX(USER <> '') FROM performance_schema.replication_connection_configuration WHERE CHANNEL_NAME = r.CHANNEL_NAME) "+
 		"FROM performance_schema.replication_connection_status r JOIN performance_schema.replication_applier_status a USING (CHANNEL_NAME) "+
 		"WHERE CHANNEL_NAME = "+catalog.QuoteString(c.name))

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -154,4 +156,24 @@ func (t *term) refuseDifferences(current record) error {
 		remedy += "; or copy those tables again: " + text
 	}
 	return summary.refuseDifferences(remedy)
+}
+
+// detectSourceFailover makes every table pending if config reaches another server than the comparisons have read. A promoted
+// replica may have other rows at the same GTID set.
+func (t *term) detectSourceFailover(ctx context.Context, config source.Config) error {
+	uuid, _, err := readSourceIdentity(ctx, config)
+	if err != nil {
+		return err
+	}
+	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		previousUUID := cmp.Or(current.ComparedServerUUID, current.SourceUUID)
+		if uuid == previousUUID {
+			return errNoChange
+		}
+		if current.Phase != PhaseLoading && (previousUUID != "" || config.Address != current.Source.Address) {
+			t.requestComparison(transaction, "the source is another server")
+		}
+		current.ComparedServerUUID = uuid
+		return nil
+	})
 }

@@ -76,6 +76,9 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 		return err
 	}
 	defer conn.Close()
+	if err := t.detectSourceFailover(ctx, checked.Source); err != nil {
+		return err
+	}
 	var sourceStart string
 	if conn.Capabilities().HasReplication {
 		if sourceStart, err = readServerStart(ctx, conn); err != nil {

@@ -171,7 +171,7 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 			return fmt.Errorf("the definition of event %s has another name; create the event again from a utf8mb4 client", onSource.QualifiedName())
 		}
 		if current.Fence.hasDisabled(onSource) {
-			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), current.Fence.DisabledEvents[onSource.QualifiedName()]
+			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), cmp.Or(current.Fence.DisabledEvents[onSource.QualifiedName()], onSource.AlteredAt)
 		}
 		event = applyExclusion(event, current)
 		event.Schedule.CreatedAt, event.Schedule.AlteredAt, event.Schedule.ActiveSince = onSource.CreatedAt, onSource.AlteredAt, onSource.AlteredAt

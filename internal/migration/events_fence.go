@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -81,12 +82,12 @@ func mayAlterEvent(ctx context.Context, conn *source.Conn, event source.EventSta
 	return false, err
 }
 
-func listMigratedEnabledEvents(ctx context.Context, conn *source.Conn, current record) ([]source.EventState, error) {
+func listMigratedEvents(ctx context.Context, conn *source.Conn, current record) ([]source.EventState, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
-	return listEnabledEvents(ctx, conn, databases)
+	return conn.ListEvents(ctx, databases)
 }
 
 // disableSourceEvents is idempotent. It fails for an event that stays enabled and that planEventFence has not seen.
@@ -95,12 +96,20 @@ func (t *term) disableSourceEvents(ctx context.Context, session controlSession, 
 	if current.Fence.IsExternal || session.Dialect() != source.MySQL8 || !t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 		return nil
 	}
-	enabled, err := listMigratedEnabledEvents(ctx, session.Conn, current)
+	states, err := listMigratedEvents(ctx, session.Conn, current)
+	enabled := slices.DeleteFunc(slices.Clone(states), func(event source.EventState) bool { return event.Status != catalog.EventEnabled })
 	if err != nil || len(enabled) == 0 {
 		return err
 	}
 	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
 		updated.Fence.addDisabledEvents(enabled)
+		for _, event := range enabled {
+			if !slices.ContainsFunc(states, func(other source.EventState) bool {
+				return other.CreatedAt == event.CreatedAt && isDisabledOnReplica(other)
+			}) {
+				updated.Fence.DisabledCreationTimes = append(updated.Fence.DisabledCreationTimes, event.CreatedAt)
+			}
+		}
 		return nil
 	})
 	if err != nil {
@@ -132,7 +141,12 @@ func (f *fence) addDisabledEvents(enabled []source.EventState) {
 // hasDisabled reports whether event has its status from disableSourceEvents.
 func (f fence) hasDisabled(event source.EventState) bool {
 	_, isListed := f.DisabledEvents[event.QualifiedName()]
-	return isListed && event.Status != catalog.EventEnabled && event.Status != catalog.EventDisabled
+	return (isListed || slices.Contains(f.DisabledCreationTimes, event.CreatedAt)) && isDisabledOnReplica(event)
+}
+
+// isDisabledOnReplica accepts each version's name for that status.
+func isDisabledOnReplica(event source.EventState) bool {
+	return event.Status != catalog.EventEnabled && event.Status != catalog.EventDisabled
 }
 
 // enableSourceEvents undoes disableSourceEvents after an abort, and returns a sentence for each refusal.
@@ -140,11 +154,7 @@ func (s controlSession) enableSourceEvents(ctx context.Context, current record) 
 	if len(current.Fence.DisabledEvents) == 0 {
 		return nil, nil
 	}
-	databases, err := listMigratedDatabases(ctx, s.Conn, current)
-	if err != nil {
-		return nil, err
-	}
-	states, err := s.ListEvents(ctx, databases)
+	states, err := listMigratedEvents(ctx, s.Conn, current)
 	if err != nil {
 		return nil, err
 	}

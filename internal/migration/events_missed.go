@@ -30,6 +30,7 @@ const interruptedRunSeconds = 300
 // recurringEvent is an enabled event of the source.
 type recurringEvent struct {
 	*catalog.Object
+	onSource source.EventState
 	// cursor is a time after which neither side has run the event, and the attempt has kept the source from doing so.
 	cursor int64
 }
@@ -49,7 +50,7 @@ func (t *term) resumeSourceEvents(ctx context.Context, session controlSession, c
 				continue
 			}
 			event.cursor, hasCreated = missedTime, true
-			if err = t.createLateRun(ctx, session, current, event.Object, missedTime); isRefusal(err) {
+			if err = t.createLateRun(ctx, session, current, *event, missedTime); isRefusal(err) {
 				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
 					time.Unix(missedTime, 0).UTC(), describeError(err))), nil
 			}
@@ -108,7 +109,7 @@ func (t *term) listRecurringEvents(ctx context.Context, session controlSession, 
 			cursor = max(committedCursor, inCluster.Schedule.ActiveSince-1)
 		}
 		if months, seconds := event.Schedule.Interval.GetLength(); months > 0 || seconds >= minimumLateRunInterval {
-			recurring = append(recurring, recurringEvent{event, max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)})
+			recurring = append(recurring, recurringEvent{event, onSource, max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)})
 		}
 	}
 	return recurring, warnings, err
@@ -159,7 +160,7 @@ func (s controlSession) readStableTime(ctx context.Context, recurring []recurrin
 }
 
 // createLateRun first commits that missedTime has run, so a failure can skip that time but not repeat it.
-func (t *term) createLateRun(ctx context.Context, session controlSession, current record, event *catalog.Object, missedTime int64) error {
+func (t *term) createLateRun(ctx context.Context, session controlSession, current record, event recurringEvent, missedTime int64) error {
 	err := t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
 		updated.LastLateRunTime = max(updated.LastLateRunTime, missedTime)
 		return nil
@@ -167,8 +168,22 @@ func (t *term) createLateRun(ctx context.Context, session controlSession, curren
 	if err != nil {
 		return err
 	}
+	if !events.HasLaterTime(event.Schedule, missedTime) {
+		if err := session.completeEvent(ctx, event); err != nil {
+			return err
+		}
+	}
 	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("transload_late_%d_%x", missedTime, xxhash.Sum64String(event.Name)))
 	return session.executeWithSettings(ctx,
 		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
 		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DO "+event.Body)
+}
+
+// completeEvent drops or disables an event that has passed its last time. Otherwise MySQL may run that time when its scheduler starts,
+// depending on the event's position in its queue.
+func (s controlSession) completeEvent(ctx context.Context, event recurringEvent) error {
+	if event.Schedule.IsPreserved {
+		return s.executeWithSettings(ctx, listStatusStatements(s.Conn, event.onSource, catalog.EventDisabled)...)
+	}
+	return s.Execute(ctx, "DROP EVENT IF EXISTS "+event.onSource.QualifiedName())
 }

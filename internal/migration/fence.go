@@ -275,7 +275,7 @@ func (s controlSession) waitForRecoveredXATransactions(ctx context.Context) erro
 func planFence(ctx context.Context, conn *source.Conn, current record, isExternal bool) (fence, error) {
 	method, err := readFence(ctx, conn)
 	if current.HasLeftoverFence {
-		method.DisabledEvents = current.Fence.DisabledEvents
+		method.DisabledEvents, method.DisabledCreationTimes = current.Fence.DisabledEvents, current.Fence.DisabledCreationTimes
 	}
 	if method.IsExternal = isExternal; err != nil || isExternal {
 		return method, err

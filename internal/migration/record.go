@@ -79,6 +79,8 @@ type record struct {
 	HasLeftoverFence bool `json:"has_leftover_fence,omitempty"`
 	// SourceUUID is the server_uuid of the source at the start. It is empty if an earlier release wrote the record.
 	SourceUUID string `json:"source_uuid,omitempty"`
+	// ComparedServerUUID is the server_uuid of the server that the recorded comparisons have read. If it is empty, that is SourceUUID.
+	ComparedServerUUID string `json:"compared_server_uuid,omitempty"`
 	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
 	// The source does not record that as the event's start, so neither side may run a time up to this one.
 	LastLateRunTime int64 `json:"last_late_run_time,omitempty"`
@@ -122,6 +124,8 @@ type fence struct {
 	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
 	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.
 	DisabledEvents map[string]int64 `json:"disabled_events,omitempty"`
+	// DisabledCreationTimes identify those events after a rename. They omit the times of events that had that status before.
+	DisabledCreationTimes []int64 `json:"disabled_creation_times,omitempty"`
 	// Schemas is nil unless the migrated databases are made read-only too.
 	Schemas *schemaFence `json:"schemas,omitempty"`
 }

@@ -20,7 +20,7 @@ import (
 const comparisonRequestRecordName = recordPrefix + "relaxed_restart"
 
 func (t *term) requestComparison(transaction *logentry.Transaction, cause string) {
-	t.logger.Warn("all tables must be compared before a rollback", "cause", cause)
+	t.logger.Warn("all tables must be compared before a cutover or rollback", "cause", cause)
 	transaction.Records = append(transaction.Records,
 		logentry.RecordWrite{Name: comparisonRequestRecordName, Value: fmt.Append(nil, "index:", t.machine.State().AppliedIndex)})
 }

@@ -356,7 +356,7 @@ func (t *term) logCounter(ctx context.Context, table *catalog.Table) error {
 		return err
 	}
 	return t.epoch.Commit(ctx, &logentry.Transaction{Origin: logentry.OriginClient, Statement: &logentry.Statement{
-		SQL: fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d", table.QualifiedName(), max(lastValue, lastValue+1)), Database: table.Database, SQLMode: "NO_AUTO_VALUE_ON_ZERO",
+		SQL: fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d", table.QualifiedName(), max(lastValue, lastValue+1)), Database: table.Database, SQLMode: "NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES",
 	}})
 }
 

@@ -229,6 +229,9 @@ func (t *term) resume(ctx context.Context, config source.Config, modify func(*re
 	} else if err := t.checkSourceIdentity(ctx, checked, config); err != nil {
 		return err
 	}
+	if err := t.detectSourceFailover(ctx, config); err != nil {
+		return err
+	}
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		if current.AttemptNumber != checked.AttemptNumber {
 			return errSuperseded

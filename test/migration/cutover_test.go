@@ -283,6 +283,11 @@ func TestSlowNewLeaderReportsAnUnknownPhase(t *testing.T) {
 		return err
 	})
 	require.Equal(t, migration.PhaseUnknown, status.Migration.Phase)
-	require.NoError(t, os.Remove(filepath.Join(k.failpointDirectory, "before-apply"+failpoint.WaitingSuffix)))
+	k.releaseFailpoint("before-apply")
 	k.RunCLI("migrate", "cutover")
+}
+
+// releaseFailpoint ends the wait of failpoint.WaitAction.
+func (k *takeover) releaseFailpoint(name string) {
+	require.NoError(k.t, os.Remove(filepath.Join(k.failpointDirectory, name+failpoint.WaitingSuffix)))
 }

@@ -63,7 +63,8 @@ func TestRollbackRefillsMemoryTablesAfterARestart(t *testing.T) {
 			k, server := newRestartableTakeover(t, 1, options...)
 			k.execute("CREATE TABLE sessions (id INT AUTO_INCREMENT PRIMARY KEY, hit_count INT, KEY (hit_count)) ENGINE = MEMORY", "CREATE TABLE unused (id INT) ENGINE = MEMORY",
 				"CREATE TRIGGER audit AFTER INSERT ON sessions FOR EACH ROW SET @id = NEW.id", "INSERT INTO sessions VALUES (1, 0), (2, 0), (3, 0)",
-				"CREATE TABLE visits (page VARCHAR(9)) ENGINE = MEMORY", "INSERT INTO visits VALUES ('a'), ('a'), ('b'), (NULL)")
+				"CREATE TABLE visits (page VARCHAR(9)) ENGINE = MEMORY", "INSERT INTO visits VALUES ('a'), ('a'), ('b'), (NULL)",
+				"CREATE TABLE days (id SERIAL, day DATE) ENGINE = MEMORY", "SET sql_mode = 'ALLOW_INVALID_DATES'", "INSERT INTO days VALUES (1, '2020-02-31')")
 			k.follow()
 			k.execute("SET default_storage_engine = MEMORY", "CREATE TABLE locks (id INT PRIMARY KEY)", "SET default_storage_engine = InnoDB", "INSERT INTO locks VALUES (1)")
 			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")

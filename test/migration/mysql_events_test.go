@@ -313,3 +313,37 @@ func TestEventOfAnotherDatabaseGetsASchemaFence(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, "shop", queryValue(t, k.source, "SELECT SCHEMA_NAME FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS <> ''"))
 }
+
+func TestEventThatIsRenamedBeforeTheFenceStaysEnabled(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE EVENT billing ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' DO DO 1")
+	k.follow()
+	k.armFailpoint("cutover-before-fence", failpoint.WaitAction)
+	waitForCutover := k.startCLI("migrate", "cutover", "--timeout", "100s")
+	k.waitForFailpoint("cutover-before-fence")
+	k.execute("DO SLEEP(1)", "ALTER EVENT billing RENAME TO invoicing")
+	k.releaseFailpoint("cutover-before-fence")
+	output, err := waitForCutover()
+	require.NoError(t, err, output)
+	require.Equal(t, "ENABLED", queryValue(t, k.connect(k.Leader()), "SELECT STATUS FROM information_schema.EVENTS"))
+}
+
+func TestLastTimeWithinAnAbortedCutoverRunsOnce(t *testing.T) {
+	const eventCount = 12
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE charges (id SERIAL, event_number INT)", "CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
+	k.follow()
+	k.armFailpoint("cutover-before-fence", failpoint.WaitAction)
+	k.startCLI("migrate", "cutover", "--timeout", "100s")
+	k.waitForFailpoint("cutover-before-fence")
+	for number := range eventCount {
+		k.execute(fmt.Sprintf("CREATE EVENT charge%d ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 2 SECOND - INTERVAL 7 DAY ENDS NOW() + INTERVAL 1 HOUR "+
+			"ON COMPLETION %s PRESERVE DO INSERT INTO charges VALUES (NULL, %[1]d)", number, []string{"", "NOT"}[number%2]))
+	}
+	locker := k.openSession(k.source)
+	clustertest.Execute(t, locker, "DO SLEEP(3)", "LOCK TABLES mysql.help_keyword WRITE")
+	k.releaseFailpoint("cutover-before-fence")
+	k.RunCLI("migrate", "abort")
+	k.waitForCondition(k.source, "COUNT(*) = 1 FROM information_schema.EVENTS WHERE STATUS = 'ENABLED' OR ON_COMPLETION = 'NOT PRESERVE'")
+	require.Equal(t, fmt.Sprint(eventCount, eventCount), queryValue(t, k.source, "SELECT CONCAT(COUNT(*), ' ', COUNT(DISTINCT event_number)) FROM charges"))
+}

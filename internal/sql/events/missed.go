@@ -13,6 +13,12 @@ func FindMissedTime(schedule *catalog.Schedule, after, now int64) (last int64, e
 	return last, exists
 }
 
+// HasLaterTime reports whether a recurring schedule has a time that is later than after.
+func HasLaterTime(schedule *catalog.Schedule, after int64) bool {
+	_, exists := findNextTime(schedule, after)
+	return exists
+}
+
 // FindCommittedCursor returns a time after which no run of event has committed anything.
 func FindCommittedCursor(state *statemachine.State, event *catalog.Object) (int64, error) {
 	progress, err := ReadProgress(state, event)

@@ -1,0 +1,28 @@
+"""A cutover compares the rows of a promoted replica, although `verify` has found the former source equal."""
+from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
+
+STATEMENTS = ["DELETE FROM d.t WHERE id = 2"]
+
+
+def scenario() -> None:
+    primary, replica, cluster = MySQL(), MySQL(), Cluster(1)
+    primary.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, code INT)", "INSERT INTO d.t VALUES (1, 1), (2, 1)")
+    replica.query(f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {primary.port}, SOURCE_USER = 'admin', "
+                  f"SOURCE_PASSWORD = '{PASSWORD}', SOURCE_AUTO_POSITION = 1, GET_SOURCE_PUBLIC_KEY = 1", "START REPLICA")
+    wait_until(lambda: replica.query("SELECT * FROM d.t"), "the replica")
+    if IS_CONTROL:
+        primary.query(*STATEMENTS)
+    else:
+        replica.query("SET sql_log_bin = 0", *STATEMENTS)
+    cluster.follow(primary)
+    cluster.run("migrate", "verify")
+    wait_until(lambda: replica.query("SELECT @@gtid_executed") == primary.query("SELECT @@gtid_executed"), "the replica")
+    primary.kill()
+    replica.query("STOP REPLICA", "RESET REPLICA ALL")
+    cluster.run("migrate", "resume", "--source", replica.url)
+    replica.query("INSERT INTO d.t VALUES (3, 3)")
+    result = cluster.run("migrate", "cutover", check=IS_CONTROL)
+    expect(IS_CONTROL or "row (id=2) is only in the cluster" in result.stderr, f"exit code {result.returncode}: {result.stderr}")
+
+
+run_scenario(scenario)
