@@ -59,3 +59,18 @@ func TestPromotionKeepsTransactionsThatWaitForATableLock(t *testing.T) {
 	clustertest.WaitUntil(t, func() error { return cluster.QueryRow("SELECT 1 FROM entries").Scan(new(int)) })
 	k.RunCLI("migrate", "promote", "--external-fence")
 }
+
+func TestPromotionKeepsTheCounterOfDeletedRows(t *testing.T) {
+	t.Parallel()
+	upstream := clustertest.StartUpstream(t)
+	k := newTakeover(t, upstream.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	k.execute("BEGIN", "INSERT INTO entries VALUES (), ()", "DELETE FROM entries", "UPDATE totals SET entry_count = 2", "COMMIT")
+	k.requireCaughtUp()
+	require.NoError(t, upstream.Kill(t.Context()))
+	k.RunCLI("migrate", "promote", "--external-fence")
+	cluster := k.connect(k.Nodes[0])
+	require.Zero(t, tryWrite(t, cluster))
+	require.Equal(t, "3", queryValue(t, cluster, "SELECT id FROM entries"))
+}

@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 var errStopTimeReached = errors.New("the next transaction is not before the stop time")
@@ -167,19 +166,4 @@ func (r *resolver) replayAccountStatement(ctx context.Context, committed *logent
 	}
 	committed.Records = append(committed.Records, executed.Records...)
 	return r.epoch.Commit(ctx, committed)
-}
-
-// recordAutoIncrement keeps the value that row used even if the same batch deletes the row again. A cluster logs complete images.
-func (r *rowResolver) recordAutoIncrement(row *decodedRow) error {
-	position := row.table.FindAutoIncrementColumn()
-	if position < 0 || row.after.encoded == nil {
-		return nil
-	}
-	values, err := rowcodec.DecodeRow(nil, row.table, row.after.encoded)
-	if err != nil {
-		return err
-	}
-	id := row.table.AutoIncrementCounterID
-	r.lastRowIDs[id] = max(r.lastRowIDs[id], commit.GetAutoIncrementValue(&row.table.Columns[position].Type, values[position]))
-	return nil
 }

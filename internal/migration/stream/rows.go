@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -35,9 +36,11 @@ type rowResolver struct {
 	changes writeSet
 	// view shows at least every change that is not in changes.
 	view *statemachine.View
-	// lastRowIDs has the largest row ID assigned, by primary index ID. With tracksAutoIncrement it has those counters too.
+	// lastRowIDs has the largest row ID assigned, by primary index ID, and the largest AUTO_INCREMENT value by its counter's ID.
 	lastRowIDs          map[uint32]uint64
 	tracksAutoIncrement bool
+	// decodeBuffer belongs to recordAutoIncrement.
+	decodeBuffer rowcodec.Row
 	// searchStarts has, by row-hash prefix, where the last search for that row ended.
 	searchStarts map[string]indexRange
 	// unloggedSize is the size of the stored rows that the partial images of the current group have changed.
@@ -116,9 +119,6 @@ func (r *rowResolver) resolveRows(rows []decodedRow) error {
 		default:
 			err = r.resolveUncopiedRow(row)
 		}
-		if err == nil && r.tracksAutoIncrement {
-			err = r.recordAutoIncrement(row)
-		}
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,21 @@ func (r *rowResolver) resolveInsert(row *decodedRow) error {
 			return err
 		}
 	}
-	return r.insertRow(row.table, after, row)
+	return cmp.Or(r.insertRow(row.table, after, row), r.recordAutoIncrement(row.table, after))
+}
+
+// recordAutoIncrement keeps the value of a complete image even if the same batch deletes its row again.
+func (r *rowResolver) recordAutoIncrement(table *catalog.Table, after image) (err error) {
+	position := table.FindAutoIncrementColumn()
+	if position < 0 || after.encoded == nil || table.IsInvalid() {
+		return nil
+	}
+	if r.decodeBuffer, err = rowcodec.DecodeRow(r.decodeBuffer, table, after.encoded); err != nil {
+		return err
+	}
+	id := table.AutoIncrementCounterID
+	r.lastRowIDs[id] = max(r.lastRowIDs[id], commit.GetAutoIncrementValue(&table.Columns[position].Type, r.decodeBuffer[position]))
+	return nil
 }
 
 // listDefaults returns the values of the columns that a minimal insert image omits. MySQL logs the
@@ -281,7 +295,7 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 			return err
 		}
 	}
-	if err := r.replaceRow(row.table, key, stored, after); err != nil || !row.needsCascade {
+	if err := cmp.Or(r.replaceRow(row.table, key, stored, after), r.recordAutoIncrement(row.table, after)); err != nil || !row.needsCascade {
 		return err
 	}
 	return r.cascadeEncoded(row.table, stored, after.encoded)
