@@ -3,13 +3,16 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -95,6 +98,23 @@ func splitRoutineText(text string, mode lexer.Mode) []TextPart {
 	return parts
 }
 
+// DecodeProgramText converts a part of a view or stored program to UTF-8 with decode. The literals that have an introducer
+// keep their bytes, and the select items their names.
+func DecodeProgramText(text string, mode lexer.Mode, decode func(string) (string, error)) (string, error) {
+	rewritten := ConvertIntroducedLiterals(text, mode)
+	decoded, err := decode(rewritten)
+	if err != nil || rewritten == text {
+		return decoded, err
+	}
+	// The bytes of such a literal need not be valid in the client's character set.
+	original, err := decode(text)
+	if err != nil && !errors.Is(err, binlog.ErrUnsupported) {
+		return "", err
+	}
+	mode.IsShiftJIS = false
+	return parser.RestoreItemNames(original, decoded, parser.Mode{Mode: mode}), nil
+}
+
 // ConvertIntroducedLiterals returns text, which is in the client's character set, with hexadecimal literals in place of the
 // non-ASCII strings that have an introducer. Their bytes must survive the conversion of text to UTF-8.
 func ConvertIntroducedLiterals(text string, mode lexer.Mode) string {
@@ -133,10 +153,11 @@ func (c *Conn) restorePrintedClauses(ctx context.Context, definition *Definition
 	mode := lexer.ParseMode(definition.SQLMode)
 	mode.IsShiftJIS = characterSet == "sjis" || characterSet == "cp932"
 	var restored strings.Builder
+	decode := func(text string) (string, error) { return c.ConvertToUTF8(ctx, text, characterSet) }
 	for _, part := range splitShownText(catalog.ObjectKind(definition.Kind), row[sqlColumn], mode, c.Dialect()) {
 		if !part.IsUTF8 && !sqlvalue.IsASCII(part.Text) {
 			// With bytes that are not valid, the source's own conversion stays.
-			if part.Text, err = c.ConvertToUTF8(ctx, ConvertIntroducedLiterals(part.Text, mode), characterSet); err != nil || part.Text == "" {
+			if part.Text, err = DecodeProgramText(part.Text, mode, decode); err != nil || part.Text == "" {
 				return err
 			}
 		}

@@ -65,22 +65,23 @@ func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.State
 	mode := lexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
 	mode.IsShiftJIS = collation.IsSupported() && slices.Contains([]string{"sjis", "cp932"}, collation.CharsetName())
 	parts := source.SplitLoggedText(statement.SQL, mode)
-	isMixed := false
-	for index, part := range parts {
-		if !part.IsUTF8 && len(parts) > 1 {
-			parts[index].Text = source.ConvertIntroducedLiterals(part.Text, mode)
-		}
-		isMixed = isMixed || parts[index] != part || (part.IsUTF8 && !sqlvalue.IsASCII(part.Text))
-	}
-	if !isMixed {
+	if !slices.ContainsFunc(parts, func(part source.TextPart) bool {
+		return !sqlvalue.IsASCII(part.Text) && (part.IsUTF8 || len(parts) > 1 && source.ConvertIntroducedLiterals(part.Text, mode) != part.Text)
+	}) {
 		return statement, nil
+	}
+	decode := func(text string) (string, error) {
+		if sqlvalue.IsASCII(text) {
+			return text, nil
+		}
+		return f.decodeText(ctx, &binlog.Statement{SQL: text, ClientCollation: statement.ClientCollation})
 	}
 	converted := *statement
 	converted.SQL, converted.ClientCollation = "", uint16(catalog.CollationDefault)
 	for _, part := range parts {
-		if !part.IsUTF8 && !sqlvalue.IsASCII(part.Text) {
+		if !part.IsUTF8 {
 			var err error
-			if part.Text, err = f.decodeText(ctx, &binlog.Statement{SQL: part.Text, ClientCollation: statement.ClientCollation}); err != nil {
+			if part.Text, err = source.DecodeProgramText(part.Text, mode, decode); err != nil {
 				return nil, err
 			}
 		}

@@ -107,24 +107,29 @@ func (r *rewriter) qualifyTables(root ast.Node, qualifier string, commonTables [
 
 // applyEdits also gives an alias to each edited select item whose name is its text.
 func (r *rewriter) applyEdits(text string, tree ast.Node) string {
-	const maxNameLength = 64
 	var aliases []lexer.Edit
 	ast.Walk(tree, func(node ast.Node) bool {
 		block, isBlock := node.(*ast.Select)
 		for i := 0; isBlock && i < len(block.Items); i++ {
 			item := block.Items[i]
-			_, isColumn := item.Value.(*ast.ColumnName)
-			// A view replaces an invalid name.
-			name := getViewColumnName(item.Name, block.Items[:i])
-			isReplaced := item.Name == "" || utf8.RuneCountInString(name) > maxNameLength || strings.HasSuffix(name, " ")
-			isEdited := slices.ContainsFunc(r.edits, func(edit lexer.Edit) bool { return edit.Start >= item.Start && edit.End <= item.End })
-			if isEdited && !item.HasAlias && !isColumn && !isReplaced {
-				aliases = append(aliases, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(name)))
+			if slices.ContainsFunc(r.edits, func(edit lexer.Edit) bool { return edit.Start >= item.Start && edit.End <= item.End }) {
+				aliases = appendAlias(aliases, item, block.Items[:i])
 			}
 		}
 		return true
 	})
 	return lexer.ApplyEdits(text, append(r.edits, aliases...))
+}
+
+// appendAlias appends the edit that makes the derived name of item its alias, unless a view would replace that name as invalid.
+func appendAlias(edits []lexer.Edit, item ast.SelectItem, earlierItems []ast.SelectItem) []lexer.Edit {
+	const maxNameLength = 64
+	_, isColumn := item.Value.(*ast.ColumnName)
+	name := getViewColumnName(item.Name, earlierItems)
+	if item.HasAlias || isColumn || item.Name == "" || utf8.RuneCountInString(name) > maxNameLength || strings.HasSuffix(name, " ") {
+		return edits
+	}
+	return append(edits, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(name)))
 }
 
 // getViewColumnName returns the name that a view gives to an item without an alias, whose text is name.

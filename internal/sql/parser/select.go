@@ -2,6 +2,7 @@ package parser
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -136,7 +137,11 @@ func (c *cursor) deriveItemName(value ast.Expression, start lexer.Cursor) string
 		// Adjacent strings have the name of the first one.
 		for ahead := start; value.Kind == ast.LiteralString && ahead.Token.Offset <= c.Previous.Offset && !ahead.IsAtEnd(); ahead.Advance() {
 			if ahead.Token.Kind == lexer.String {
-				return ahead.Token.Unquote(c.mode.Mode)
+				name := ahead.Token.Unquote(c.mode.Mode)
+				if !utf8.ValidString(name) {
+					name = decodeLiteralName(name, value)
+				}
+				return name
 			}
 		}
 	}

@@ -1,0 +1,54 @@
+package parser
+
+import (
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// RestoreItemNames returns rewritten with an alias for each select item that has another name in original. Both are the same
+// definition of a view or stored program, except that strings with an introducer may have become hexadecimal literals.
+func RestoreItemNames(original, rewritten string, mode Mode) string {
+	originalLists, lists := listSelectItems(original, mode), listSelectItems(rewritten, mode)
+	var aliases []lexer.Edit
+	for i := 0; i < len(lists) && len(lists) == len(originalLists); i++ {
+		for j := 0; j < len(lists[i]) && len(lists[i]) == len(originalLists[i]); j++ {
+			item, originalItem := &lists[i][j], originalLists[i][j]
+			if item.Name == originalItem.Name {
+				continue
+			}
+			item.Name = originalItem.Name
+			// A single string is named in the character set of its introducer, and only rewritten has its bytes.
+			originalLiteral, _ := originalItem.Value.(*ast.Literal)
+			if literal, isLiteral := item.Value.(*ast.Literal); isLiteral && originalLiteral != nil && TrimItemName(originalLiteral.Value) == item.Name {
+				item.Name = TrimItemName(decodeLiteralName(literal.Value, literal))
+			}
+			aliases = appendAlias(aliases, *item, lists[i][:j])
+		}
+	}
+	return lexer.ApplyEdits(rewritten, aliases)
+}
+
+// listSelectItems returns the items of each SELECT in text, in the order of the text. An invalid list is empty.
+func listSelectItems(text string, mode Mode) (lists [][]ast.SelectItem) {
+	for tokens := lexer.NewCursor(text, mode.Mode); tokens.Token.Kind != lexer.End; tokens.Advance() {
+		c := cursor{Cursor: tokens, text: text, mode: mode}
+		if !c.Accept("select") {
+			continue
+		}
+		c.parseSelectOptions(&ast.Select{})
+		if lists = append(lists, c.parseSelectItems()); c.Err() != nil {
+			lists[len(lists)-1] = nil
+		}
+	}
+	return lists
+}
+
+// decodeLiteralName converts name from the character set of the introducer of literal to UTF-8.
+func decodeLiteralName(name string, literal *ast.Literal) string {
+	if literal.Collation != 0 {
+		name, _ = sqlvalue.Transcode(name, catalog.CollationDefault, literal.Collation)
+	}
+	return name
+}
