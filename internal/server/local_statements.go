@@ -30,7 +30,13 @@ func (s *session) parseLocalStatement(cursor lexer.Cursor) (parsed localStatemen
 	case cursor.Accept("SHOW", "BINARY", "LOGS"), cursor.Accept("SHOW", "MASTER", "LOGS"):
 		parsed = s.showBinlogFiles
 	case cursor.Accept("SHOW", "REPLICA", "STATUS"), cursor.Accept("SHOW", "SLAVE", "STATUS"):
-		parsed = s.showReplicaStatus
+		if parsed = s.showReplicaStatus; cursor.Accept("FOR", "CHANNEL") {
+			if token := cursor.Advance(); token.Kind != lexer.String {
+				err = newSyntaxError("the name of a channel")
+			} else if name := token.Unquote(lexer.Mode{}); name != "" {
+				err = sqlerror.New(3074, "Replica channel '%.64s' does not exist.", name)
+			}
+		}
 	case cursor.Accept("SHOW", "PROCESSLIST"):
 		parsed = s.newProcessListQuery(shortProcessTextSize)
 	case cursor.Accept("SHOW", "FULL", "PROCESSLIST"):

@@ -89,13 +89,15 @@ type Variable struct {
 	Scope Scope
 	// Qualifier is "new" or "old" in a trigger. Qualifier and Name are lowercase.
 	Qualifier, Name string
+	// OriginalName is the name of a user variable as it is written, if that differs from Name.
+	OriginalName string
 }
 
 // VariableAssignment is @name := value. Name is lowercase.
 type VariableAssignment struct {
 	expression
-	Name  string
-	Value Expression
+	Name, OriginalName string
+	Value              Expression
 }
 
 // Operation is an operator, or a function with its own syntax, such as CAST. Name and Operands are the name and the arguments of

@@ -1,6 +1,8 @@
 package binder
 
 import (
+	"cmp"
+
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -36,7 +38,7 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 func (s *scope) bindVariableAssignment(assignment *ast.VariableAssignment) plan.Expression {
 	value := s.bindExpression(assignment.Value)
 	s.recordVariableAccess()
-	return must(expression.NewVariableAssignment(s.ctx, assignment.Name, value))
+	return must(expression.NewVariableAssignment(s.ctx, cmp.Or(assignment.OriginalName, assignment.Name), value))
 }
 
 func (s *scope) recordVariableAccess() {

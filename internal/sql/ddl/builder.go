@@ -130,10 +130,20 @@ func (b *tableBuilder) setOption(option catalog.TableOption) {
 		return
 	case option.Name == "TABLESPACE":
 		option.Value = catalog.QuoteIdentifier(option.Value)
+		b.checkTablespace(option)
 	case option.Name == "COMPRESSION":
 		option.Value = catalog.QuoteString(option.Value)
 	}
 	b.table.Options = append(b.table.Options, option)
+}
+
+// checkTablespace refuses a client's tablespace that no table has, because a MySQL replica may lack it. The clause of a dump is
+// exempt, since a server printed it.
+func (b *tableBuilder) checkTablespace(option catalog.TableOption) {
+	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !strings.Contains(b.result.BinlogSQL, "/*!50100 TABLESPACE "+option.Value) &&
+		!slices.ContainsFunc(b.catalog.AllTables(), func(table *catalog.Table) bool { return slices.Contains(table.Options, option) }) {
+		b.refuse("the tablespace %s, which no table uses", option.Value)
+	}
 }
 
 func (b *tableBuilder) limitComment(comment string, maxLength int, errorNumber uint16, kind, name string) string {

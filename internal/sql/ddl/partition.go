@@ -144,6 +144,16 @@ func (b *tableBuilder) evaluateDateFunction(name, argument string) (value int64,
 // maintenanceVerbs are the partition clauses that change neither the definition nor the rows.
 var maintenanceVerbs = []string{"analyze", "check", "optimize", "rebuild", "repair"}
 
+func hasSubpartition(partitioning *catalog.Partitioning, name string) bool {
+	return partitioning.Subpartitioning != nil && slices.ContainsFunc(partitioning.Partitions, func(partition catalog.Partition) bool {
+		names := partition.Subpartitions
+		for i := 0; len(partition.Subpartitions) == 0 && i < max(partitioning.Subpartitioning.Count, len(partitioning.Partitions[0].Subpartitions), 1); i++ {
+			names = append(names, partition.Name+"sp"+strconv.Itoa(i))
+		}
+		return containsName(names, name)
+	})
+}
+
 func (b *tableBuilder) changePartitions(change *syntax.PartitionChange) {
 	partitioning := b.table.Partitioning
 	partitioning.Partitions = slices.Clone(partitioning.Partitions)
@@ -156,7 +166,7 @@ func (b *tableBuilder) changePartitions(change *syntax.PartitionChange) {
 		switch {
 		case containsName(change.Names[:i], name) && change.Verb != "truncate":
 			b.failForClient(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
-		case slices.Contains(maintenanceVerbs, change.Verb) && partitioning.Subpartitioning == nil && findPartition(namedPartitions, name) < 0:
+		case slices.Contains(maintenanceVerbs, change.Verb) && findPartition(namedPartitions, name) < 0 && !hasSubpartition(partitioning, name):
 			b.failForClient(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
 		case findPartition(partitioning.Partitions, name) >= 0 || len(partitioning.Partitions) == 0:
 		case change.Verb == "drop" || change.Verb == "reorganize":

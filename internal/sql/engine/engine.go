@@ -62,6 +62,8 @@ type Engine struct {
 	handles        handleMemory
 	// userVariableSize is the sum of Session.userVariableSize, in bytes.
 	userVariableSize atomic.Int64
+	// lastQueriedTableID is the largest ID of a permanent table in any executed query, or in the catalog at the start.
+	lastQueriedTableID atomic.Uint32
 	// computedKeysCheck is that of the latest UpdateComputedKeys.
 	computedKeysCheck atomic.Pointer[computedKeysCheck]
 }
@@ -73,6 +75,7 @@ func New(config Config) *Engine {
 	e.memory.Limit, e.memory.SpillDirectory = cmp.Or(config.MemoryLimit, defaultMemoryLimit), config.SpillDirectory
 	cacheSize := cmp.Or(config.PlanCacheSize, defaultPlanCacheSize)
 	e.statements, e.plans = plancache.NewStatements(cacheSize/4), plancache.NewPlans[planKey, *queryPlan](cacheSize-cacheSize/4)
+	e.lastQueriedTableID.Store(config.Pipeline.Machine().State().Catalog.LastID)
 	e.handles.trees = map[ast.Command]retainedTree{}
 	return e
 }

@@ -44,7 +44,7 @@ func formatSecurity(object *catalog.Object) string {
 }
 
 func describeView(l *listing, view *catalog.Object) {
-	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), formatPortableBody(l.schema, view), ""), cmp.Or(view.CheckOption, "NONE"), choose(binder.IsUpdatable(view), "YES", "NO"),
+	l.add("def", view.Database, view.Name, choose(canReadDefinition(l.access, view), formatViewDefinition(l.schema, view), ""), cmp.Or(view.CheckOption, "NONE"), choose(binder.IsUpdatable(view), "YES", "NO"),
 		formatDefiner(view), formatSecurity(view), "utf8mb4", view.Collation.Name())
 }
 

@@ -38,6 +38,23 @@ func (s *Session) getNextAutoIncrement(table *catalog.Table) (last uint64, err e
 	return next, err
 }
 
+// hasInitializedCounter is false, as in InnoDB, for a new table that no query has used.
+func (s *Session) hasInitializedCounter(table *catalog.Table) bool {
+	if !table.HasTransactionalEngine() || table.ID <= s.engine.lastQueriedTableID.Load() {
+		return true
+	}
+	next, err := s.getNextAutoIncrement(table)
+	return next > 1 || err != nil
+}
+
+func (e *Engine) recordQueriedTables(tables []*catalog.Table) {
+	for _, table := range tables {
+		for last := e.lastQueriedTableID.Load(); last < table.ID && !table.IsTemporary(); last = e.lastQueriedTableID.Load() {
+			e.lastQueriedTableID.CompareAndSwap(last, table.ID)
+		}
+	}
+}
+
 func describeTable(l *listing, table *catalog.Table) {
 	planner := l.engine.statistics
 	getRowCount := func() (uint64, error) { return planner.EstimateRowCount(table) }
@@ -55,7 +72,7 @@ func describeTable(l *listing, table *catalog.Table) {
 		return total, err
 	}
 	var nextValue any
-	if table.FindAutoIncrementColumn() >= 0 {
+	if table.FindAutoIncrementColumn() >= 0 && l.hasInitializedCounter(table) {
 		nextValue = lazyValue(func() (uint64, error) { return l.getNextAutoIncrement(table) })
 	}
 	l.add("def", table.Database, table.Name, "BASE TABLE", table.Engine, 10, formatRowFormat(table), lazyValue(getRowCount), lazyValue(getAverageLength),
@@ -158,12 +175,18 @@ func formatExtra(column *catalog.Column) string {
 }
 
 func formatColumnKey(table *catalog.Table, position int) (key string) {
-	if table.Primary != nil && slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == position }) {
+	if table.Primary == nil { // A view has no index.
+		return ""
+	}
+	if slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == position }) {
 		return "PRI"
 	}
-	for _, index := range slices.Concat(table.Indexes, table.DeclaredIndexes) {
-		if !index.IsHidden() && index.Parts[0].Column == position && index.Parts[0].Expression == "" {
-			key = max(key, choose(index.Unique && len(index.Parts) == 1, "UNI", "MUL"))
+	for _, index := range table.ListUserIndexes() {
+		if index.Parts[0].Column != position || index.Parts[0].Expression != "" {
+			continue
+		}
+		if key = "MUL"; index.Unique { // The first unique index decides.
+			return choose(len(index.Parts) == 1, "UNI", key)
 		}
 	}
 	return key

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -30,7 +31,7 @@ func listUserVariables(ctx *expression.Context, s *Session) (rows []expression.R
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, expression.Row{uint64(s.options.ConnectionID), name, choose[any](variable.IsNull(), nil, string(value.Text))})
+		rows = append(rows, expression.Row{uint64(s.options.ConnectionID), cmp.Or(s.originalVariableNames[name], name), choose[any](variable.IsNull(), nil, string(value.Text))})
 	}
 	return rows, nil
 }

@@ -82,6 +82,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err := s.lockObjects(ctx, planned); err != nil {
 			return err
 		}
+		s.engine.recordQueriedTables(planned.tables)
 		s.usedTables = append(outerTables, planned.tables...)
 		defer func() { s.usedTables = s.usedTables[:len(outerTables)] }()
 		return run(planned)

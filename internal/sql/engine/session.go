@@ -43,17 +43,19 @@ type Session struct {
 	// roles is nil until SET ROLE.
 	roles *[]accounts.Name
 	// variables holds the session variables that differ from the built-in defaults, and settings what is derived from them.
-	variables        map[string]any
-	settings         settings
-	userVariables    map[string]sqlvalue.Value
-	userVariableSize int64
-	variableTypes    variableTypes
-	undo             sessionUndo
-	prepared         map[string]*Statement
-	counters         Counters
-	diagnostics      diagnostics
-	stateVersion     uint64
-	unconfirmed      *unconfirmedDefaults
+	variables     map[string]any
+	settings      settings
+	userVariables map[string]sqlvalue.Value
+	// originalVariableNames has the name in the first assignment of each user variable, unless it is in lowercase.
+	originalVariableNames map[string]string
+	userVariableSize      int64
+	variableTypes         variableTypes
+	undo                  sessionUndo
+	prepared              map[string]*Statement
+	counters              Counters
+	diagnostics           diagnostics
+	stateVersion          uint64
+	unconfirmed           *unconfirmedDefaults
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool
 	// hasCommitted is true once the client's statement has committed a change.
@@ -88,7 +90,7 @@ type Session struct {
 
 // NewSession returns a session that must be closed.
 func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, prepared: map[string]*Statement{}}
+	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, originalVariableNames: map[string]string{}, prepared: map[string]*Statement{}}
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
 	s.locks.ReplicaRules = &replicaRules{session: s}
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning

@@ -42,7 +42,8 @@ type exportedValue struct {
 	Type wire.Type
 	Text []byte
 	// Collation is 0 for a value that is not a string.
-	Collation catalog.Collation `json:",omitempty"`
+	Collation    catalog.Collation `json:",omitempty"`
+	OriginalName string            `json:",omitempty"`
 }
 
 // StateVersion changes whenever the result of ExportState may have changed.
@@ -89,7 +90,7 @@ func (s *Session) ExportState() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		state.UserVariables[name] = exportedValue{Type: value.Type, Text: value.Text, Collation: expression.GetUserVariableCollation(variable.Type)}
+		state.UserVariables[name] = exportedValue{Type: value.Type, Text: value.Text, Collation: expression.GetUserVariableCollation(variable.Type), OriginalName: s.originalVariableNames[name]}
 	}
 	for name, statement := range s.prepared {
 		state.Prepared[name], state.PreparedModes[name] = []byte(statement.text), statement.sqlMode
@@ -122,8 +123,10 @@ func (s *Session) ImportState(encoded []byte) (err error) {
 	}
 	s.refreshSettings()
 	clear(s.userVariables)
+	clear(s.originalVariableNames)
 	defer s.recountUserVariables() // The other node has admitted them.
 	for name, exported := range state.UserVariables {
+		s.originalVariableNames[name] = exported.OriginalName
 		if s.userVariables[name], err = expression.NewUserVariable(ctx, wire.NewValue(exported.Type, exported.Text), exported.Collation); err != nil {
 			return err
 		}

@@ -97,6 +97,12 @@ func convertVariable(ctx *expression.Context, definition *sysvar.Definition, val
 	if isClamped {
 		expression.Warn(ctx, sqlerror.New(sqlerror.IncorrectValue, "Truncated incorrect %s value: '%.128s'", definition.Name, text))
 	}
+	if definition.Name == "sql_mode" && err == nil {
+		if mode := sqlvalue.ParseMode(fmt.Sprint(converted)); mode.NoZeroDate != mode.Strict || mode.NoZeroInDate != mode.Strict || mode.ErrorForDivisionByZero != mode.Strict {
+			ctx.Advise(3135, "'NO_ZERO_DATE', 'NO_ZERO_IN_DATE' and 'ERROR_FOR_DIVISION_BY_ZERO' sql modes should be used with strict mode. "+
+				"They will be merged with strict mode in a future release.")
+		}
+	}
 	return converted, err
 }
 
@@ -112,7 +118,7 @@ func (s *Session) assignAll(ctx *expression.Context, f *frame, targets []ast.Var
 // assign sets a user variable or a variable of a stored program.
 func (s *Session) assign(ctx *expression.Context, f *frame, target ast.Variable, value sqlvalue.Value) error {
 	if target.Scope == ast.ScopeUser {
-		return s.SetUserVariable(ctx, target.Name, value)
+		return s.SetUserVariable(ctx, cmp.Or(target.OriginalName, target.Name), value)
 	}
 	if variable := f.program.findVariable(target); variable != nil {
 		return variable.assign(ctx, value)

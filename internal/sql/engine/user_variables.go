@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"strings"
+
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -22,7 +24,8 @@ func (s *Session) GetUserVariable(name string) sqlvalue.Value {
 }
 
 // SetUserVariable implements expression.Session. As in MySQL, the variable holds an integer, DECIMAL, DOUBLE or string.
-func (s *Session) SetUserVariable(ctx *expression.Context, name string, value sqlvalue.Value) error {
+func (s *Session) SetUserVariable(ctx *expression.Context, originalName string, value sqlvalue.Value) error {
+	name := strings.ToLower(originalName)
 	parameter, err := expression.ToParameter(ctx, value.Datum, value.Type)
 	if err != nil {
 		return err
@@ -44,6 +47,11 @@ func (s *Session) SetUserVariable(ctx *expression.Context, name string, value sq
 	if s.setUserVariableSize(size); size > max(previousSize, guaranteedUserVariableBytes) && s.engine.userVariableSize.Load() > nodeLimit {
 		s.setUserVariableSize(previousSize)
 		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of this node's sessions exceeded", nodeLimit)
+	}
+	if _, exists := s.userVariables[name]; !exists {
+		if delete(s.originalVariableNames, name); originalName != name {
+			s.originalVariableNames[name] = strings.Clone(originalName)
+		}
 	}
 	s.undo.saveUserVariable(name, s.userVariables[name])
 	s.userVariables[name] = variable

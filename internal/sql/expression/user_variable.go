@@ -32,7 +32,7 @@ func NewVariableRead(ctx *Context, name string, isAssigned bool) Expression {
 	return read
 }
 
-// NewVariableAssignment returns @name := operand. name must be in lowercase.
+// NewVariableAssignment returns @name := operand.
 func NewVariableAssignment(ctx *Context, name string, operand Expression) (Expression, error) {
 	assignment := &UserVariable{operandList: operandList{operand}, Name: name, IsAssigned: true, valueType: sqlvalue.TypeNull}
 	if IsRow(operand) {

@@ -323,7 +323,7 @@ func (c *cursor) continueColumnName(first string) *ast.ColumnName {
 func (c *cursor) parseVariableAccess() ast.Expression {
 	variable := c.parseVariable(ast.ScopeBare)
 	if variable.Scope == ast.ScopeUser && c.Accept(":=") {
-		return &ast.VariableAssignment{Name: variable.Name, Value: c.parseExpression()}
+		return &ast.VariableAssignment{Name: variable.Name, OriginalName: variable.OriginalName, Value: c.parseExpression()}
 	}
 	if variable.Scope != ast.ScopeUser && (variable.Name == "warning_count" || variable.Name == "error_count") {
 		c.query.ReadsDiagnostics = true

@@ -130,7 +130,11 @@ func (c *cursor) parseVariable(scope ast.Scope) ast.Variable {
 			}
 		}
 	} else if c.Accept("@") {
-		return ast.Variable{Scope: ast.ScopeUser, Name: strings.ToLower(c.parseUserVariableName())}
+		name := c.parseUserVariableName()
+		if lowercase := strings.ToLower(name); lowercase != name {
+			return ast.Variable{Scope: ast.ScopeUser, Name: lowercase, OriginalName: name}
+		}
+		return ast.Variable{Scope: ast.ScopeUser, Name: name}
 	}
 	name := c.parseName()
 	return ast.Variable{Scope: scope, Qualifier: strings.ToLower(name.Database), Name: strings.ToLower(name.Name)}

@@ -44,7 +44,7 @@ func TestEquivalentSpellingsHaveOneTree(t *testing.T) {
 		{"DO a + INTERVAL(1, 2) * 3", "DO a + ((INTERVAL(1, 2)) * 3)"},
 		{"DO a NOT IN ((SELECT 1)), {d '2020-01-02'}, {fn f(a)}", "DO a <> ALL (SELECT 1), DATE '2020-01-02', F(a)"},
 		{"DO ((SELECT 1) UNION (SELECT 2) LIMIT 1), ((SELECT 1) + 2)", "DO (SELECT 1 UNION SELECT 2 LIMIT 1), (SELECT 1) + 2"},
-		{"DO 'a' \"b\", N'c', 0x161, b'1100001', @a.1", "DO 'ab', _utf8mb3'c', x'0161', 0x61, @`A.1`"},
+		{"DO 'a' \"b\", N'c', 0x161, b'1100001', @a.1", "DO 'ab', _utf8mb3'c', x'0161', 0x61, @`a.1`"},
 		{"SELECT 1 UNION SELECT 2 INTERSECT SELECT 3 EXCEPT TABLE t", "(SELECT 1 UNION (SELECT 2 INTERSECT SELECT 3)) EXCEPT SELECT * FROM t"},
 		{"((SELECT a FROM t ORDER BY b)) LIMIT 2, 1", "SELECT a FROM t ORDER BY b LIMIT 1 OFFSET 2"},
 		{"TABLE a UNION TABLE b LOCK IN SHARE MODE", "TABLE a UNION (TABLE b FOR SHARE)"},

@@ -59,6 +59,7 @@ func (v *validator) checkQueries(queries ...*ast.Query) {
 			v.record(v.environment.CheckQuery(query))
 			v.checkTargets(query.Into)
 			v.checkLimits(query)
+			v.checkDefaults(query)
 		}
 	}
 }
@@ -82,6 +83,15 @@ func (v *validator) checkLimits(query *ast.Query) {
 					v.failIf(!typeName.IsAt(limitTypes...), sqlerror.ParseError, "The variable %s in the LIMIT clause is not an integer", name.Name)
 				}
 			}
+		}
+		return true
+	})
+}
+
+func (v *validator) checkDefaults(query *ast.Query) {
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		if call, isDefault := node.(*ast.Default); isDefault && call.Column != nil && call.Column.Table.Name == "" {
+			v.failIf(v.isVisible("variable", strings.ToLower(call.Column.Name)), 1166, "Incorrect column name '%s'", call.Column.Name)
 		}
 		return true
 	})
