@@ -7,7 +7,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/transport"
 )
@@ -19,8 +18,14 @@ const (
 	binlogBackfillInterval = 10 * time.Second
 )
 
-func (n *node) backfillBinlogPeriodically(ctx context.Context) {
-	for poll.Sleep(ctx, binlogBackfillInterval) == nil {
+func (n *node) backfillBinlogPeriodically(ctx context.Context, requests <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-requests:
+		case <-time.After(binlogBackfillInterval):
+		}
 		if err := n.binlog.Backfill(ctx); err != nil {
 			n.Logger.Error("failed to restore earlier binlog files", "error", err)
 		}

@@ -208,7 +208,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { n.servePeers(groupContext, statusService, n.serveStatus); return nil })
 	group.Go(func() error { n.servePeers(groupContext, proxyService, n.serveProxyRequest); return nil })
 	group.Go(func() error { n.servePeers(groupContext, binlogRangeService, n.serveBinlogRange); return nil })
-	group.Go(func() error { n.backfillBinlogPeriodically(groupContext); return nil })
+	backfillRequests := make(chan struct{}, 1)
+	group.Go(func() error { n.backfillBinlogPeriodically(groupContext, backfillRequests); return nil })
+	group.Go(func() error { n.serveBinlogExtents(groupContext, backfillRequests); return nil })
 	group.Go(func() error {
 		select {
 		case <-groupContext.Done():

@@ -21,6 +21,9 @@ func (n *node) removeMember(ctx context.Context, address string) error {
 	remove := func() error { return n.consensus.RemoveMember(ctx, address) }
 	for _, member := range n.consensus.Members() {
 		if address != "" && (address == member.SQLAddress || address == member.PeerAddress) {
+			if err := n.waitForBinlogHandover(ctx, member); err != nil {
+				return err
+			}
 			return n.sqlServer.Load().PauseMember(ctx, member, server.PauseClients, remove)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,24 @@ func (l *Log) removeDetachedFiles(isObsolete func(*file) bool) {
 		_ = l.options.FS.Remove(l.getPath(detached.getName())) // The next start detaches a file that remains.
 		return true
 	})
+}
+
+// Extent tells how far back a Log reaches.
+type Extent struct {
+	// FirstNumber is the first GTID number, or the largest integer in a log without files.
+	FirstNumber uint64 `json:"first_number"`
+	// IsComplete is true if Backfill has nothing to restore.
+	IsComplete bool `json:"is_complete"`
+}
+
+// GetExtent returns the current Extent.
+func (l *Log) GetExtent() Extent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.checkReadable() != nil {
+		return Extent{FirstNumber: math.MaxUint64}
+	}
+	return Extent{FirstNumber: l.files[0].FirstNumber, IsComplete: l.files[0].FirstNumber-1 <= l.lastExpiredNumber}
 }
 
 // Backfill restores the transactions before the first file, as far as a copy exists and the retention and the size limit
