@@ -140,7 +140,7 @@ func (b *tableBuilder) setOption(option catalog.TableOption) {
 // checkTablespace refuses a client's tablespace that no table has, because a MySQL replica may lack it. The clause of a dump is
 // exempt, since a server printed it.
 func (b *tableBuilder) checkTablespace(option catalog.TableOption) {
-	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !strings.Contains(b.result.BinlogSQL, "/*!50100 TABLESPACE "+option.Value) &&
+	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !strings.Contains(b.originalSQL, "/*!50100 TABLESPACE "+option.Value) &&
 		!slices.ContainsFunc(b.catalog.AllTables(), func(table *catalog.Table) bool { return slices.Contains(table.Options, option) }) {
 		b.refuse("the tablespace %s, which no table uses", option.Value)
 	}

@@ -29,11 +29,11 @@ func (b *tableBuilder) buildColumns() {
 		draft := draftColumn{source: NewColumn, definition: definition}
 		index := slices.IndexFunc(drafts, func(d draftColumn) bool { return d.definition == definition })
 		if index < 0 && definition.OldName != "" {
-			// A column added earlier in the statement may be redefined.
+			// A column added earlier in the statement may be redefined, though not in MySQL 8.4.
 			index = slices.IndexFunc(drafts, func(d draftColumn) bool {
 				return d.source == NewColumn && strings.EqualFold(d.Name, definition.OldName)
 			})
-			if index < 0 {
+			if index < 0 || b.session.isClient() {
 				b.failUnknownColumn(definition.OldName)
 				return
 			}
@@ -167,10 +167,14 @@ func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEd
 			column.Default = nil
 		case edit.SetDefault.Expression != nil && edit.SetDefault.Expression.HasVariable:
 			b.fail(defaultContext.variable, "Default value expression of column '%s' cannot refer user or system variables.", column.Name)
-		case edit.SetDefault.Expression != nil && column.Type.Kind.IsLargeObject() && b.session.isClient():
+		case column.Type.Kind.IsLargeObject() && b.session.isClient():
 			b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 		case !column.AutoIncrement:
 			column.Default = b.resolveDefault(column, edit.SetDefault)
+		case b.session.isClient(): // MySQL validates the default of an AUTO_INCREMENT column, and then ignores it.
+			if b.resolveDefault(&catalog.Column{Name: column.Name, Type: column.Type, Nullable: column.Nullable}, edit.SetDefault); edit.SetDefault.Expression != nil {
+				b.failInvalidDefault(column)
+			}
 		}
 	}
 	return unmatched

@@ -181,6 +181,10 @@ func (p *planner) checkReferences(old, table *catalog.Table) {
 		if p.session.isClient() && reference.Child.ID != table.ID {
 			p.checkParent(reference, table, old == nil && p.statement.Action == ActionCreate)
 		}
+		// MySQL 8.4 rejects this, and earlier versions accept it.
+		if names := reference.ForeignKey.ReferencedColumns; old != nil && hasUniqueKey(old, names) && !hasUniqueKey(table, names) {
+			p.refuseIfReplayed("dropping the unique key that the foreign key %s references", reference.ForeignKey.Name)
+		}
 	}
 }
 
@@ -242,20 +246,24 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 		}
 		positions = append(positions, position)
 	}
-	isUniqueKey := func(index *catalog.Index) bool {
-		return index.Unique && len(index.Parts) == len(positions) && index.StartsWith(positions)
-	}
 	switch {
 	case parent.Engine != innoDB && isNew:
 		p.fail(1215, "Cannot add foreign key constraint")
 	case parent.Partitioning != nil:
 		p.fail(1506, "Foreign keys are not yet supported in conjunction with partitioning")
-	case isNew && (!slices.ContainsFunc(parent.ListStoredIndexes(), isUniqueKey) || reference.Child.ID == parent.ID && slices.Equal(positions, foreignKey.Columns)):
+	case isNew && (!hasUniqueKey(parent, foreignKey.ReferencedColumns) || reference.Child.ID == parent.ID && slices.Equal(positions, foreignKey.Columns)):
 		p.fail(6125, "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'",
 			foreignKey.Name, parent.Name)
 	case parent.FindIndexStartingWith(positions) == nil:
 		p.failIndexNeeded()
 	}
+}
+
+func hasUniqueKey(table *catalog.Table, columnNames []string) bool {
+	positions, _ := table.FindColumns(columnNames)
+	return slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool {
+		return index.Unique && len(index.Parts) == len(positions) && index.StartsWith(positions)
+	})
 }
 
 // areCompatible reports whether a foreign key may pair the two types. Strings may differ in length.
@@ -278,7 +286,13 @@ func (b *tableBuilder) checkForeignKeyValues() {
 	}
 	changes := func(position int) bool {
 		source := &b.work.Columns[position]
-		return source.Position != NewColumn && (source.Converts || source.NullReplacement != nil || (b.work.NumbersRows && b.table.Columns[position].AutoIncrement))
+		if source.Position == NewColumn {
+			return false
+		}
+		// In a copy, MySQL assumes that any change of the definition may change the values.
+		column, old := &b.table.Columns[position], &b.old.Columns[source.Position]
+		return source.Converts || source.NullReplacement != nil || b.work.NumbersRows && column.AutoIncrement ||
+			b.isCopied && (column.Type.MaxSize() != old.Type.MaxSize() || column.AutoIncrement != old.AutoIncrement || old.Nullable && !column.Nullable)
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {

@@ -38,7 +38,8 @@ var replayableStatements = []string{
 
 // unreplayableStatements are accepted by the planner and rejected by MySQL.
 var unreplayableStatements = []string{
-	"CREATE TABLE t (a int) TABLESPACE missing",
+	"CREATE TABLE t (a int) /*!50100 TABLESPACE `missing` */",
+	"ALTER TABLE parent DROP PRIMARY KEY, ADD KEY (id)",
 	"CREATE TABLE t (a int) DATA DIRECTORY = 'relative'",
 	"CREATE TABLE t (a int) ENGINE_ATTRIBUTE = '{}'",
 	"CREATE TABLE t (g point SRID 12345)",
@@ -96,7 +97,7 @@ func TestReverseStreamRefusesWhatTheSourceMayReject(t *testing.T) {
 
 func TestStatementsAreNotRefusedWithoutReverseStream(t *testing.T) {
 	h := newHarness(t, replaySetup...)
-	require.NoError(t, h.execute("CREATE TABLE t (a int) TABLESPACE missing"))
+	require.NoError(t, h.execute("CREATE TABLE t (a int) /*!50100 TABLESPACE `missing` */"))
 	require.NoError(t, h.execute("DROP INDEX link ON child"))
 }
 

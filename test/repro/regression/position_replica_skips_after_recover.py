@@ -11,6 +11,7 @@ def scenario() -> None:
     node = cluster.nodes[0]
     for server in node, replica:
         server.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
+    expect(node.query("SHOW REPLICA STATUS FOR CHANNEL ''") == [], "the cluster reports a replication channel")
     file_name, position = node.query("SHOW BINARY LOG STATUS")[0][:2]
     replica.query(f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {node.port}, SOURCE_USER = 'root', "
                   f"SOURCE_PASSWORD = '{PASSWORD}', SOURCE_SSL = 1, SOURCE_LOG_FILE = '{file_name}', SOURCE_LOG_POS = {position}", "START REPLICA")

@@ -69,3 +69,14 @@ CREATE TABLE k2 LIKE kk
 CREATE TABLE e (a int, constraint bpos check (a > 0))
 CREATE TABLE e (a int check (b > 0), b int)
 CREATE TABLE e (a int auto_increment primary key check (a > 0))
+CREATE TABLE owner (id int primary key auto_increment, code varchar(10) unique, note text)
+CREATE TABLE owned (id int, code varchar(10), foreign key (id) references owner (id), foreign key (code) references owner (code))
+ALTER TABLE owner ALTER note SET DEFAULT NULL
+ALTER TABLE owner ALTER id SET DEFAULT NULL
+ALTER TABLE owner ALTER id SET DEFAULT (1 + 1)
+ALTER TABLE owner ALTER id SET DEFAULT 1
+ALTER TABLE owner ADD x int, MODIFY x bigint
+ALTER TABLE owner MODIFY id int not null
+ALTER TABLE owner MODIFY code varchar(100)
+ALTER TABLE owned MODIFY code varchar(10) not null, ALGORITHM=COPY
+ALTER TABLE owned MODIFY code varchar(20) not null
