@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
@@ -177,6 +178,8 @@ func TestLateTruncationOfAMemoryTableIsNoWriteOfTheSource(t *testing.T) {
 	require.NoError(t, server.Restart(t.Context()))
 	k.waitForCondition(k.source, "COUNT(*) FROM entries")
 	k.execute("SELECT * FROM other.carts")
-	k.RunCLI("migrate", "rollback", "--timeout", "50s")
-	require.Empty(t, k.Status().Migration.SourceOnlyGTIDSet)
+	const writeGTID = "11111111-1111-1111-1111-111111111111:1"
+	k.execute("SET GLOBAL super_read_only = OFF", "SET gtid_next = '"+writeGTID+"'", "BEGIN", "COMMIT")
+	status := k.waitForStatus(func(status migration.Status) bool { return strings.Contains(status.SourceOnlyGTIDSet, writeGTID) })
+	require.Equal(t, writeGTID, status.SourceOnlyGTIDSet)
 }

@@ -18,7 +18,7 @@ def scenario() -> None:
     if not IS_CONTROL:
         source.kill()
     with contextlib.suppress(pymysql.MySQLError):
-        cluster.nodes[0].query("CREATE VIEW d.v AS SELECT SUM (DISTINCT id) FROM d.t")
+        cluster.nodes[0].query("CREATE VIEW d.v AS SELECT id AS manual FROM d.t")
     if not IS_CONTROL:
         source.start()
     result = cluster.run("migrate", "rollback", "--timeout", "10s", check=False)
