@@ -1,6 +1,6 @@
 # Some joined DELETEs did not see their earlier deletions
 
-Found while fixing other bugs, by comparison with MySQL 8.4. Open for several targets.
+Found while fixing other bugs, by comparison with MySQL 8.4.
 
 **Symptom.** A `DELETE` removed other rows than in MySQL if a stored function read the target, or if a cascade removed the partner of a later row in a view, a correlated subquery or a join
 that gives the target an index range. A join of a cascading child on an unindexed column took quadratic time.
@@ -10,12 +10,13 @@ that gives the target an index range. A join of a cascading child on an unindexe
 **Fix.** `interleaveDeletion` makes the target the outermost loop of the ordinary join, whose rows are deleted as they appear. Tables that a cascade can reach are read by lookups,
 and unmerged derived tables once. Without an index, a hash table finds the primary keys of the candidates, which are read again: 1,000 rows took 0.07 s instead of 0.8 s.
 
-**Siblings.** 518 statements with `CASCADE`, `SET NULL`, grandchildren, views and functions were compared with MySQL 8.4. Several targets still differ, and so does `NOT IN` of a cascading child,
+**Siblings.** Over 700 statements with `CASCADE`, `SET NULL`, grandchildren, views and functions were compared with MySQL 8.4. Several targets are covered too. `NOT IN` of a cascading child differs,
 which depends on MySQL's plan.
 
 **What failed.** Repeating the join as a subquery: [the repeated derived table](bug-joined-delete-rereads-derived-table.md), [calls for unmatched rows](bug-joined-delete-calls-function-for-unmatched-rows.md)
 and [locks on all rows](bug-straight-join-delete-locks-all-rows.md). This fix replaces the restrictions that those entries describe.
+Exempting a first table that a unique key fixes was wrong: MySQL deletes its row at once too.
 
-**Test.** joined_cascades.txt in internal/sql/engine/testdata and `TestInterleavedDeleteHashesUnindexedChild`. test/repro/open/answers/joined_delete_misses_earlier_deletions.py has the open form.
+**Test.** joined_cascades.txt in internal/sql/engine/testdata and `TestInterleavedDeleteHashesUnindexedChild`.
 
 **Cost.** An unindexed join of a child without a primary key is quadratic, as in MySQL.

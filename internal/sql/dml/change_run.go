@@ -44,7 +44,7 @@ func (r *changeRun) visitRows(ctx *expression.Context) error {
 	if r.rowKey == nil {
 		return r.feedback.run(ctx, r.writer.Catalog, r.input, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
-	rows := &executor.Distinct{Input: targetRows{r.rowChange}, Keys: executor.NewKeys([]*plan.Column{r.rowKey}), Saved: r.saved}
+	rows := &executor.Distinct{Input: targetRows{r}, Keys: executor.NewKeys([]*plan.Column{r.rowKey}), Saved: r.saved}
 	if len(r.targets) == 1 {
 		return executor.RunBuffered(ctx, rows, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
@@ -55,7 +55,7 @@ func (r *changeRun) visitRows(ctx *expression.Context) error {
 // visitRow writes the current row of the target with the given index.
 func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
 	row, _ := ctx.Registers[r.targets[index].storedRow].(*executor.StoredRow)
-	if row == nil || r.streamsJoin && bytes.Equal(row.PrimaryKey, r.previousKey) {
+	if row == nil || r.streamsJoin && index == 0 && bytes.Equal(row.PrimaryKey, r.previousKey) {
 		return nil
 	}
 	r.writer.rowNumber++

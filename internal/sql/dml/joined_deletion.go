@@ -12,22 +12,23 @@ import (
 // MySQL deletes each row of the first table of a join before it reads the next. So a stored function sees the earlier deletions,
 // and a cascade can remove the partner of a later row.
 
-// interleaveDeletion reports whether change is a DELETE whose target MySQL must read first, and whose join can see its effects. It
+// interleaveDeletion reports whether change is a DELETE whose first target MySQL must read first, and whose join can see its effects. It
 // then marks the tables of change, so that the planner builds a join that can run between the deletions.
 func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 	target := change.Targets[0].Scan
-	if len(change.Targets) > 1 || change.Targets[0].Assignments != nil || findFirstScan(change.Input) != target || isReadTwice(change.Input, target) {
+	if change.Targets[0].Assignments != nil || findFirstScan(change.Input) != target || isReadTwice(change.Input, target) {
 		return false
 	}
 	joined := joinedTables{schema: schema, target: target.Table}
 	joined.addNode(change.Input)
+	isChanging := func(scan *plan.Scan) bool { return scan != target && joined.isChanged(scan.Table) }
 	if !slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, isVolatileStoredCall) }) &&
-		!slices.ContainsFunc(joined.scans, joined.cascadesToOtherPartners) {
+		!slices.ContainsFunc(joined.scans, joined.cascadesToOtherPartners) && (len(change.Targets) == 1 || !slices.ContainsFunc(joined.scans, isChanging)) {
 		return false
 	}
 	target.Options.IsReadFirst = true
 	for _, scan := range joined.scans {
-		scan.Options.IsChanging = scan != target && joined.isChanged(scan.Table)
+		scan.Options.IsChanging = isChanging(scan)
 	}
 	for _, derived := range joined.materialized {
 		plan.VisitAllNodes(derived, func(node plan.Node) {

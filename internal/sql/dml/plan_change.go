@@ -44,7 +44,7 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
 	change.feedback.isBuffered = mayRepeat && !change.streamsJoin || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
 		isSorted && (isUpdate || !readsInIndexOrder(bound.Input, bound.Targets[0].Scan))
-	if mayRepeat && !change.streamsJoin {
+	if mayRepeat && (!change.streamsJoin || len(bound.Targets) > 1) {
 		change.rowKey = p.builder.NewColumn(expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit))
 	} else if !mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table

@@ -81,9 +81,9 @@ type rowChange struct {
 	saved         expression.ColumnSet
 	targets       []target
 	ignoresErrors bool
-	// streamsJoin is true if the only target is the first table of a join, so that the repetitions of a row are consecutive.
+	// streamsJoin is true if the first target is the first table of a join, so that the repetitions of a row are consecutive.
 	streamsJoin bool
-	// rowKey is nil unless another join can yield a row more than once. Its value is the index of a target, followed by a primary key.
+	// rowKey is nil unless a join can repeat a row at any position. Its value is the index of a target, followed by a primary key.
 	rowKey *plan.Column
 	// pureTarget is the statement's only table if its expressions have no side effect, else nil.
 	pureTarget *catalog.Table
