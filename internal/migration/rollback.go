@@ -173,6 +173,9 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 		case err != nil:
 			return err
 		case status.LagTransactions == 0:
+			if err := checkUnfencePrivileges(ctx, current); err != nil {
+				return err
+			}
 			return t.confirmReverseStreamEnd(ctx, session)
 		case !status.Running && isRestarted:
 			return errors.New("the reverse stream is not running: " + status.Error)

@@ -186,6 +186,13 @@ func (m *Manager) Resume(ctx context.Context, request ResumeRequest) (Status, er
 		if err != nil {
 			return err
 		}
+		if checked.Phase == PhaseCompleted && !checked.IsFinished && request.SourceURL != "" && request.LoadFromURL == "" {
+			config, err := source.ParseURL(request.SourceURL)
+			if err != nil {
+				return err
+			}
+			return t.replaceCredentials(ctx, checked, config)
+		}
 		if !checked.canResume() {
 			return newPhaseError("resume", checked.Phase)
 		}

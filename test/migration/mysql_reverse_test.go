@@ -107,3 +107,24 @@ func TestStatementsOnLocalAccountsBypassTheOldSource(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, "clerkY,watcherN", queryValue(t, cluster, query))
 }
+
+func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE USER mover IDENTIFIED BY 'first-password'", "GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, PROCESS, REPLICATION SLAVE, "+
+		"REPLICATION CLIENT, SYSTEM_VARIABLES_ADMIN, REPLICATION_SLAVE_ADMIN ON *.* TO mover")
+	k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "first-password"
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	cluster := k.connect(k.Leader())
+	clustertest.Execute(t, cluster, "REVOKE SYSTEM_VARIABLES_ADMIN ON *.* FROM mover")
+	k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
+	k.requireOnlyClusterWritable()
+
+	clustertest.Execute(t, cluster, "GRANT SYSTEM_VARIABLES_ADMIN ON *.* TO mover", "ALTER USER mover IDENTIFIED BY 'second-password'", "DELETE FROM totals")
+	k.waitForCondition(k.source, "COUNT(*) = 0 FROM totals")
+	k.sourceEndpoint.Password = "second-password"
+	k.RunCLI("migrate", "resume", "--source", k.sourceEndpoint.FormatURL())
+	k.RunCLI("migrate", "rollback")
+	k.requireOnlySourceWritable()
+}

@@ -1,0 +1,55 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// The reverse stream also carries the statements on the migration's own account to the old source.
+
+// replaceCredentials makes a completed migration reach the same old source with config.
+func (t *term) replaceCredentials(ctx context.Context, checked record, config source.Config) error {
+	uuid, _, err := readSourceIdentity(ctx, config)
+	if err != nil {
+		return err
+	}
+	if config.Address != checked.Source.Address && uuid != cmp.Or(checked.ComparedServerUUID, checked.SourceUUID) {
+		return fmt.Errorf("cannot resume: %s is not the old source %s", config, checked.Source)
+	}
+	defer t.reconcileTasks()
+	t.tasksMutex.Lock()
+	defer t.tasksMutex.Unlock()
+	err = t.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
+		if current.IsFinished {
+			return errSuperseded
+		}
+		current.Source = config
+		current.RunNumber++
+		return nil
+	})
+	if err == nil {
+		t.switchTask.ensure(t, taskKey{}, nil)
+	}
+	return err
+}
+
+// checkUnfencePrivileges keeps a rollback from entering PhaseRestoringSource, in which neither side accepts writes, if it could not
+// leave that. It needs a new session, because an existing one keeps its login and global privileges.
+func checkUnfencePrivileges(ctx context.Context, current record) error {
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if current.Fence.IsExternal {
+		return nil
+	}
+	if err = conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"); source.IsAccessDenied(err) {
+		return fmt.Errorf("the source account can no longer lift the fence; grant it its privileges again on the cluster: %w", err)
+	}
+	return err
+}
