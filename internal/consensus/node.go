@@ -95,6 +95,10 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node.views.initialize(node.identity.ID, node.log.State().Term)
 	node.publishIdentity()
+	if err := node.checkRestoredDirectory(); err != nil {
+		node.cancel(err)
+		return nil, errors.Join(err, node.closeResources())
+	}
 
 	node.transport.Handle(controlService, node.storeIncarnationBefore(node.serveLink))
 	node.transport.Handle(appendService, node.serveLink)

@@ -49,6 +49,8 @@ type identity struct {
 	SalvagedCommitIndex uint64 `json:"salvaged_commit_index,omitempty"`
 	// IsRecoveryIncomplete is true from the start of ForceNewCluster to its end.
 	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
+	// IsRestoreUnchecked is true from the restore of a backup until checkRestoredDirectory accepts it.
+	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
 }
 
 // newMemberID returns a random id that a JSON number holds exactly.
