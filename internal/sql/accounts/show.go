@@ -176,10 +176,11 @@ func (a *Account) formatGrants() []string {
 		}
 		statements = append(statements, "GRANT "+granted+" TO "+a.Quote()+option)
 	}
+	dynamic := a.listShownDynamicPrivileges()
 	for _, object := range slices.Compact(objects) {
 		add(a.formatPrivileges(object)+" ON "+formatObject(object), " WITH GRANT OPTION", a.getPrivileges(object)&GrantOption != 0)
 		for _, grantOption := range []bool{false, true} {
-			names := slices.DeleteFunc(slices.Sorted(maps.Keys(a.Dynamic)), func(name string) bool { return a.Dynamic[name] != grantOption })
+			names := slices.DeleteFunc(slices.Sorted(maps.Keys(dynamic)), func(name string) bool { return dynamic[name] != grantOption })
 			if object.Level == GlobalLevel && len(names) > 0 {
 				add(strings.Join(names, ",")+" ON *.*", " WITH GRANT OPTION", grantOption)
 			}
@@ -197,6 +198,19 @@ func (a *Account) formatGrants() []string {
 		}
 	}
 	return statements
+}
+
+// listShownDynamicPrivileges is Dynamic, together with those of AllDynamic unless ALL PRIVILEGES shows them.
+func (a *Account) listShownDynamicPrivileges() map[string]bool {
+	global := a.getPrivileges(Object{Level: GlobalLevel})
+	if !a.AllDynamic || global|GrantOption == GlobalLevel.getValidPrivileges()|GrantOption {
+		return a.Dynamic
+	}
+	shown := maps.Collect(maps.All(a.Dynamic))
+	for _, name := range dynamicPrivilegeNames {
+		shown[name] = shown[name] || global&GrantOption != 0
+	}
+	return shown
 }
 
 func (a *Account) formatPrivileges(object Object) string {

@@ -17,6 +17,8 @@ type userSpecification struct {
 	password   string
 	// credential is the hash given with AS.
 	credential []byte
+	// hasOnlyPlugin is true for IDENTIFIED WITH without BY or AS. isAlteration is false in CREATE USER.
+	hasOnlyPlugin, isAlteration bool
 	// currentPassword is nil without REPLACE.
 	currentPassword                      *string
 	retainsPassword, discardsOldPassword bool
@@ -48,6 +50,8 @@ func (p *parser) parseAuthentication(specification *userSpecification) {
 		p.FailSyntax()
 	case p.Accept("AS"):
 		specification.credential = p.parseCredential()
+	default:
+		specification.hasOnlyPlugin = true
 	}
 	if p.Token.Is("AND") {
 		p.refuse("multifactor authentication")
@@ -68,7 +72,7 @@ func (p *parser) parseCredential() []byte {
 // parseAlteredUser parses a user specification of ALTER USER.
 func (p *parser) parseAlteredUser() userSpecification {
 	specification := p.parseUserSpecification()
-	if specification.identified {
+	if specification.isAlteration = true; specification.identified {
 		p.parsePasswordChange(&specification)
 	} else {
 		specification.discardsOldPassword = p.Accept("DISCARD", "OLD", "PASSWORD")
@@ -90,6 +94,9 @@ func (e *editor) logSpecification(specification userSpecification) {
 	text := specification.name.Quote()
 	if account := e.accounts[specification.name]; account != nil && specification.identified {
 		text += " " + formatIdentifiedClause(account)
+		if len(account.Credential) == 0 && specification.isAlteration && !specification.hasOnlyPlugin {
+			text += " AS ''" // Without it, a replica would expire the password.
+		}
 	}
 	if specification.retainsPassword && e.accounts[specification.name] != nil {
 		text += " RETAIN CURRENT PASSWORD"
@@ -106,7 +113,7 @@ func (e *editor) configureAccount(account *Account, specification userSpecificat
 	if err := e.checkCurrentPassword(account, specification); err != nil {
 		return err
 	}
-	account.PasswordExpired = account.PasswordExpired && !specification.identified
+	account.PasswordExpired = account.PasswordExpired && !specification.identified || specification.isAlteration && specification.hasOnlyPlugin
 	for _, option := range options {
 		option(account)
 	}

@@ -131,7 +131,7 @@ func (e *editor) alterUser(specification userSpecification, options []accountOpt
 }
 
 func (p *parser) parseSetPassword() {
-	specification := userSpecification{name: p.session.Account, identified: true}
+	specification := userSpecification{name: p.session.Account, identified: true, isAlteration: true}
 	if p.Accept("FOR") {
 		specification.name = p.parseName()
 	}

@@ -1,0 +1,9 @@
+# A change of the plugin left an account open without a password
+
+Found by an independent model's test.
+
+`ALTER USER u IDENTIFIED WITH plugin` clears the password. MySQL 5.7, 8.0 and 8.4 also expire it; the cluster did not. It now does.
+
+**Siblings.** An empty password was logged in that same form, which expired it on a replica or old source; it now has `AS ''`. MySQL logs `BY ''` without it, so the stream expires such a password, as a MySQL replica does. The report also held that a partial `REVOKE` after `GRANT ALL` removed the dynamic privileges. They still applied, but `SHOW GRANTS` omitted them.
+
+**Tests.** `TestPluginWithoutAPasswordExpiresTheAccount`, `TestGrantsListDynamicPrivilegesAfterAPartialRevoke`. **Cost.** None.
