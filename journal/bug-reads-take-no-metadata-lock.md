@@ -18,6 +18,8 @@ own wait is an edge of the deadlock graph only if it began before the poll.
 | Take DDL's table lock before waiting for readers | An idle reader would block all writers, and each transaction that reads and then writes would deadlock. |
 | Let the stream wait for readers | A dump would cost the migration its position. |
 
+Under a steady load, the transactions that DDL passed still got 1412, mostly for a new index. Such a repeated read is now planned again with the snapshot's catalog (`txn/repeated_read.go`), which also covers the stream's DDL.
+
 DDL does not wait for readers while one of its tables is under `LOCK TABLES ... WRITE`: gh-ost loses writes unless its RENAME is queued before it unlocks.
 
 **Cost.** A round trip to every node for DDL on an existing table and for `LOCK TABLES ... WRITE`, and up to 2 s just after a node has stalled. An idle transaction now blocks DDL, as in MySQL. One more peer service, which earlier releases refuse.

@@ -138,6 +138,9 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if t.statement.hasUnreadSnapshot = false; t.iterators == nil {
 		t.iterators = storage.NewIteratorPool(snapshot.Reader)
 	}
+	if stored := snapshot.Catalog.TableByID(table.ID); stored != nil && stored.Version < table.Version && !hasSameNames(stored, table) {
+		t.hasReadLaterNames = true
+	}
 	return t.iterators, checkView(snapshot, t.statement.hasFreshSnapshot, table, index)
 }
 

@@ -66,6 +66,8 @@ type Transaction struct {
 	usedObjects       map[catalog.ObjectKey]*catalog.Object
 	hasSharedSnapshot bool
 	hasUsedTable      bool
+	// hasReadLaterNames is true once a plain read has used a table whose column names or partitions differ in the snapshot.
+	hasReadLaterNames bool
 	streamed          streamedReads
 	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.
 	hasUnconfirmedAnswer bool
@@ -103,6 +105,8 @@ type Transaction struct {
 
 type statementState struct {
 	start Mark
+	// readLockCount counts the metadata locks of earlier statements.
+	readLockCount int
 	// catalog is the result of Catalog or CatalogForWrite, or nil.
 	catalog *catalog.Catalog
 	// hasFreshSnapshot is true if the snapshot was taken during this statement.
@@ -153,7 +157,7 @@ func (t *Transaction) IsActive() bool { return t.err == nil }
 
 // BeginStatement starts a top-level statement. A nested one uses Mark and RollbackTo.
 func (t *Transaction) BeginStatement() error {
-	t.statement = statementState{start: t.Mark()}
+	t.statement = statementState{start: t.Mark(), readLockCount: t.options.Session.countReadLocks()}
 	if t.options.Isolation == ReadCommitted {
 		t.closeSnapshot()
 	}

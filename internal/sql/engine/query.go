@@ -40,7 +40,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		s.setStrictState(strict)
 	}()
 	defer s.scans.RestoreBudget(s.scans.SuspendBudget())
-	locksSubqueries := s.locksSubqueries(query)
+	locksSubqueries, isNested := s.locksSubqueries(query), s.statement.isRunning
 	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries, func() error {
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
@@ -79,13 +79,16 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err := s.lockForRead(ctx, planned); err != nil {
 			return err
 		}
-		if err := s.lockObjects(ctx, planned); err != nil {
-			return err
-		}
 		s.engine.recordQueriedTables(planned.tables)
 		s.usedTables = append(outerTables, planned.tables...)
 		defer func() { s.usedTables = s.usedTables[:len(outerTables)] }()
-		return run(planned)
+		if err = s.lockObjects(ctx, planned); err == nil {
+			err = run(planned)
+		}
+		if !isNested && errors.Is(err, txn.ErrSnapshotTooOld) {
+			return s.requestSnapshotCatalog(ctx, planned)
+		}
+		return err
 	})
 }
 

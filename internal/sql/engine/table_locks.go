@@ -197,6 +197,16 @@ func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error
 	return s.transaction.LockForRead(ctx, names, !planned.query.Writes && !planned.query.Locks && s.scans.DefaultLock == txn.LockNone)
 }
 
+// requestSnapshotCatalog follows txn.ErrSnapshotTooOld, and returns txn.ErrSchemaChanged if planned is a repeated read that has had no effect yet.
+func (s *Session) requestSnapshotCatalog(ctx *expression.Context, planned *queryPlan) error {
+	if state := &s.statement; state.needsLocks || state.hasOutput || state.hasCalledFunction || state.usesSnapshotCatalog || len(s.undo.userVariables) > 0 {
+		return txn.ErrSnapshotTooOld
+	}
+	err := s.transaction.CheckRepeatedRead(ctx, planned.tables, planned.objects)
+	s.statement.needsSnapshotCatalog = err == nil
+	return cmp.Or[error](err, txn.ErrSchemaChanged)
+}
+
 // lockObjects keeps DDL from replacing the views and functions of a statement that locks rows, until its transaction ends.
 // A plain read fails if one was replaced after its snapshot.
 func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err error) {

@@ -44,6 +44,8 @@ type statementState struct {
 	// hasBegun is true once the transaction knows of the statement.
 	hasBegun bool
 	catalog  *catalog.Catalog
+	// usesSnapshotCatalog is needsSnapshotCatalog of the previous attempt; see requestSnapshotCatalog.
+	needsSnapshotCatalog, usesSnapshotCatalog bool
 	// isPlaced is true once checkPlacement has found this node to be the leader.
 	isPlaced bool
 	// hasOutput is true once the client has received a part of the result.
@@ -139,9 +141,12 @@ func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err e
 			return nil, err
 		}
 	}
-	if s.statement.needsLocks {
+	switch {
+	case s.statement.needsLocks:
 		s.statement.catalog, err = s.transaction.CatalogForWrite()
-	} else {
+	case s.statement.usesSnapshotCatalog:
+		s.statement.catalog = s.transaction.UseSnapshotCatalog()
+	default:
 		s.statement.catalog, err = s.transaction.Catalog(ctx)
 	}
 	return s.statement.catalog, err
@@ -168,11 +173,12 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 			s.next = next
 		}
 	}()
-	for attempt := 1; ; attempt++ {
-		s.statement = statementState{isRunning: true, needsLocks: needsLocks}
+	for attempt, usesSnapshotCatalog := 1, false; ; attempt++ {
+		s.statement = statementState{isRunning: true, needsLocks: needsLocks, usesSnapshotCatalog: usesSnapshotCatalog}
 		s.beginUndo()
 		err = s.runRecovering(body)
 		hasOutput := s.statement.hasOutput
+		usesSnapshotCatalog = s.statement.needsSnapshotCatalog
 		if next != (characteristics{}) && s.statement.hasCalledFunction && !s.statement.hasReadSystemTable &&
 			s.transaction != nil && s.current.Autocommit && !s.transaction.HasUsedTable() {
 			s.next = next // In MySQL, only the use of a table starts the transaction that SET TRANSACTION describes.

@@ -1,0 +1,64 @@
+package txn
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
+)
+
+// DDL can pass the lock of a plain read. With the catalog of its snapshot, a repeated read gives the answer that it would have
+// given if the DDL had waited.
+
+// CheckRepeatedRead follows a plain read of tables and objects that got ErrSnapshotTooOld. It returns nil if
+// the transaction had read each of those that have changed since, or else that error.
+func (t *Transaction) CheckRepeatedRead(ctx context.Context, tables []*catalog.Table, objects []*catalog.Object) error {
+	session := t.options.Session
+	session.truncateReadLocks(t.statement.readLockCount) // A refused read must not count as an earlier one.
+	if session.shared != nil {
+		return commit.ErrNotLeader // Only the leader knows of all earlier reads.
+	}
+	if t.snapshot == nil || t.statement.hasFreshSnapshot || t.hasReadLaterNames {
+		return ErrSnapshotTooOld
+	}
+	earlier := t.snapshot.Catalog
+	for _, state := range t.tables {
+		if stored := earlier.TableByID(state.table.ID); stored == nil || stored.Version != state.table.Version {
+			return ErrSnapshotTooOld // The transaction's own changes have the later definition.
+		}
+	}
+	for _, table := range tables {
+		named := earlier.Table(table.Database, table.Name)
+		if table.IsTemporary() || named != nil && named.ID == table.ID && named.Version == table.Version {
+			continue
+		}
+		if named == nil || !t.hasReadLock(ctx, TableLock{table.Database, table.Name, true}) {
+			return ErrSnapshotTooOld
+		}
+	}
+	for _, object := range objects {
+		named := earlier.Object(object.Kind, object.Database, object.Name)
+		if named == nil || named.SQL != object.SQL && !t.hasReadLock(ctx, NewObjectLock(object.Kind, object.Database, object.Name)) {
+			return ErrSnapshotTooOld
+		}
+	}
+	return nil
+}
+
+func (t *Transaction) hasReadLock(ctx context.Context, name TableLock) bool {
+	session, peers := t.options.Session, t.manager.peers.Load()
+	return slices.Contains(session.readNames, name) || t.hasSharedSnapshot && peers != nil &&
+		slices.ContainsFunc((*peers).ListReaders(ctx, ReaderQuery{Names: []TableLock{name}}), func(reader Reader) bool { return reader.belongsTo(session) })
+}
+
+// UseSnapshotCatalog replaces Catalog for a statement that CheckRepeatedRead has accepted.
+func (t *Transaction) UseSnapshotCatalog() *catalog.Catalog {
+	t.statement.catalog = t.snapshot.Catalog
+	return t.statement.catalog
+}
+
+func hasSameNames(a, b *catalog.Table) bool {
+	return slices.EqualFunc(a.Columns, b.Columns, func(x, y catalog.Column) bool { return x.Name == y.Name }) && reflect.DeepEqual(a.Partitioning, b.Partitioning)
+}
