@@ -17,7 +17,8 @@ def scenario() -> None:
         restored.start()
         wait_until(lambda: not all(node.is_running() for node in cluster.nodes), "a node to stop")
         expect(all(node.is_running() for node in others), "a healthy member stopped")
-    expect("a majority still runs" in restored.log_path.read_text(), "the restored node gave no reason")
+    log = restored.log_path.read_text()
+    expect("belongs to another cluster" in log, f"the restored node exited with {log.splitlines()[-1]}")
     wait_until(lambda: others[0].query("REPLACE INTO d.t VALUES (1)", "SELECT * FROM d.t"), "a write to the original cluster")
 
     for node in others:
