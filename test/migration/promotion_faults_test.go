@@ -2,7 +2,9 @@ package migration_test
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -40,16 +42,17 @@ var promotionFaults = map[string]func(k *takeover, leader *localcluster.Process)
 // The checks hold wherever the fault falls: before, during or after the promotion.
 func TestPromotionUnderFaultsLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	for name, injectFault := range promotionFaults {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, name := range slices.Sorted(maps.Keys(promotionFaults)) {
 		t.Run(name, func(t *testing.T) {
 			k := newUpstreamLoss(t)
 			writes := startRecordedWrites(k)
 			leader := k.Leader()
 			wait := k.startCLI("migrate", "promote", "--external-fence")
-			delay := rand.N(600 * time.Millisecond)
+			delay := time.Duration(random.IntN(600)) * time.Millisecond
 			t.Logf("injecting the fault after %v", delay)
 			time.Sleep(delay)
-			injectFault(k, leader)
+			promotionFaults[name](k, leader)
 			if _, err := wait(); err != nil && writes.acknowledgedCount.Load() == 0 {
 				clustertest.WaitUntil(t, func() error {
 					_, err := k.TryCLI("migrate", "promote", "--external-fence")
@@ -123,7 +126,7 @@ func (w *recordedWrites) stopAndCheck(k *takeover) {
 			counts[note]++
 		}
 		for note, expected := range w.expectedCounts.Range {
-			require.Equal(k.t, expected, counts[note], "rows with note %s on %s", note, node.Endpoint.Address)
+			require.Equal(k.t, expected, counts[note], "rows with note %s on %s", note, node.Address)
 		}
 	}
 }
