@@ -137,10 +137,10 @@ func (b *tableBuilder) setOption(option catalog.TableOption) {
 	b.table.Options = append(b.table.Options, option)
 }
 
-// checkTablespace refuses a client's tablespace that no table has, because a MySQL replica may lack it. The clause of a dump is
-// exempt, since a server printed it.
+// checkTablespace refuses a client's tablespace that no table has, because a MySQL replica may lack it. A dump, which
+// disables foreign_key_checks, is exempt.
 func (b *tableBuilder) checkTablespace(option catalog.TableOption) {
-	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !strings.Contains(b.originalSQL, "/*!50100 TABLESPACE "+option.Value) &&
+	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !b.session.DisableForeignKeyChecks &&
 		!slices.ContainsFunc(b.catalog.AllTables(), func(table *catalog.Table) bool { return slices.Contains(table.Options, option) }) {
 		b.refuse("the tablespace %s, which no table uses", option.Value)
 	}

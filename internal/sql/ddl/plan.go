@@ -66,8 +66,6 @@ type Counter struct {
 type planner struct {
 	session   Session
 	statement *syntax.Statement
-	// originalSQL still has the delimiters of version comments.
-	originalSQL string
 	// catalog includes the effects of the steps so far.
 	catalog          *catalog.Catalog
 	lastID           uint32
@@ -96,7 +94,7 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	if session.Time.IsZero() {
 		session.Time = time.Now()
 	}
-	p := &planner{session: session, statement: statement, originalSQL: sql, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
+	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL, p.result.IsReplayed = text, session.IsReplayed
 	p.planStatement()
 	p.editBinlogSQL()

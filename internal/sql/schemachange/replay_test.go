@@ -38,7 +38,7 @@ var replayableStatements = []string{
 
 // unreplayableStatements are accepted by the planner and rejected by MySQL.
 var unreplayableStatements = []string{
-	"CREATE TABLE t (a int) /*!50100 TABLESPACE `missing` */",
+	"CREATE TABLE t (a int) TABLESPACE innodb_missing",
 	"ALTER TABLE parent DROP PRIMARY KEY, ADD KEY (id)",
 	"CREATE TABLE t (a int) DATA DIRECTORY = 'relative'",
 	"CREATE TABLE t (a int) ENGINE_ATTRIBUTE = '{}'",
@@ -97,8 +97,12 @@ func TestReverseStreamRefusesWhatTheSourceMayReject(t *testing.T) {
 
 func TestStatementsAreNotRefusedWithoutReverseStream(t *testing.T) {
 	h := newHarness(t, replaySetup...)
-	require.NoError(t, h.execute("CREATE TABLE t (a int) /*!50100 TABLESPACE `missing` */"))
+	require.NoError(t, h.execute("CREATE TABLE t (a int) TABLESPACE innodb_system"))
 	require.NoError(t, h.execute("DROP INDEX link ON child"))
+	dumped := h.newRequest("CREATE TABLE dumped (a int) TABLESPACE shared")
+	dumped.Session.DisableForeignKeyChecks = true
+	require.NoError(t, h.executeRequest(dumped))
+	require.NoError(t, h.execute("ALTER TABLE t TABLESPACE shared"))
 }
 
 func TestRootDefinerIsLoggedAsTheSourcesRootAccount(t *testing.T) {
