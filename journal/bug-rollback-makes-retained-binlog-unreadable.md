@@ -8,7 +8,7 @@ Found by an independent model's test (`rollback_makes_retained_binlog_unreadable
 
 **Fix.** Each cutover records the upstream set. A reader that has it gets the binlog up to the rollback, and then 1236.
 
-**Siblings and limits.** After a cutover by an earlier release the record is missing, so the source's first write still ends a dump at once.
+**Siblings and limits.** A second cutover, or a first one by an earlier release, needed [another record](bug-replay-before-rollback-is-refused.md).
 
 **Test.** `test/repro/regression/rollback_makes_retained_binlog_unreadable.py`.
 

@@ -90,6 +90,9 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		if r.options.replay.isStopTimeReached(transaction) {
 			return errStopTimeReached
 		}
+		if r.options.replay != nil && transaction.FollowsUpstream && r.options.Until.Contains(transaction.GTID) {
+			return ErrPurged
+		}
 		for _, joined := range r.joiner.addPart(transaction) {
 			r.addTransaction(ctx, joined)
 		}

@@ -132,7 +132,10 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 		return 0, newFatalError("Replica has more GTIDs than the source has, using the source's SERVER_UUID: '%.300s'", extra)
 	}
 	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet).Subtract(getTrailingUpstreamSet(state)); !missing.IsEmpty() {
-		return 0, newPurgedError(missing)
+		s.gapSet, s.lastNumberBeforeGap = missing, state.FindLastNumberBeforeGap(replicaSet)
+		if missing.Intersects(state.OwnGTIDSet()) || replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, s.lastNumberBeforeGap)) {
+			return 0, newPurgedError(missing)
+		}
 	}
 	for i, candidate := range slices.Backward(log.files) {
 		if replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, candidate.FirstNumber-1)) {

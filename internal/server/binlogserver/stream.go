@@ -31,6 +31,9 @@ type stream struct {
 	knownSet gtid.Set
 	// trailingSet is the part of getTrailingUpstreamSet that the replica lacks.
 	trailingSet gtid.Set
+	// gapSet has other upstream transactions that the replica lacked at the start. They follow the own GTID lastNumberBeforeGap.
+	gapSet              gtid.Set
+	lastNumberBeforeGap uint64
 	// hasChecksum says whether the replica expects a checksum on the next artificial event.
 	hasChecksum bool
 
@@ -117,7 +120,7 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 
 // checkUpstreamSet ends a stream that would silently lack transactions applied from upstream since it began.
 func (s *stream) checkUpstreamSet(isAtEnd bool) error {
-	if !s.isAutoPositioned() && s.request.IsNonBlocking {
+	if !s.isAutoPositioned() && s.request.IsNonBlocking || !s.gapSet.IsEmpty() && !isAtEnd {
 		return nil
 	}
 	state := s.server.getState()
@@ -207,6 +210,9 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 	event, err := binlog.ParseGTIDEvent(header, body)
 	if err != nil {
 		return false, s.recordReadError(err)
+	}
+	if !s.gapSet.IsEmpty() && event.GTID.Number > s.lastNumberBeforeGap {
+		return false, newPurgedError(s.gapSet)
 	}
 	if !s.trailingSet.IsEmpty() && !s.server.getState().UpstreamGTIDSet().Contains(event.GTID) {
 		return false, newPurgedError(s.trailingSet)

@@ -13,8 +13,13 @@ import (
 // addBinlogDetails returns t, or a copy whose Binlog is complete, or absent if a member cannot read it.
 func (e *Epoch) addBinlogDetails(t *logentry.Transaction) (_ *logentry.Transaction, err error) {
 	state := e.State()
-	if t.Gate != nil && state.Gate.Mode.AcceptsUpstream() && !t.Gate.Mode.AcceptsUpstream() {
+	switch wasFollowing := state.Gate.Mode.AcceptsUpstream(); {
+	case t.Gate == nil:
+	case !t.Gate.Mode.AcceptsUpstream() && (wasFollowing || t.ResetGTIDs != nil):
 		return e.markUpstreamEnd(*t, state), nil
+	case t.Gate.Mode == logentry.GateFollowing && !wasFollowing:
+		t = new(*t)
+		t.Records = slices.Concat(t.Records, state.NewRollbackRecords())
 	}
 	schema := state.Catalog
 	if t.Origin != logentry.OriginClient || t.Binlog == nil && !needsBinlogDetails(t, schema) {
@@ -79,6 +84,8 @@ func (e *Epoch) markUpstreamEnd(t logentry.Transaction, state *statemachine.Stat
 	if isRecorded {
 		hasGap = !previous.Union(state.OwnGTIDSet()).ContainsSet(state.UpstreamGTIDSet())
 	}
+	// A discard drops tables without logging that, and the next load is not logged either.
+	hasGap = hasGap || t.ResetGTIDs != nil && (isRecorded || state.ClientTransactionCount > 0)
 	if hasGap && e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
 		t.Binlog = &logentry.BinlogDetails{GTIDCount: 1, FollowsUpstream: true}
 	}

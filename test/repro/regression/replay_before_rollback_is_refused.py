@@ -1,14 +1,4 @@
-"""BACKUP-4, UPG-1; docs/operations.md: "After a rollback of the migration, a target before that rollback stays reachable."
-
-Trigger: cutover, backup, an INSERT, a mistaken DELETE, rollback, and one write on the source. Then a second cutover; or, with --upgrade,
-no second cutover, but 443ddc7 made the first one and was upgraded before the backup.
-Expected: `restore --stop-before-gtid` of the DELETE succeeds. The binlog has no gap between the backup and the target.
-Actual: "has a gap before the target ... raise its --retention", so the deleted rows cannot be recovered by a replay.
-Control: neither a second cutover nor an upgrade.
-Cause: getTrailingUpstreamSet (binlogserver/stream.go) is empty once the gate is open again, or without the record binlog_upstream_end,
-so findFileByGTIDSet refuses the dump at its start instead of at the FollowsUpstream marker.
-443ddc7: refuses too, even the control; the fix of rollback_makes_retained_binlog_unreadable is incomplete.
-"""
+"""BACKUP-4, UPG-1: a target before a rollback stays reachable after a second cutover or, with --upgrade, after a cutover by 443ddc7."""
 import os
 import subprocess
 import sys

@@ -1,0 +1,15 @@
+# A replay skipped a second load
+
+Found by an independent model's test (`replay_skips_second_load.py`).
+
+**Symptom.** A replay across `abort --discard` and a new migration succeeded without the databases that the new load had added.
+
+**Cause.** Only missing GTIDs of the source revealed a gap, and an idle source adds none.
+
+**Fix.** A discard logs a [gap marker](bug-position-replica-skips-rollback-period.md) if the cluster has stopped following before or has own transactions, and a replay refuses to pass any marker.
+
+**Limits.** A replica that follows by GTID passes the marker, as the old source must, so it has to be loaded again too.
+
+**Test.** `test/repro/regression/replay_skips_second_load.py`.
+
+**Cost.** One GTID for such a discard.
