@@ -172,7 +172,11 @@ func (e *Encoder) CommitTo(file io.WriterAt, clock LogicalClock, position int64)
 }
 
 func (e *Encoder) endTransaction() {
-	if pending := &e.pending; !pending.hasStatement {
+	switch pending := &e.pending; {
+	case pending.gtidFlags&gtidFlagFollowsUpstream != 0:
+		// MySQL's per-database workers reject an XID event in a transaction without a table.
+		e.appendQuery(beginStatusVariables, "", "COMMIT", flagSuppressUse)
+	case !pending.hasStatement:
 		e.endRowsEvent(true)
 		start := e.startEvent(EventXID, 0)
 		pending.buffer, pending.table = endEvent(appendUint(pending.buffer, pending.id.Number, 8), start), nil
