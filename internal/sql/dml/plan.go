@@ -79,12 +79,13 @@ func (p *writePlanner) buildRows(root plan.Node, required expression.ColumnSet) 
 	return operator
 }
 
-// buildAssignments also returns the columns that the values read. columns belongs to the assigned table.
-func (p *writePlanner) buildAssignments(bound []plan.Assignment, columns []*plan.Column) (assignments []assignment, _ expression.ColumnSet) {
+// buildAssignments also returns the columns that the values read. columns belongs to table.
+func (p *writePlanner) buildAssignments(bound []plan.Assignment, table *catalog.Table, columns []*plan.Column) (assignments []assignment, _ expression.ColumnSet) {
 	var values []plan.Expression
 	for _, a := range bound {
 		if assignments = append(assignments, assignment{a.Position, columns[a.Position].ID, p.buildExpression(a.Value), a.IsBuffered}); a.Value != nil {
 			values = append(values, a.Value)
+			p.builder.Facts.RecordAssignment(a.Value, &table.Columns[a.Position].Type)
 		}
 	}
 	return assignments, expression.ListColumns(values...)

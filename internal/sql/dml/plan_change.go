@@ -23,7 +23,7 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	input := &plan.Project{Input: bound.Input, Items: p.extractEarlyValues(bound)}
 	var expressions []plan.Expression
 	for _, table := range bound.Targets {
-		assignments, read := p.buildAssignments(table.Assignments, table.Scan.Output)
+		assignments, read := p.buildAssignments(table.Assignments, table.Scan.Table, table.Scan.Output)
 		sharesTable := slices.ContainsFunc(bound.Targets, func(other plan.Target) bool { return other.Scan != table.Scan && other.Scan.Table == table.Scan.Table })
 		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments, newRowBinding(table.Scan.Table, table.Scan.Output, read), sharesTable})
 		change.saved = change.saved.Union(read).Union(expression.NewColumnSet(table.Scan.StoredRow))

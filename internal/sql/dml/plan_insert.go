@@ -29,7 +29,7 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 		insert.Source = p.planValues(bound)
 	}
 	if clause := bound.Upsert; clause != nil {
-		assignments, read := p.buildAssignments(clause.Assignments, clause.Existing)
+		assignments, read := p.buildAssignments(clause.Assignments, bound.Table, clause.Existing)
 		insert.upsert = &upsert{newRowBinding(bound.Table, clause.Existing, read), newRowBinding(bound.Table, clause.Rejected, read), assignments}
 	}
 	return insert
@@ -56,6 +56,7 @@ func (p *writePlanner) planValues(bound *plan.Insert) Source {
 	source := &valuesSource{tuples: bound.Rows, keepsPreviousRow: !bound.HasColumnList && bound.NewRow == nil}
 	for _, tuple := range bound.Rows {
 		for i := range tuple {
+			p.builder.Facts.RecordAssignment(tuple[i], &bound.Table.Columns[bound.Positions[i]].Type)
 			if tuple[i] = p.buildExpression(tuple[i]); bound.NewRow != nil {
 				source.computed = append(source.computed, newStatementExpression(bound.Table, bound.NewRow, cmp.Or[plan.Expression](tuple[i], expression.Null)))
 			}

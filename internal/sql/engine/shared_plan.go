@@ -83,8 +83,17 @@ func (s *Session) getPlanForParameters(ctx *expression.Context, f *frame, query 
 	} else if err != nil {
 		return nil, err
 	}
-	// Only binding shows which parameters stand for numbers, dates and times.
-	if converted, isChanged := built.facts.Contexts.Convert(&s.values, parameters); isChanged {
+	// Only binding shows which parameters stand for numbers, dates and times. One conversion can change the context of another, as in id + ? = ?.
+	const maxConversionCount = 4
+	for current, count := parameters, 0; err == nil && count < maxConversionCount; count++ {
+		converted, _ := built.facts.Contexts.Convert(&s.values, parameters)
+		if slices.EqualFunc(converted, current, func(a, b sqlvalue.Value) bool { return a.Type == b.Type }) {
+			if len(built.facts.Contexts) > 0 {
+				err = s.setParameters(f, built, converted)
+			}
+			break
+		}
+		current = converted
 		built, err = s.buildPlan(ctx, f, query, converted)
 	}
 	if err == nil && f.reusesPlans && built.isReusable && !slices.ContainsFunc(built.parameterTypes, expression.IsInvalidParameterType) {

@@ -39,6 +39,9 @@ func (f *Facts) Record(root Expression, isCondition bool) {
 			f.recordParameterUses(e)
 			f.recordParameterContexts(e)
 		case *Quantified:
+			for i, element := range ListElements(e.Value) {
+				f.recordComparedOperands([]Expression{element, e.Query.Columns[i]})
+			}
 			for _, check := range e.dateChecks {
 				f.Record(check, isCondition)
 			}

@@ -24,6 +24,10 @@ const (
 	contextDate
 	// contextDateOrTime converts only a parameter that has a date.
 	contextDateOrTime
+	// The contexts of comparisons leave an invalid string to builtin.Comparator, which only warns in the key of a lookup.
+	contextComparedInteger
+	contextComparedDecimal
+	contextComparedDate
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -68,7 +72,7 @@ func (p *InvalidParameter) Eval(ctx *Context) (sqlvalue.Datum, error) {
 // listPeerOperands returns the operands of the named function that share one type.
 func listPeerOperands(name string, operands []Expression) (peers []Expression) {
 	switch name {
-	case "+", "-", "*", "/", "%", "div", "coalesce", "ifnull", "greatest", "least":
+	case "+", "-", "*", "/", "%", "div", "unary -", "abs", "coalesce", "ifnull", "greatest", "least":
 		return operands
 	case "if", "case of":
 		operands = operands[min(len(operands), 1):]
@@ -91,10 +95,33 @@ func isPlaceholder(e Expression) bool {
 	return isParameter && parameter.IsPlaceholder
 }
 
+// listUntypedPlaceholders returns the placeholders that alone decide the type of e, such as those of ? * ?, or nil.
+func listUntypedPlaceholders(e Expression) (placeholders []*Parameter) {
+	if isPlaceholder(e) {
+		return []*Parameter{e.(*Parameter)}
+	}
+	if invalid, isInvalid := e.(*InvalidParameter); isInvalid {
+		return []*Parameter{&invalid.Parameter}
+	}
+	call, isCall := e.(*Call)
+	if !isCall {
+		return nil
+	}
+	// The last operand comes first, so that a long sum is not traversed for each term.
+	for _, peer := range slices.Backward(listPeerOperands(call.Name, call.operandList)) {
+		nested := listUntypedPlaceholders(peer)
+		if nested == nil {
+			return nil
+		}
+		placeholders = append(placeholders, nested...)
+	}
+	return placeholders
+}
+
 func getNumericContext(peers []Expression) parameterContext {
 	class := sqlvalue.ClassNull
 	for _, peer := range peers {
-		if !isPlaceholder(peer) {
+		if listUntypedPlaceholders(peer) == nil {
 			class = max(class, peer.Type().Class())
 		}
 	}
@@ -105,7 +132,7 @@ func getNumericContext(peers []Expression) parameterContext {
 func getTemporalContext(peers []Expression) (context parameterContext) {
 	for _, peer := range peers {
 		switch t := peer.Type(); {
-		case isPlaceholder(peer), t.Kind == sqlvalue.KindNull:
+		case listUntypedPlaceholders(peer) != nil, t.Kind == sqlvalue.KindNull:
 		case t.Kind == catalog.KindTime && (context == contextNone || context == contextTime):
 			context = contextTime
 		case t.Class() != sqlvalue.ClassDateTime || context == contextTime:
@@ -121,6 +148,8 @@ func getTemporalContext(peers []Expression) (context parameterContext) {
 
 var dateUnits = []sqlvalue.Datum{"year", "quarter", "month", "week", "day", "year_month"}
 
+var integerUnits = []sqlvalue.Datum{"year", "quarter", "month", "week", "day", "hour", "minute", "microsecond"}
+
 // deriveParameterContext returns the context of the placeholders among the returned operands of c.
 func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 	peers := listPeerOperands(c.Name, c.operandList)
@@ -130,6 +159,8 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 			return contextDateTime, c.operandList[:1]
 		}
 		return contextDate, c.operandList[:1]
+	case "round", "truncate", "format":
+		return contextDecimal, c.operandList[:1]
 	case "hour", "minute", "second", "microsecond", "time":
 		return contextDateOrTime, c.operandList
 	case "=", "<=>", "<", "<=", ">", ">=", "between":
@@ -146,13 +177,62 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 }
 
 func (f *Facts) recordParameterContexts(c *Call) {
-	context, operands := deriveParameterContext(c)
-	for _, operand := range operands {
-		if context != contextNone && isPlaceholder(operand) {
+	switch c.Name {
+	case "=", "<=>", "<>", "<", "<=", ">", ">=":
+		if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn && e.Type().Class() == sqlvalue.ClassDateTime }) {
+			f.setContext(contextComparedDate, c.operandList)
+		}
+		fallthrough
+	case "between", "in", "field":
+		f.recordComparedOperands(c.operandList)
+	case "case of":
+		compared := []Expression{c.operandList[0]}
+		for i := 1; i < len(c.operandList)-1; i += 2 {
+			compared = append(compared, c.operandList[i])
+		}
+		f.recordComparedOperands(compared)
+	case "+ interval", "- interval":
+		if unit := c.Function.Arguments()[2].Known; unit != nil && slices.Contains(integerUnits, unit.Datum) {
+			f.setContext(contextComparedInteger, c.operandList[1:2])
+		}
+	}
+	if width := len(c.operandList) / 2; strings.HasPrefix(c.Name, RowCallPrefix) {
+		for i := range width {
+			f.recordComparedOperands([]Expression{c.operandList[i], c.operandList[width+i]})
+		}
+	}
+	f.setContext(deriveParameterContext(c))
+}
+
+func (f *Facts) recordComparedOperands(operands []Expression) {
+	switch numeric := getNumericContext(operands); {
+	case slices.ContainsFunc(operands, func(e Expression) bool {
+		kind := e.Type().Kind
+		return !kind.IsInteger() && kind != catalog.KindDecimal && kind != sqlvalue.KindNull && listUntypedPlaceholders(e) == nil
+	}):
+	case numeric == contextInteger:
+		f.setContext(contextComparedInteger, operands)
+	case numeric == contextDecimal:
+		f.setContext(contextComparedDecimal, operands)
+	}
+}
+
+// RecordAssignment notes that value is stored in a column of type t. A bare placeholder is converted by the store itself.
+func (f *Facts) RecordAssignment(value Expression, t *catalog.Type) {
+	if _, isCall := value.(*Call); isCall && t.Kind.IsInteger() {
+		f.setContext(contextComparedInteger, []Expression{value})
+	} else if isCall && t.Kind == catalog.KindDecimal {
+		f.setContext(contextComparedDecimal, []Expression{value})
+	}
+}
+
+func (f *Facts) setContext(context parameterContext, operands []Expression) {
+	for i := 0; i < len(operands) && context != contextNone; i++ {
+		for _, placeholder := range listUntypedPlaceholders(operands[i]) {
 			if f.Contexts == nil {
 				f.Contexts = ParameterContexts{}
 			}
-			f.Contexts[operand.(*Parameter).Index] = context
+			f.Contexts[placeholder.Index] = context
 		}
 	}
 }
@@ -169,7 +249,7 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 		if !isValid {
 			value.Type = invalidParameterTypes[value.Type]
 		}
-		if value.Type == parameters[index].Type {
+		if value.Type == parameters[index].Type && value.Datum == parameters[index].Datum {
 			continue
 		}
 		if !isChanged {
@@ -188,11 +268,34 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return v, true
 	case c == contextInteger, c == contextDecimal, c == contextDouble:
 		return c.convertToNumber(state, v)
+	case c == contextComparedInteger:
+		return contextInteger.convertComparedNumber(state, v), true
+	case c == contextComparedDecimal:
+		return contextDecimal.convertComparedNumber(state, v), true
+	case c == contextComparedDate: // MySQL ignores the suffix of an ISO 8601 time in UTC, even in a strict write.
+		trimmed := sqlvalue.Value{Type: v.Type, Datum: strings.TrimSuffix(v.Datum.(string), "Z")}
+		if trimmed.Datum != v.Datum {
+			if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
+				return trimmed, true
+			}
+		}
+		return v, true
 	case c == contextTime:
 		return convertToTime(state, v)
 	default:
 		return c.convertToDate(state, v)
 	}
+}
+
+func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) sqlvalue.Value {
+	// truncatedZero reads as 0 with a warning, as a blank parameter does in MySQL. A blank literal raises none.
+	const truncatedZero = "\x00"
+	if number, isValid := c.convertToNumber(state, v); isValid {
+		return number
+	} else if strings.Trim(v.Datum.(string), " ") == "" {
+		v.Datum = truncatedZero
+	}
+	return v
 }
 
 func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {

@@ -175,13 +175,15 @@ func isEvaluationVolatile(node Node, isVolatile func(Expression) bool) bool {
 func NewSubquery(query Node) *expression.Subquery {
 	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query),
 		PreventsCaching: isEvaluationVolatile(query, expression.PreventsCaching), MayHaveEffects: isEvaluationVolatile(query, expression.MayHaveEffects)}
-	hasDerivedTable := false
+	// MySQL evaluates VALUES again each time, like a query without FROM.
+	hasFromClause := false
 	VisitNodes(query, func(node Node) {
 		_, isDerived := node.(*Derived)
-		hasDerivedTable = hasDerivedTable || isDerived
-		subquery.HasTables = subquery.HasTables || ListInputs(node) == nil && len(node.Columns()) > 0
+		_, isValues := node.(*Values)
+		isTable := ListInputs(node) == nil && len(node.Columns()) > 0
+		subquery.HasTables, hasFromClause = subquery.HasTables || isTable, hasFromClause || isDerived || isTable && !isValues
 	})
-	isCached := (subquery.HasTables || hasDerivedTable) && len(subquery.Outer) == 0 && !subquery.PreventsCaching
+	isCached := hasFromClause && len(subquery.Outer) == 0 && !subquery.PreventsCaching
 	subquery.IsVolatile = subquery.MayHaveEffects && !isCached && isEvaluationVolatile(query, expression.IsVolatile)
 	return subquery
 }
