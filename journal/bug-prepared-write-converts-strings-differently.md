@@ -6,7 +6,7 @@ Found by an independent model's test (`prepared_write_converts_strings_different
 
 **Cause.** These parameters followed the rules of literals.
 
-**Fix.** Each has [a context](bug-string-parameter-matches-neighboring-ids.md). Other suffixes of a time, such as ` UTC`, still get 1292 in a strict write.
+**Fix.** Each has [a context](bug-string-parameter-matches-neighboring-ids.md). Suffixes with digits, such as ` +0000 UTC`, still get 1292 in a strict write.
 
 **Test.** parameter_contexts.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 

@@ -6,6 +6,8 @@ Found while fixing other bugs, by comparison with MySQL 8.4. Partly open.
 table gives a number. One statement that MySQL rejects with error 1093 succeeds. Some retyped user variables are read in their current type
 ([why](bug-kept-variable-type-changes-value.md)).
 
+A joined `DELETE` may count one row fewer, a view may call a function that reads a temporary table, and deprecation warnings are missing.
+
 **Cause.** The script gives it for each case. The `DELETE` and `MAX` depend on MySQL's plan.
 
 **Fixed part.** `CREATE [TEMPORARY] TABLE ... SELECT` gets error 1746 from the text of its functions, even if none runs (tableless_derived_calls.txt).

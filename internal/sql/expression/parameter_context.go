@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -272,8 +273,8 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return contextInteger.convertComparedNumber(state, v), true
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v), true
-	case c == contextComparedDate: // MySQL ignores the suffix of an ISO 8601 time in UTC, even in a strict write.
-		trimmed := sqlvalue.Value{Type: v.Type, Datum: strings.TrimSuffix(v.Datum.(string), "Z")}
+	case c == contextComparedDate: // MySQL ignores a suffix such as Z or UTC, even in a strict write.
+		trimmed := sqlvalue.Value{Type: v.Type, Datum: strings.TrimRightFunc(v.Datum.(string), unicode.IsLetter)}
 		if trimmed.Datum != v.Datum {
 			if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
 				return trimmed, true
