@@ -52,6 +52,12 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 		return err
 	}
 	defer conn.Close()
+	serverUUID, err := conn.ReadVariable(ctx, "server_uuid")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := source.CancelOnServerChange(ctx, current.Source, serverUUID)
+	defer cancel()
 	monitor := &lagMonitor{}
 	for count := 0; ; count++ {
 		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
@@ -127,6 +128,25 @@ func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
 	_, err := client.ExecContext(t.Context(), "ALTER TABLE sales RENAME orders, MODIFY total INT")
 	require.ErrorContains(t, err, "renaming the parent table")
 	clustertest.Execute(t, client, "ALTER TABLE sales RENAME orders", "ALTER TABLE orders MODIFY total INT")
+}
+
+func TestCascadesAreCheckedAgainAfterSourceRestart(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1), (2), (3), (4)",
+		"CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)", "INSERT INTO items TABLE orders")
+	k.follow()
+	k.execute("DELETE FROM orders WHERE id = 1")
+	k.waitUntilApplied()
+	k.waitForStatus(func(status migration.Status) bool { return len(status.UncheckedTables) == 0 })
+	defer k.suspendBackgroundScans()()
+	require.NoError(t, server.Restart(t.Context()))
+	k.source = server.Connect(t, database)
+	k.execute("DELETE FROM orders WHERE id = 2")
+	k.waitUntilApplied()
+	require.Equal(t, []string{"`shop`.`items`"}, k.Status().Migration.UncheckedTables)
+	// MySQL skips a cascade only in a race. A foreign key that the source lacks has the same effect.
+	k.execute("SET sql_log_bin = 0", "ALTER TABLE items DROP FOREIGN KEY items_ibfk_1", "SET sql_log_bin = 1", "DELETE FROM orders WHERE id = 3")
+	k.requireRecopied()
 }
 
 func TestCascadesThroughTwoSecondaryKeys(t *testing.T) {

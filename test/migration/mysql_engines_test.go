@@ -23,6 +23,9 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 			"CREATE TABLE visits (page_id INT) ENGINE = MyISAM", "CREATE TABLE sessions (id INT PRIMARY KEY, hit_count INT) ENGINE = MEMORY",
 			"SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES'", "INSERT INTO pages (id, hit_count, day) VALUES (0, 0, '2020-02-31'), (1, 0, NULL)",
 			"INSERT INTO sessions VALUES (2, 0), (1, 0)",
+			"CREATE TABLE shipments (id INT, shipped_at TIMESTAMP NULL, shipped_on DATE AS (DATE(shipped_at)) STORED NOT NULL, next_day DATE AS (shipped_on + INTERVAL 1 DAY), "+
+				"label VARCHAR(30) CHARSET latin1 AS (CONCAT(_latin1 X'E9', shipped_at)) STORED, PRIMARY KEY (id, shipped_on), CHECK (id > 0), CHECK (HOUR(shipped_at) = 20)) ENGINE = MyISAM",
+			"SET time_zone = '-08:00'", "INSERT INTO shipments (id, shipped_at) VALUES (1, '2026-12-31 20:00:00')",
 			"CREATE TABLE large (body LONGBLOB) ENGINE = MyISAM", "INSERT INTO large VALUES ('')"+strings.Repeat(", (REPEAT('x', 1 << 20))", 5))
 		k.requireRefusal("`large` ENGINE=InnoDB", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
 		k.execute("DROP TABLE large")

@@ -153,3 +153,14 @@ func TestCutoverRefusesAnOmissionInTheBacklog(t *testing.T) {
 	k.RunCLI("migrate", "resume")
 	k.requireRefusal("error: EVENT", "migrate", "cutover")
 }
+
+func TestLoadableFunctionsDoNotStopStream(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	clustertest.Execute(t, clustertest.Connect(t, k.sourceEndpoint, ""),
+		"CREATE FUNCTION service_get_read_locks RETURNS INT SONAME 'locking_service.so'", "DROP FUNCTION service_get_read_locks",
+		"CREATE FUNCTION shop.stored() RETURNS INT DETERMINISTIC RETURN 1", "DROP FUNCTION IF EXISTS shop.stored")
+	k.requireCaughtUp()
+	k.RunCLI("migrate", "verify")
+}

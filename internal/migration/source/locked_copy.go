@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -122,20 +123,49 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+readerSQLMode)
 }
 
+var checkConstraintPattern = regexp.MustCompile("(?m)^  CONSTRAINT (`(?:[^`]|``)*`) CHECK ")
+
 func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
-	const nameField, extraField = 0, 5
+	const nameField, typeField, collationField, nullField, extraField = 0, 1, 2, 3, 6
 	original, temporary := catalog.QuoteQualifiedName(table.Database, table.Name), catalog.QuoteQualifiedName(table.Database, "transload_locked_copy")
-	rows, err := l.conn.Query(ctx, "SHOW COLUMNS FROM "+original)
+	rows, err := l.conn.Query(ctx, "SHOW FULL COLUMNS FROM "+original)
 	if err != nil {
 		return err
 	}
-	var columns []string
+	var columns, changes []string
 	for _, row := range rows {
-		if !strings.Contains(row[extraField], " GENERATED") {
+		if !strings.Contains(row[extraField], "VIRTUAL GENERATED") {
 			columns = append(columns, row[nameField])
 		}
+		// A stored value may depend on the session that wrote it, so it must not be computed again.
+		if strings.Contains(row[extraField], "STORED GENERATED") {
+			change := "MODIFY " + catalog.QuoteIdentifier(row[nameField]) + " " + row[typeField]
+			if row[collationField] != "" {
+				change += " COLLATE " + row[collationField]
+			}
+			if row[nullField] == "NO" {
+				change += " NOT"
+			}
+			changes = append(changes, change+" NULL")
+		}
 	}
-	return l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+temporary+" LIKE "+original,
+	if err := l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+temporary+" LIKE "+original); err != nil {
+		return err
+	}
+	definition, err := l.conn.QueryRow(ctx, "SHOW CREATE TABLE "+temporary, 2)
+	if err != nil {
+		return err
+	}
+	// A constraint may depend on the session too, and MySQL refuses to rename a temporary table if it has generated the constraint's name.
+	for _, match := range checkConstraintPattern.FindAllStringSubmatch(definition[1], -1) {
+		changes = append(changes, "DROP CHECK "+match[1])
+	}
+	if len(changes) > 0 {
+		if err := l.conn.Execute(ctx, "ALTER TABLE "+temporary+" "+strings.Join(changes, ", ")); err != nil {
+			return err
+		}
+	}
+	return l.conn.Execute(ctx,
 		fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", temporary, catalog.JoinIdentifiers(columns, ", "), original),
 		"ALTER TABLE "+temporary+" RENAME "+original)
 }

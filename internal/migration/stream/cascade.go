@@ -124,6 +124,7 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 		return fmt.Errorf("foreign key %s of table %s has no index", catalog.QuoteIdentifier(action.ForeignKey.Name), child.QualifiedName())
 	}
 	search := rowcodec.NewKeySearch(child, index, action.parent, action.parentColumns, before)
+	isFirstChild := true
 	for _, prefix := range search.Prefixes {
 		err := r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {
 			row, err := rowcodec.DecodeRow(nil, child, stored)
@@ -139,8 +140,11 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 				updatedImage = encodeImage(child, updated)
 			}
 			r.cascadedTables[child.ID] = r.cascadedTables[child.ID] || updated != nil
-			if err := r.recordFirstCascade(action, before, row); err != nil {
-				return err
+			if isFirstChild {
+				if err := r.recordFirstCascade(action, before, row); err != nil {
+					return err
+				}
+				isFirstChild = false
 			}
 			if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
 				return err

@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,14 +16,17 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// InnoDB may skip the actions of a foreign key that every definition shows; see blockDetachedChildren. That state is only in the
-// source's memory, and may be older than the stream's position, so only its effect reveals it. Before an action first changes
-// a copied row, the source is therefore asked whether that row is an orphan. Later writes can hide that, so the transaction also commits
-// a record, which has the child table compared again.
+// InnoDB may skip the actions of a foreign key that every definition shows: after the DDL of blockDetachedChildren, and while sessions
+// open both tables for the first time after its start. That state is only in the source's memory, so only its effect reveals it.
+// Before the first actions of each process of the source change a copied row, the source is therefore asked whether that row is an orphan.
+// Later writes can hide that, so the first such transaction also commits a record, which has the child table compared again.
 
-const orphanConnectionTimeout = 10 * time.Second
+const (
+	orphanQueryCount   = 16
+	orphanQueryTimeout = 10 * time.Second
+)
 
-// cascadeRecordPrefix is followed by the qualified name of a foreign key. The value identifies both tables at that transaction.
+// cascadeRecordPrefix is followed by the qualified name of a foreign key. The value identifies both tables and the source's process at that transaction.
 const cascadeRecordPrefix = "migration/cascade/"
 
 func getCascadeRecordName(child *catalog.Table, foreignKey *catalog.ForeignKey) string {
@@ -39,30 +43,92 @@ func GetCascadeRevision(getRecord func(name string) []byte, child *catalog.Table
 	return revision
 }
 
-// recordFirstCascade is called when action changes childRow, which references parentRow.
+// cascadeChecks is what one connection keeps for recordFirstCascade.
+type cascadeChecks struct {
+	// serverStartTime is that of serverProcess, and commitTime that of the current transaction.
+	serverStartTime int64
+	commitTime      time.Time
+	// queryCounts has, by record name, the number of queries for orphans that are still due.
+	queryCounts map[string]int
+	// conn is nil until the first query, and after an error.
+	conn *source.Conn
+}
+
+func newCascadeChecks(serverStartTime int64) *cascadeChecks {
+	return &cascadeChecks{serverStartTime: serverStartTime, queryCounts: map[string]int{}}
+}
+
+func (c *cascadeChecks) closeConnection() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// evaluateCondition returns the value of a Boolean SQL expression on the source.
+func (c *cascadeChecks) evaluateCondition(ctx context.Context, config source.Config, condition string) (_ bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, orphanQueryTimeout)
+	defer cancel()
+	if c.conn == nil {
+		if c.conn, err = source.Connect(ctx, config); err != nil {
+			return false, err
+		}
+		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1"); err != nil {
+			return false, err
+		}
+	}
+	row, err := c.conn.QueryRow(ctx, "SELECT "+condition, 1)
+	return err == nil && row[0] == "1", err
+}
+
+type recordedForeignKey struct {
+	foreignKey          *catalog.ForeignKey
+	precedesServerStart bool
+}
+
+// recordFirstCascade is called when action changes childRow, the first row that references parentRow.
 func (r *rowResolver) recordFirstCascade(action referentialAction, parentRow, childRow rowcodec.Row) error {
-	if r.recordedForeignKeys[action.ForeignKey] || r.tracksAutoIncrement {
+	checks := r.cascadeChecks
+	if checks == nil || r.tracksAutoIncrement {
 		return nil
 	}
-	r.recordedForeignKeys[action.ForeignKey] = true
+	key := recordedForeignKey{action.ForeignKey, checks.commitTime.Unix() < checks.serverStartTime}
+	isComplete, isRecorded := r.recordedForeignKeys[key]
+	if isComplete {
+		return nil
+	}
 	name := getCascadeRecordName(action.Child, action.ForeignKey)
-	value := fmt.Appendf(nil, "(%d %d.%d %s)", action.Child.Primary.ID, action.parent.ID, action.parent.GetRowsVersion(), action.parent.QualifiedName())
-	if bytes.Equal(r.view.Record(name), value) {
+	if !isRecorded {
+		formatValue := func(precedesServerStart bool) []byte {
+			return fmt.Appendf(nil, "(%d %d.%d %s %d %t)", action.Child.Primary.ID, action.parent.ID, action.parent.GetRowsVersion(), action.parent.QualifiedName(),
+				checks.serverStartTime, precedesServerStart)
+		}
+		// SET TIMESTAMP can make a later transaction of MySQL 5.7 look like an earlier one.
+		if value, recorded := formatValue(key.precedesServerStart), r.view.Record(name); !bytes.Equal(recorded, value) && !bytes.Equal(recorded, formatValue(false)) {
+			if checks.queryCounts[name] = 1; r.getCoverage(action.Child) == CoverageComplete {
+				checks.queryCounts[name] = orphanQueryCount
+				r.cascadeRecords = append(r.cascadeRecords, logentry.RecordWrite{Name: name, Value: value})
+			}
+		}
+	}
+	if r.recordedForeignKeys[key] = checks.queryCounts[name] == 0; r.recordedForeignKeys[key] {
 		return nil
 	}
-	if r.findsOrphans && r.isOrphanOnSource(action, parentRow, childRow) {
+	checks.queryCounts[name]--
+	switch isOrphan, err := r.isOrphanOnSource(action, parentRow, childRow); {
+	case err != nil:
+		// Later DDL or a lock must not stop the stream.
+		checks.closeConnection()
+		delete(checks.queryCounts, name)
+	case isOrphan:
 		return newReplayFailure(action.Child, fmt.Errorf("the source has skipped a cascade of foreign key %s; if that recurs, run ALTER TABLE %s FORCE on the source",
 			catalog.QuoteIdentifier(action.ForeignKey.Name), action.Child.QualifiedName()))
-	}
-	if r.getCoverage(action.Child) == CoverageComplete {
-		r.cascadeRecords = append(r.cascadeRecords, logentry.RecordWrite{Name: name, Value: value})
 	}
 	return nil
 }
 
-// isOrphanOnSource reports whether the source now has childRow and not its parent. It is false after an error, which later DDL
-// or a lock can cause, and which must not stop the stream.
-func (r *rowResolver) isOrphanOnSource(action referentialAction, parentRow, childRow rowcodec.Row) bool {
+// isOrphanOnSource reports whether the source now has childRow and not its parent.
+func (r *rowResolver) isOrphanOnSource(action referentialAction, parentRow, childRow rowcodec.Row) (bool, error) {
 	childColumns := slices.Clone(action.ForeignKey.Columns)
 	if !action.Child.HasRowID() {
 		for _, part := range action.Child.Primary.Parts {
@@ -71,21 +137,10 @@ func (r *rowResolver) isOrphanOnSource(action referentialAction, parentRow, chil
 	}
 	childExists, childError := formatRowExists(action.Child, childColumns, childRow)
 	parentExists, parentError := formatRowExists(action.parent, action.parentColumns, parentRow)
-	if childError != nil || parentError != nil {
-		return false
+	if err := errors.Join(childError, parentError); err != nil {
+		return false, err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, orphanConnectionTimeout)
-	defer cancel()
-	conn, err := source.Connect(ctx, r.options.Source)
-	if err != nil {
-		return false
-	}
-	defer conn.Close()
-	if conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1") != nil {
-		return false
-	}
-	row, err := conn.QueryRow(ctx, "SELECT "+childExists+" AND NOT "+parentExists, 1)
-	return err == nil && row[0] == "1"
+	return r.cascadeChecks.evaluateCondition(r.ctx, r.options.Source, childExists+" AND NOT "+parentExists)
 }
 
 // formatRowExists returns SQL that is true if table has a row with the values of row at positions.

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -134,6 +135,30 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 	return openAdaptiveStream(streamContext, &f.options, position)
 }
 
+// serverProcess identifies the source of one connection. startTime is in Unix seconds, or 0 if it is unknown.
+type serverProcess struct {
+	uuid      string
+	startTime int64
+}
+
+// inspectServer fails if the server that the source's address leads to has reused GTIDs of position.
+func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server serverProcess, err error) {
+	conn, err := source.Connect(ctx, f.options.Source)
+	if err != nil {
+		return server, err
+	}
+	defer conn.Close()
+	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !conn.Capabilities().HasReplication || f.options.replay != nil {
+		return server, err
+	}
+	start, err := conn.ReadServerStart(ctx)
+	if source.IsTransient(err) {
+		return server, err
+	}
+	server.startTime, _ = strconv.ParseInt(start, 10, 64)
+	return server, f.checkBinlogReset(ctx, conn, server.uuid, position)
+}
+
 func (f *Follower) runConnection(ctx context.Context) error {
 	// Batches of an earlier connection may still be in flight.
 	if err := f.epoch.Barrier(ctx); err != nil {
@@ -143,7 +168,11 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if f.options.Until != nil && position.ContainsSet(*f.options.Until) {
 		return nil
 	}
-	streamContext, cancel := context.WithCancel(ctx)
+	server, err := f.inspectServer(ctx, position)
+	if err != nil {
+		return err
+	}
+	streamContext, cancel := source.CancelOnServerChange(ctx, f.options.Source, server.uuid)
 	defer cancel()
 	stream, err := f.openStream(streamContext, position)
 	if err != nil {
@@ -153,6 +182,8 @@ func (f *Follower) runConnection(ctx context.Context) error {
 
 	resolver := newResolver(f, position)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
+	resolver.rows.cascadeChecks = newCascadeChecks(server.startTime)
+	defer resolver.rows.cascadeChecks.closeConnection()
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)
 	defer func() {
 		cancel()

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,9 @@ type resolver struct {
 	// connectionContext ends with the connection. lookahead is nil until a build needs it.
 	connectionContext context.Context
 	lookahead         *ddlLookahead
+	// These are the state of completeBinlogStart.
+	initialPosition       gtid.Set
+	isBinlogStartComplete bool
 	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
 	awaited        gtid.Set
 	heartbeatCount uint64
@@ -58,11 +62,10 @@ func (r *resolver) connectToSource(ctx context.Context) (_ *source.Conn, err err
 }
 
 func newResolver(follower *Follower, position gtid.Set) *resolver {
-	r := &resolver{Follower: follower, submitted: position, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
+	r := &resolver{Follower: follower, initialPosition: position, submitted: position, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
 	r.prefetchVersion.generation.Store(newKnownRows(make([]atomic.Uint64, follower.options.getDigestCount())))
 	r.prefetchVersion.pendingIndex = newPendingIndex(follower.options.getTargetBatchSize())
 	r.rows = newRowResolver(follower.options)
-	r.rows.findsOrphans = true
 	if until := follower.options.Until; until != nil {
 		r.remainingCount = until.Subtract(position).Count()
 	}
@@ -122,7 +125,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
-			err = r.checkForGap(ctx, reader)
+			err = cmp.Or(r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:
@@ -235,6 +238,7 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 }
 
 func (r *resolver) dispatchTransaction(ctx context.Context, transaction *decodedTransaction) error {
+	r.rows.cascadeChecks.commitTime = transaction.CommitTime
 	if err := r.convertStatement(ctx, transaction); err != nil {
 		return err
 	}

@@ -49,9 +49,9 @@ type rowResolver struct {
 	cascadedTables map[uint32]bool
 	// cascadeRecords commit with the current transaction, and recordedForeignKeys need no further one; see recordFirstCascade.
 	cascadeRecords      []logentry.RecordWrite
-	recordedForeignKeys map[*catalog.ForeignKey]bool
-	// findsOrphans is false where the transactions have been resolved before, or do not come from a source.
-	findsOrphans bool
+	recordedForeignKeys map[recordedForeignKey]bool
+	// cascadeChecks is nil where the transactions have been resolved before.
+	cascadeChecks *cascadeChecks
 	// unorderedForeignKeys caches, by parent and kind of change, the pairs that checkActionOrder refuses.
 	unorderedForeignKeys map[parentChange][][2]*catalog.ForeignKey
 	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
@@ -85,7 +85,7 @@ func newRowResolver(options Options) *rowResolver {
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
 	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
-	r.recordedForeignKeys, r.unorderedForeignKeys = map[*catalog.ForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
+	r.recordedForeignKeys, r.unorderedForeignKeys = map[recordedForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
 }
 
 // beginTransaction precedes each attempt to resolve a transaction.

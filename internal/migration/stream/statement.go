@@ -28,6 +28,21 @@ var inertStatements = [][]string{
 	{"CREATE", "UNDO", "TABLESPACE"}, {"ALTER", "UNDO", "TABLESPACE"}, {"DROP", "UNDO", "TABLESPACE"},
 }
 
+// isInert reports whether statement is one of inertStatements, or can only concern a loadable function. That has no parameter list and no database.
+func isInert(statement *binlog.Statement, mode lexer.Mode) bool {
+	cursor := lexer.NewCursor(statement.SQL, mode)
+	switch {
+	case cursor.Accept("CREATE", "FUNCTION") || cursor.Accept("CREATE", "AGGREGATE", "FUNCTION"):
+		cursor.Accept("IF", "NOT", "EXISTS")
+		return cursor.Peek().Is("RETURNS")
+	case cursor.Accept("DROP", "FUNCTION"):
+		cursor.Accept("IF", "EXISTS")
+		return statement.Database == "" && !cursor.Peek().Is(".")
+	default:
+		return slices.ContainsFunc(inertStatements, func(words []string) bool { return cursor.Accept(words...) })
+	}
+}
+
 // classifiedStatement is the statement of a transaction after convertStatement.
 type classifiedStatement struct {
 	*binlog.Statement
@@ -102,11 +117,9 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 
 func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
 	mode := r.getLexerMode(statement.Statement)
-	for _, words := range inertStatements {
-		if cursor := lexer.NewCursor(statement.SQL, mode); cursor.Accept(words...) {
-			r.pending.open.addTransaction(transaction, nil)
-			return nil
-		}
+	if isInert(statement.Statement, mode) {
+		r.pending.open.addTransaction(transaction, nil)
+		return nil
 	}
 	text, err := r.decodeText(ctx, statement.Statement)
 	if err != nil {

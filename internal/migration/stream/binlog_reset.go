@@ -1,0 +1,116 @@
+package stream
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// binlogStartRecordName has the binlogStart of the last connection.
+const binlogStartRecordName = "migration/binlog_start"
+
+// binlogStart identifies the oldest part of a server's binlog. After RESET BINARY LOGS AND GTIDS, the server
+// gives other transactions the numbers of applied ones, which no GTID set shows.
+type binlogStart struct {
+	ServerUUID string   `json:"server_uuid"`
+	FileNumber int      `json:"file_number"`
+	Purged     gtid.Set `json:"purged"`
+	// FirstTransaction has the GTID and commit time of the oldest one. It is empty if there is none, or it cannot be read.
+	FirstTransaction string `json:"first_transaction"`
+}
+
+// isResetOf reports whether no purge can have changed previous to s. A purge that removes a transaction advances both FileNumber and Purged.
+func (s binlogStart) isResetOf(previous binlogStart) bool {
+	if s.ServerUUID != previous.ServerUUID || s.FirstTransaction == previous.FirstTransaction {
+		return false
+	}
+	return !s.Purged.ContainsSet(previous.Purged) || s.FileNumber < previous.FileNumber ||
+		(s.FirstTransaction != "" && previous.FirstTransaction != "" && (s.FileNumber == previous.FileNumber || s.Purged.Equal(previous.Purged)))
+}
+
+// checkBinlogReset fails if the source has reused GTIDs of position, and otherwise updates the record. It precedes the connection's first transaction.
+func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, position gtid.Set) (err error) {
+	var previous binlogStart
+	recorded, current := f.epoch.State().Record(binlogStartRecordName), binlogStart{ServerUUID: serverUUID}
+	if recorded != nil {
+		if err := json.Unmarshal(recorded, &previous); err != nil {
+			return fmt.Errorf("decode record %s: %w", binlogStartRecordName, err)
+		}
+	}
+	if current.Purged, err = conn.ReadPurgedGTIDSet(ctx); err != nil {
+		return err
+	}
+	// The many short connections of a copy leave the rest to the connection that follows them.
+	if f.options.Until != nil && (recorded == nil || current.Purged.Equal(previous.Purged)) {
+		return nil
+	}
+	if current.FirstTransaction, err = f.describeFirstTransaction(ctx, conn, current.Purged); err != nil {
+		return err
+	}
+	// This is read last, so that a concurrent purge can only raise it.
+	files, err := conn.Query(ctx, "SHOW BINARY LOGS")
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	current.FileNumber, _ = strconv.Atoi(strings.TrimPrefix(path.Ext(files[0][0]), ".")) // MySQL numbers every file.
+	if current.isResetOf(previous) {
+		for origin := range position.Subtract(current.Purged).Intervals() {
+			if gtid.FormatUUID(origin.UUID) == serverUUID {
+				return fmt.Errorf("%w: its binlog was reset, and other transactions now have the applied GTIDs %s; %s",
+					ErrDiverged, position.Subtract(current.Purged).FilterByUUID(origin.UUID), restartRemedy)
+			}
+		}
+	}
+	encoded, err := json.Marshal(current)
+	if err != nil || string(encoded) == string(recorded) {
+		return err
+	}
+	return f.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: binlogStartRecordName, Value: encoded}}})
+}
+
+// completeBinlogStart updates the record once, after the connection's first transaction, if the binlog may have been empty before that.
+func (r *resolver) completeBinlogStart(ctx context.Context) error {
+	if r.isBinlogStartComplete || r.options.Until != nil || r.submitted.Equal(r.initialPosition) {
+		return nil
+	}
+	r.isBinlogStartComplete = true
+	var recorded binlogStart
+	if json.Unmarshal(r.epoch.State().Record(binlogStartRecordName), &recorded) == nil && recorded.FirstTransaction == "" {
+		_, err := r.inspectServer(ctx, r.initialPosition)
+		return err
+	}
+	return nil
+}
+
+// describeFirstTransaction returns binlogStart.FirstTransaction.
+func (f *Follower) describeFirstTransaction(ctx context.Context, conn *source.Conn, purged gtid.Set) (string, error) {
+	if executed, err := conn.ReadExecutedGTIDSet(ctx); err != nil || purged.ContainsSet(executed) {
+		return "", err
+	}
+	stream, err := source.OpenBinlogStream(ctx, f.options.Source, purged)
+	if err != nil {
+		return "", err
+	}
+	defer stream.Close()
+	// Files that were deleted by hand can leave a source with nothing to send.
+	const maxHeartbeatCount = 4
+	for range maxHeartbeatCount {
+		switch transaction, err := stream.Next(); {
+		case source.IsTransient(err):
+			return "", err
+		case transaction == nil:
+			return "", nil
+		case transaction.Kind != binlog.KindHeartbeat:
+			return fmt.Sprint(transaction.GTID, " ", transaction.CommitTime.UnixMicro()), nil
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,11 @@
+# The stream ran cascades that a restarted source had skipped
+
+Found by a tester's history checker.
+
+**Cause.** If sessions open a parent and its child concurrently for the first time, MySQL 8.4.2 can skip a cascade. Only a foreign key's very first cascade had the child compared, so the cutover lost those orphans.
+
+**Fix.** The record of a first cascade now includes the start time of the source's process. After each start, the source is asked for an orphan at the first 16 cascades of each foreign key, and the child is compared again.
+
+**Remaining.** A skipped cascade that leaves no orphan, as with `REPLACE`, is [found only by that comparison](bug-parent-renamed-on-cluster-loses-children-after-rollback.md).
+
+**Test.** `TestCascadesAreCheckedAgainAfterSourceRestart`. **Cost.** Up to 16 queries, and one scan of the child, for each foreign key after each restart.
