@@ -81,7 +81,7 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 	}
 	var sourceStart string
 	if conn.Capabilities().HasReplication {
-		if sourceStart, err = readServerStart(ctx, conn); err != nil {
+		if sourceStart, err = conn.ReadServerStart(ctx); err != nil {
 			return err
 		}
 	}

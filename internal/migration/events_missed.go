@@ -68,7 +68,7 @@ func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current recor
 		return false, err
 	}
 	// MySQL 8 starts no event without setting LAST_EXECUTED.
-	start, err := readServerStart(ctx, s.Conn)
+	start, err := s.ReadServerStart(ctx)
 	return start == current.Attempt.SourceStart || s.Dialect() == source.MySQL8, err
 }
 

@@ -23,7 +23,7 @@ type handover struct {
 	// accountsAndSettings has only records and their conditions.
 	accountsAndSettings logentry.Transaction
 	events              eventHandover
-	// serverStart is the result of readServerStart in the freeze, or empty.
+	// serverStart is the result of ReadServerStart in the freeze, or empty.
 	serverStart string
 }
 
@@ -73,7 +73,7 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 	if err == nil && !current.isFollowing() { // Before the fence, a completed event may vanish while it is read.
 		taken.events, err = readEventHandover(ctx, conn, databases)
 		if err == nil && conn.Capabilities().HasReplication {
-			taken.serverStart, err = readServerStart(ctx, conn)
+			taken.serverStart, err = conn.ReadServerStart(ctx)
 		}
 	}
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -25,19 +24,9 @@ func (t *term) requestComparison(transaction *logentry.Transaction, cause string
 		logentry.RecordWrite{Name: comparisonRequestRecordName, Value: fmt.Append(nil, "index:", t.machine.State().AppliedIndex)})
 }
 
-// readServerStart returns the start time of the source's process, in Unix seconds.
-func readServerStart(ctx context.Context, conn *source.Conn) (string, error) {
-	// MySQL derives both terms from the start of the statement.
-	row, err := conn.QueryRow(ctx, "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'", 1)
-	if err != nil {
-		return "", err
-	}
-	return row[0], nil
-}
-
 // detectSourceRestart must precede any use of the GTID set of a new session.
 func (t *term) detectSourceRestart(ctx context.Context, session controlSession) error {
-	start, err := readServerStart(ctx, session.Conn)
+	start, err := session.ReadServerStart(ctx)
 	if err != nil {
 		return err
 	}

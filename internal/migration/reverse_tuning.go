@@ -155,7 +155,7 @@ func (t *term) detectUnsyncedCommits(ctx context.Context, session controlSession
 	if value, err := session.ReadVariable(ctx, redoSyncVariable); err != nil || value == "1" {
 		return err
 	}
-	start, err := readServerStart(ctx, session.Conn)
+	start, err := session.ReadServerStart(ctx)
 	if err != nil {
 		return err
 	}

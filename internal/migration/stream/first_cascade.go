@@ -50,7 +50,7 @@ type cascadeChecks struct {
 	commitTime      time.Time
 	// queryCounts has, by record name, the number of queries for orphans that are still due.
 	queryCounts map[string]int
-	// conn is nil until the first query, and after an error.
+	// conn serves a burst of queries, and is nil otherwise.
 	conn *source.Conn
 }
 

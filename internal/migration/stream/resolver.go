@@ -125,6 +125,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
+			r.rows.cascadeChecks.closeConnection()
 			err = cmp.Or(r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
