@@ -67,11 +67,12 @@ func (m *Manager) SetProxy(ctx context.Context, request ProxyRequest) (Status, e
 				return errSuperseded
 			case request.IsEnabled:
 				current.Proxy, current.HasUsedProxy = &proxySettings{DrainTimeout: cmp.Or(request.DrainTimeout, DefaultDrainTimeout)}, true
-			case current.Proxy == nil:
+			case current.Proxy == nil && !current.IsProxySuspended:
 				return errNoChange
 			default:
 				current.Proxy = nil
 			}
+			current.IsProxySuspended = false
 			return nil
 		})
 		if err == nil && request.IsEnabled {
@@ -113,6 +114,7 @@ func (r *record) getProxyRoute() *proxy.Route {
 	if r.Phase == PhaseCompleted || r.Phase == PhaseRollingBack {
 		route.Side = proxy.Cluster
 	}
+	route.IsSuspended = r.IsProxySuspended && route.Side == proxy.Source
 	route.SourceTLS, _ = r.Source.NewTLSConfig() // source.ParseURL has validated it.
 	if r.Proxy != nil {
 		route.IsEnabled, route.DrainTimeout, route.Inspector = true, r.Proxy.DrainTimeout, sessionInspector{r.Source}

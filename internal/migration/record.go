@@ -39,6 +39,8 @@ type record struct {
 	Proxy *proxySettings `json:"proxy,omitempty"`
 	// HasUsedProxy stays set when the proxy is disabled, because a partitioned node may not know of that.
 	HasUsedProxy bool `json:"has_used_proxy,omitempty"`
+	// IsProxySuspended is set from a restore or recovery that has disabled the proxy until the operator enables or disables it.
+	IsProxySuspended bool `json:"is_proxy_suspended,omitempty"`
 	// ServerUUID is that of the cluster that wrote the record.
 	ServerUUID string `json:"server_uuid"`
 	// RunNumber increases with every start and resume.

@@ -62,6 +62,7 @@ func (t *term) detachRestoredRecord() error {
 		if current.Cutover != nil && !current.isMigrating() {
 			current.Cutover.ReverseStream, current.IsFinished = false, true
 		}
+		current.IsProxySuspended = current.IsProxySuspended || current.Proxy != nil && current.Phase != PhaseCompleted
 		current.Attempt, current.Proxy, current.HasUsedProxy, current.IsDetached = nil, nil, false, true
 		if current.Cleanup != nil {
 			current.Cleanup.IsDue = false

@@ -111,6 +111,9 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	c.process.beginStatement(parsed)
 	c.encoder = wire.ResultEncoder{Packets: c.writer, Capabilities: c.login.Capabilities, Binary: parsed.isPrepared, Status: c.getStatusFlags()}
+	if hasMore {
+		c.encoder.Status |= mysql.SERVER_MORE_RESULTS_EXISTS
+	}
 	isRead, isCall := c.isAutocommitRead(parsed), parsed.engine != nil && c.session.engine.IsProcedureCall(parsed.engine)
 	if !isRead {
 		c.releaseWorker(parsed)

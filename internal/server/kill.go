@@ -44,6 +44,9 @@ const (
 
 func (s *session) parseKill(cursor *lexer.Cursor) (localStatement, error) {
 	queryOnly := !cursor.Accept("CONNECTION") && cursor.Accept("QUERY")
+	if token := cursor.Token; strings.HasPrefix(token.Text, "@") || token.Text == "?" || token.Kind == lexer.Word && cursor.Peek().Is("(") {
+		return nil, sqlerror.NewUnsupported("KILL with an expression instead of a literal connection id")
+	}
 	connectionID, err := strconv.ParseUint(strings.Trim(cursor.Advance().Text, `'"`), 10, 64)
 	if err != nil {
 		return nil, newSyntaxError("a connection id")

@@ -119,6 +119,11 @@ func (c *connection) logIn(login wire.Login) error {
 		!set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
 		return c.server.refuseConnection()
 	}
+	if !account.IsReserved() && !account.IsLocal {
+		if err := c.server.config.Proxy.CheckSuspension(account.User); err != nil {
+			return err
+		}
+	}
 	if c.loginCollation, err = c.server.getLoginCollation(catalog.Collation(login.Collation)); err != nil {
 		return err
 	}

@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/txn"
@@ -15,13 +17,44 @@ import (
 
 // routeInReadOnlyTransaction is route while a READ ONLY transaction is open on this node.
 func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
+	transaction := c.session.engine.GetReadOnlyTransaction()
+	for deadline := getLeaderDeadline(); ; {
+		result, forwarded, err = c.executeInReadOnlyTransaction(ctx, parsed)
+		if !errors.Is(err, errNoLeader) || c.encoder.Started || c.session.engine.GetReadOnlyTransaction() != transaction || time.Now().After(deadline) {
+			return result, forwarded, err
+		}
+		if err := poll.Sleep(ctx, leaderRetryDelay); err != nil {
+			return result, forwarded, err
+		}
+	}
+}
+
+// admitReadOnlyLocks reports whether this node leads. If so, and if parsed may take a lock, a planned leader change then waits for the transaction.
+func (s *session) admitReadOnlyLocks(ctx context.Context, parsed *statement) (isLeader bool, err error) {
+	mayLock := parsed.engine != nil && !parsed.engine.IsPlainRead() && !parsed.engine.UsesOnlyVariables()
+	if mayLock && !s.process.leaderActivity.isOpen() {
+		err = s.waitWhilePaused(ctx)
+	}
+	if _, epochErr := s.server.config.Pipeline.Epoch(); epochErr != nil {
+		s.process.leaderActivity.end()
+		return false, err
+	}
+	return true, err
+}
+
+// executeInReadOnlyTransaction makes one attempt.
+func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
 	session := c.session.engine
 	if c.remote != nil && c.remote.isPinned && c.remote.link.ctx.Err() != nil {
 		session.Rollback()
 		result, err = c.recoverFromClosedLink(parsed, c.remote.remoteState, false)
 		return result, false, err
 	}
-	needsForwarding := c.session.needsLeader(parsed) && !c.server.isLeader()
+	isLeader, err := c.session.admitReadOnlyLocks(ctx, parsed)
+	if err != nil {
+		return result, false, err
+	}
+	needsForwarding := c.session.needsLeader(parsed) && !isLeader
 	commits, isProcedure := needsForwarding, false
 	if needsForwarding && parsed.engine != nil {
 		commits, isProcedure = session.StartsWithCommit(ctx, parsed.engine)

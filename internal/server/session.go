@@ -140,7 +140,8 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	if s.hasLostLocks() {
 		return result, newLocksLostError()
 	}
-	startsOnLeader := !s.engine.IsPinned() && s.needsLeader(parsed)
+	// A follower forwards the BEGIN of a READ ONLY transaction only to take locks.
+	startsOnLeader := !s.engine.IsPinned() && (s.needsLeader(parsed) || s.process.forwarded != nil && parsed.engine != nil && parsed.engine.IsPlainBegin())
 	if startsOnLeader {
 		if err := s.waitWhilePaused(ctx); err != nil {
 			return result, err

@@ -51,3 +51,28 @@ func TestPlannedLeaderChangesFailNoShortTransaction(t *testing.T) {
 	stopWriters()
 	connect(t, cluster.Nodes[1].Endpoint, database).requireRows(fmt.Sprint(commitCount.Load()), "SELECT SUM(v) FROM t")
 }
+
+func TestPlannedLeaderChangesFailNoShortReadOnlyTransaction(t *testing.T) {
+	cluster := clustertest.Start(t, 3, "--election-timeout=2s")
+	database := createDatabase(t, cluster.Nodes[0].Endpoint, "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE PROCEDURE report() SELECT * FROM t")
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isDone.Store(true)
+	for _, node := range cluster.Nodes {
+		for _, read := range []string{"CALL report()", "SELECT * FROM t FOR SHARE", "DO GET_LOCK(UUID(), 0)", "SET @id = (SELECT id FROM t)"} {
+			c := connect(t, node.Endpoint, database)
+			statements := []string{"START TRANSACTION READ ONLY", read, "DO SLEEP(0.005)", read, "DO RELEASE_ALL_LOCKS()", "COMMIT"}
+			readers.Go(func() {
+				for i := 0; !isDone.Load(); i = (i + 1) % len(statements) {
+					if !assert.NoError(t, c.try(statements[i]), "statement %d of the transaction with %s", i, read) {
+						return
+					}
+				}
+			})
+		}
+	}
+	for _, index := range []int{1, 2, 0} {
+		cluster.RunCLI("member", "transfer-leader", cluster.Nodes[index].Address)
+	}
+}

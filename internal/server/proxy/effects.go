@@ -41,6 +41,7 @@ type effects struct {
 	releasesAllLocks         bool
 	setsRole, setsRandomSeed bool
 	preparesByName           bool
+	mayRenameTable           bool
 	// executesByName stands for EXECUTE, and callsProcedure for CALL. Their text does not show what they execute.
 	executesByName, callsProcedure bool
 	// changesParsing says that the database, sql_mode or a character set may change.
@@ -134,7 +135,7 @@ func (e *effects) analyzeKeywords(cursor lexer.Cursor, mode lexer.Mode) {
 	case cursor.Accept("CREATE", "TEMPORARY", "TABLE"):
 		cursor.Accept("IF", "NOT", "EXISTS")
 		e.changeTemporaryTable(&cursor, mode, set)
-	case cursor.Accept("DROP", "TEMPORARY", "TABLE"), cursor.Accept("DROP", "TABLE"):
+	case cursor.Accept("DROP", "TEMPORARY", "TABLE"), cursor.Accept("DROP", "TABLE"), cursor.Accept("DROP", "TEMPORARY", "TABLES"), cursor.Accept("DROP", "TABLES"):
 		cursor.Accept("IF", "EXISTS")
 		for hasNext := true; hasNext; hasNext = cursor.Accept(",") {
 			e.changeTemporaryTable(&cursor, mode, cleared)
@@ -155,6 +156,7 @@ func (e *effects) changeTemporaryTable(cursor *lexer.Cursor, mode lexer.Mode, ap
 
 // analyzeToken consumes one token.
 func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
+	startsAssignment := cursor.Previous.Is("SET") || cursor.Previous.Is(",")
 	token := cursor.Advance()
 	switch next := cursor.Token; {
 	case token.Kind != lexer.Word:
@@ -168,11 +170,13 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.readsRowCount = e.readsRowCount || !e.hasSeveralStatements
 	case next.Text == "(" && token.Is("FOUND_ROWS"):
 		e.readsFoundRows = e.readsFoundRows || !e.hasSeveralStatements || !e.hasSelect
-	case token.Is("FROM"):
+	case token.Is("RENAME"):
+		e.mayRenameTable = true
+	case token.Is("FROM") && !next.Is("DUAL"):
 		e.nextTransaction = cleared
 	case isSet:
 		name := strings.ToLower(token.Text)
-		if name == "names" || name == "sql_mode" || strings.HasPrefix(name, "char") || strings.HasPrefix(name, "collation_") {
+		if name == "names" || name == "sql_mode" || strings.HasPrefix(name, "char") && startsAssignment || strings.HasPrefix(name, "character_set_") || strings.HasPrefix(name, "collation_") {
 			e.changesParsing = true
 		}
 		e.setsRandomSeed = e.setsRandomSeed || name == "rand_seed1" || name == "rand_seed2"

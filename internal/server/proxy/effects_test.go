@@ -23,6 +23,7 @@ func TestTextShowsObstacles(t *testing.T) {
 		"SELECT GET_LOCK('a', 0), GET_LOCK('b', 0), RELEASE_LOCK('a')":         ObstacleNamedLock,
 		"SELECT GET_LOCK('a', 0), GET_LOCK('b', 0); DO RELEASE_ALL_LOCKS()":    "",
 		"SELECT GET_LOCK('a', 0); DO RELEASE_ALL_LOCKS(); DO GET_LOCK('b', 0)": ObstacleNamedLock,
+		"CREATE TEMPORARY TABLE t (id INT); DROP TEMPORARY TABLES t":           "",
 		"PREPARE s FROM @text":                                                 "",
 	} {
 		var state trackedState
@@ -57,4 +58,18 @@ func TestStatementsWithPasswordsAreNotSampled(t *testing.T) {
 		assert.False(t, IsRehearsed(text, lexer.Mode{}), text)
 	}
 	assert.True(t, IsRehearsed("SET time_zone = '+01:00'; (SELECT 1);", lexer.Mode{}))
+}
+
+func TestTextWithoutAnEffectKeepsTheTrackedState(t *testing.T) {
+	assert.False(t, analyzeText("SET @text = CAST(ROW_COUNT() AS CHAR CHARACTER SET ascii)", lexer.Mode{}).changesParsing)
+	assert.True(t, analyzeText("SET @a = 1, CHARSET latin1", lexer.Mode{}).changesParsing)
+	assert.Equal(t, unchanged, analyzeText("SELECT 1 FROM DUAL", lexer.Mode{}).nextTransaction)
+}
+
+func TestRenamedTemporaryTableIsLeftToTheInventory(t *testing.T) {
+	var state trackedState
+	for _, text := range []string{"CREATE TEMPORARY TABLE a (id INT)", "ALTER TABLE a RENAME b"} {
+		state.applyEffects(new(analyzeText(text, lexer.Mode{})), false)
+	}
+	assert.Empty(t, state.findObstacle(true))
 }

@@ -40,6 +40,8 @@ func (s Side) String() string { return [...]string{"cluster", "source"}[s] }
 // Route is what the applied state of the migration tells the proxy. It is immutable.
 type Route struct {
 	IsEnabled bool
+	// IsSuspended refuses the accounts that were proxied before a restore or recovery, since they would read an outdated copy.
+	IsSuspended bool
 	// Side has the authoritative data.
 	Side Side
 	// IsHeld makes new transactions wait.
@@ -100,6 +102,15 @@ type Proxy struct {
 // New returns a Proxy without sessions.
 func New(config Config) *Proxy {
 	return &Proxy{config: config, sessions: map[*Session]struct{}{}, changed: make(chan struct{})}
+}
+
+// CheckSuspension refuses a login of one of the source's accounts while Route.IsSuspended. p may be nil.
+func (p *Proxy) CheckSuspension(user string) error {
+	if p == nil || !p.getRoute().IsSuspended || slices.Contains(p.getRoute().ExemptUsers, user) {
+		return nil
+	}
+	return sqlerror.New(sqlerror.OptionPrevents, "A restore or recovery has suspended the proxy, and this cluster may lack the source's writes; "+
+		"as root, run `transload migrate proxy` with --enable, or with --disable to read this copy")
 }
 
 // AcceptsUser reports whether a new session of user is proxied. p may be nil.

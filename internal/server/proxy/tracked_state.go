@@ -28,7 +28,7 @@ type trackedState struct {
 	hasRandomSeed bool
 	// hasDatabaseCollation says that the client has assigned character_set_database or collation_database, which otherwise follow USE.
 	hasDatabaseCollation bool
-	// mayHaveDroppedTables says that CALL, EXECUTE or an ambiguous DROP has run since the last of temporaryTables was created.
+	// mayHaveDroppedTables says that CALL, EXECUTE, RENAME or an ambiguous DROP has run since the last of temporaryTables was created.
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.
 	hasLostRowCount, hasLostFoundRows bool
@@ -56,7 +56,7 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 	t.hasRandomSeed = t.hasRandomSeed || found.setsRandomSeed
 	t.hasDatabaseCollation = t.hasDatabaseCollation || slices.Contains(found.systemVariables, "character_set_database") || slices.Contains(found.systemVariables, "collation_database")
 	t.hasEarlySavepoint = found.savepoint.applyTo(t.hasEarlySavepoint)
-	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.callsProcedure || found.executesByName
+	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.mayRenameTable || found.callsProcedure || found.executesByName
 	t.hasLostFoundRows = t.hasLostFoundRows && !found.hasSelect && !found.callsProcedure && !found.executesByName
 	for name, applied := range found.temporaryTables {
 		if applied == set {

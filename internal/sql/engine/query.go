@@ -69,6 +69,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if locksSubqueries || query.Writes && s.current.Isolation != txn.ReadCommitted {
 			s.scans.DefaultLock = txn.LockShared
 		}
+		if s.current.ReadOnly && !f.isExplained && slices.ContainsFunc(planned.targets, func(table *catalog.Table) bool { return !table.IsTemporary() }) {
+			return txn.ErrReadOnly
+		}
 		outerTables := s.usedTables
 		if err := cmp.Or(checkNestedTables(planned, outerTables), s.checkTableLocks(planned)); err != nil {
 			return err

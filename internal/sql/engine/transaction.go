@@ -169,7 +169,8 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 		if errors.Is(err, commit.ErrNotLeader) && s.InTransaction() {
 			err = s.leaveFormerLeader(err, wasInTransaction)
 		}
-		if errors.Is(err, commit.ErrNotLeader) {
+		// As in MySQL, a refused write does not start the transaction that SET TRANSACTION describes.
+		if errors.Is(err, commit.ErrNotLeader) || errors.Is(err, txn.ErrReadOnly) && !wasInTransaction && s.transaction == nil {
 			s.next = next
 		}
 	}()

@@ -118,7 +118,7 @@ func EvaluateCount(ctx *expression.Context, operands ...expression.Expression) (
 			return 0, err
 		}
 		count, ok := expression.ToUnsigned(value)
-		if !ok {
+		if !ok && value != nil { // MySQL reads NULL as 0.
 			return 0, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to LIMIT")
 		}
 		sum = min(sum+min(count, math.MaxInt64), math.MaxInt64)
