@@ -39,9 +39,10 @@ type proxySettings struct {
 
 // cachedRoute keeps the route's pointer until the record changes.
 type cachedRoute struct {
-	recordsIndex uint64
-	record       []byte
-	route        *proxy.Route
+	recordsIndex      uint64
+	record            []byte
+	hasFormerIdentity bool
+	route             *proxy.Route
 }
 
 // SetProxy makes the nodes execute the statements of the source's accounts on the authoritative side, or ends that.
@@ -127,14 +128,20 @@ func (r *record) getProxyRoute() *proxy.Route {
 func (m *Manager) GetProxyRoute() *proxy.Route {
 	for {
 		cached, state := m.route.Load(), m.config.Machine.State()
-		if cached != nil && cached.recordsIndex == state.RecordsIndex {
+		hasFormerIdentity := m.config.Pipeline.HasFormerIdentity(state)
+		isReusable := cached != nil && cached.hasFormerIdentity == hasFormerIdentity
+		if isReusable && cached.recordsIndex == state.RecordsIndex {
 			return cached.route
 		}
-		updated := &cachedRoute{recordsIndex: state.RecordsIndex, record: state.Record(recordName)}
-		if cached != nil && bytes.Equal(cached.record, updated.record) {
+		updated := &cachedRoute{recordsIndex: state.RecordsIndex, record: state.Record(recordName), hasFormerIdentity: hasFormerIdentity}
+		if isReusable && bytes.Equal(cached.record, updated.record) {
 			updated.route = cached.route
 		} else {
 			current, _ := readRecord(state) // The status reports a record that cannot be decoded.
+			// Clients can log in before detachRestoredRecord commits.
+			if hasFormerIdentity || current.isFromBackup(state) {
+				current.suspendProxy()
+			}
 			updated.route = current.getProxyRoute()
 		}
 		if m.route.CompareAndSwap(cached, updated) {

@@ -62,8 +62,8 @@ func (t *term) detachRestoredRecord() error {
 		if current.Cutover != nil && !current.isMigrating() {
 			current.Cutover.ReverseStream, current.IsFinished = false, true
 		}
-		current.IsProxySuspended = current.IsProxySuspended || current.Proxy != nil && current.Phase != PhaseCompleted
-		current.Attempt, current.Proxy, current.HasUsedProxy, current.IsDetached = nil, nil, false, true
+		current.suspendProxy()
+		current.Attempt, current.HasUsedProxy, current.IsDetached = nil, false, true
 		if current.Cleanup != nil {
 			current.Cleanup.IsDue = false
 		}
@@ -72,6 +72,10 @@ func (t *term) detachRestoredRecord() error {
 		}
 		return current.forgetReverseStream(transaction, t.machine.State())
 	})
+}
+
+func (r *record) suspendProxy() {
+	r.IsProxySuspended, r.Proxy = r.IsProxySuspended || r.Proxy != nil && r.Phase != PhaseCompleted, nil
 }
 
 func (r *record) isFromBackup(state *statemachine.State) bool {

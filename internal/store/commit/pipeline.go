@@ -144,6 +144,12 @@ func (e *Epoch) ensureIdentity() error {
 	return e.Commit(e.ctx, transaction)
 }
 
+// HasFormerIdentity reports whether state precedes the first commit after a restore or recovery.
+func (p *Pipeline) HasFormerIdentity(state *statemachine.State) bool {
+	clusterID := p.log.ClusterID()
+	return clusterID != "" && clusterID != state.ClusterID
+}
+
 // Machine returns the state machine.
 func (p *Pipeline) Machine() *statemachine.Machine { return p.machine }
 
