@@ -8,6 +8,8 @@ Found by an independent model's test (`common_alters_stop_reverse_stream.py`).
 
 **Siblings.** 1,408 statements of one or two of 52 clauses ran on both servers. They found the widened `VARCHAR` and the `NOT NULL` column of a foreign key. What still differs is MySQL's rejection of `ALGORITHM` and `LOCK` clauses, which the binlog omits, and a fault of MySQL in a statement that is refused until `finish`.
 
+**Wrong on the first try.** Any longer `VARCHAR` was rejected in a copy, but MySQL accepts one whose length prefix keeps its size (`widened_foreign_key_column_is_refused.py`).
+
 **Tests.** constraints.sql in internal/sql/ddl/testdata, and `TestReverseStreamRefusesWhatTheSourceMayReject` in internal/sql/schemachange.
 
 **Cost.** Statements that only Transload accepted now fail.

@@ -289,10 +289,10 @@ func (b *tableBuilder) checkForeignKeyValues() {
 		if source.Position == NewColumn {
 			return false
 		}
-		// In a copy, MySQL assumes that any change of the definition may change the values.
+		// In a copy, MySQL assumes that NOT NULL, or a definition that itself needs the copy, may change the values.
 		column, old := &b.table.Columns[position], &b.old.Columns[source.Position]
 		return source.Converts || source.NullReplacement != nil || b.work.NumbersRows && column.AutoIncrement ||
-			b.isCopied && (column.Type.MaxSize() != old.Type.MaxSize() || column.AutoIncrement != old.AutoIncrement || old.Nullable && !column.Nullable)
+			b.isCopied && (b.requiresCopy(position) || old.Nullable && !column.Nullable)
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {

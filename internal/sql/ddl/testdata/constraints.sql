@@ -80,3 +80,4 @@ ALTER TABLE owner MODIFY id int not null
 ALTER TABLE owner MODIFY code varchar(100)
 ALTER TABLE owned MODIFY code varchar(10) not null, ALGORITHM=COPY
 ALTER TABLE owned MODIFY code varchar(20) not null
+ALTER TABLE owner MODIFY code varchar(30), ALGORITHM=COPY
