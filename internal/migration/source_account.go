@@ -3,8 +3,11 @@ package migration
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -45,11 +48,32 @@ func checkUnfencePrivileges(ctx context.Context, current record) error {
 		return err
 	}
 	defer conn.Close()
-	if current.Fence.IsExternal {
+	// That channel does not exist, but its removal needs the same privileges as that of the reverse stream.
+	err = channel{conn, probeChannel}.remove(ctx)
+	if err == nil && !current.Fence.IsExternal {
+		err = cmp.Or(conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"), checkSchemaFencePrivileges(ctx, conn, current))
+	}
+	if source.IsAccessDenied(err) || errors.Is(err, errMissingPrivilege) {
+		return fmt.Errorf("the source account can no longer lift the fence; grant it its privileges again on the cluster: %w", err)
+	}
+	return err
+}
+
+var errMissingPrivilege = errors.New("the read-only databases need ALTER and CONNECTION_ADMIN")
+
+func checkSchemaFencePrivileges(ctx context.Context, conn *source.Conn, current record) error {
+	if current.Fence.Schemas == nil {
 		return nil
 	}
-	if err = conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"); source.IsAccessDenied(err) {
-		return fmt.Errorf("the source account can no longer lift the fence; grant it its privileges again on the cluster: %w", err)
+	databases, err := listReadOnlyDatabases(ctx, conn)
+	if err != nil {
+		return err
+	}
+	finding, err := preflight.CheckSchemaFence(ctx, conn, slices.DeleteFunc(databases, func(name string) bool {
+		return !current.IncludesDatabase(name) || slices.Contains(current.Fence.Schemas.AlreadyReadOnly, name)
+	}))
+	if finding != nil {
+		return errMissingPrivilege
 	}
 	return err
 }

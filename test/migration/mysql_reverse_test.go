@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func TestReverseStreamFollowsAnotherNodeWhileTheLeaderLacksItsTransactions(t *testing.T) {
@@ -109,19 +110,21 @@ func TestStatementsOnLocalAccountsBypassTheOldSource(t *testing.T) {
 }
 
 func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
-	k := newMySQLTakeover(t, 1)
-	k.createLedger()
-	k.execute("CREATE USER mover IDENTIFIED BY 'first-password'", "GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, PROCESS, REPLICATION SLAVE, "+
+	k, _ := newRestartableTakeover(t, 1, mysqltest.NoDefaults)
+	k.execute("CREATE USER mover IDENTIFIED BY 'first-password'", "GRANT ALTER, CONNECTION_ADMIN, SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, PROCESS, REPLICATION SLAVE, "+
 		"REPLICATION CLIENT, SYSTEM_VARIABLES_ADMIN, REPLICATION_SLAVE_ADMIN ON *.* TO mover")
 	k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "first-password"
 	k.follow()
 	k.RunCLI("migrate", "cutover")
 	cluster := k.connect(k.Leader())
-	clustertest.Execute(t, cluster, "REVOKE SYSTEM_VARIABLES_ADMIN ON *.* FROM mover")
-	k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
-	k.requireOnlyClusterWritable()
+	for _, privilege := range []string{"SYSTEM_VARIABLES_ADMIN", "ALTER", "RELOAD"} {
+		clustertest.Execute(t, cluster, "REVOKE "+privilege+" ON *.* FROM mover")
+		k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
+		k.requireOnlyClusterWritable()
+		clustertest.Execute(t, cluster, "GRANT "+privilege+" ON *.* TO mover")
+	}
 
-	clustertest.Execute(t, cluster, "GRANT SYSTEM_VARIABLES_ADMIN ON *.* TO mover", "ALTER USER mover IDENTIFIED BY 'second-password'", "DELETE FROM totals")
+	clustertest.Execute(t, cluster, "ALTER USER mover IDENTIFIED BY 'second-password'", "DELETE FROM totals")
 	k.waitForCondition(k.source, "COUNT(*) = 0 FROM totals")
 	k.sourceEndpoint.Password = "second-password"
 	k.RunCLI("migrate", "resume", "--source", k.sourceEndpoint.FormatURL())
