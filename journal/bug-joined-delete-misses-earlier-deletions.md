@@ -19,4 +19,5 @@ Exempting a first table that a unique key fixes was wrong: MySQL deletes its row
 
 **Test.** joined_cascades.txt in internal/sql/engine/testdata and `TestInterleavedDeleteHashesUnindexedChild`.
 
-**Cost.** An unindexed join of a child without a primary key is quadratic, as in MySQL.
+**Cost.** Each matching row of an unindexed child is read twice. Finding it by its key columns instead of its encoded key left keyless children quadratic,
+as an independent model's test showed (`joined_delete_with_not_exists_is_quadratic.py`).

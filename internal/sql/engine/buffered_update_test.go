@@ -36,7 +36,7 @@ func TestWriteWithStatefulMemberIsRefused(t *testing.T) {
 func TestInterleavedDeleteHashesUnindexedChild(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute(`CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (2), (3), (4), (5), (6);
-		CREATE TABLE items (id INT PRIMARY KEY, order_id INT, code TEXT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE);
+		CREATE TABLE items (id INT, order_id INT, code TEXT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE);
 		INSERT INTO items VALUES (1, NULL, '9x'); SET sql_mode = ''`)
 	// Each evaluation of the key raises one warning.
 	client.MustExecute("DELETE o FROM orders o LEFT JOIN items i ON CAST(i.code AS SIGNED) = o.id WHERE i.id IS NULL")

@@ -17,6 +17,8 @@ import (
 type Scan struct {
 	Source *plan.Scan
 	Passes []Pass
+	// PrimaryKey, unless nil, has the encoded key of the only row to read, and Passes has only the primary index.
+	PrimaryKey *plan.Column
 	// IsUnion is true if a row that several passes find is returned once.
 	IsUnion bool
 	// Guards read no column of the table, and are tested once. Operands are those of the passes' terms.
@@ -97,6 +99,9 @@ func (s *scanRun) release(ctx *expression.Context) {
 func (s *scanRun) runPass(ctx *expression.Context, pass *Pass) error {
 	builder := keyrange.Builder{Context: ctx, Table: cmp.Or(pass.SearchedTable, s.Source.Table), Index: pass.Searched, Operands: s.operands}
 	s.pass, s.assumed, s.isCovering = pass, keyrange.Span{}, pass.Coverage != nil
+	if s.PrimaryKey != nil {
+		return s.readByPrimaryKey(ctx, []byte(ctx.Registers[s.PrimaryKey.ID].(string)))
+	}
 	if s.isCovering && !pass.Coverage.Assumed.IsEmpty() {
 		spans := builder.Build(nil, &pass.Coverage.Assumed)
 		if s.isCovering = len(spans) == 1 && len(spans[0].Values) == len(pass.Coverage.Assumed.Terms); s.isCovering {
@@ -159,13 +164,7 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 		switch err = cmp.Or(ctx.CheckProgress(), s.state.charge(LookupCost)); {
 		case err != nil:
 		case s.pass.Index == table.Primary && len(spans[0].Values) == len(table.Primary.Parts) && !table.HasRowID():
-			var encoded []byte
-			if encoded, err = s.state.Transaction.Get(ctx, table, spans[0].Lower, s.options); encoded != nil && err == nil {
-				var isMatch bool
-				if isMatch, err = s.visitRow(ctx, spans[0].Lower, encoded); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
-					s.state.Transaction.UnlockRow(spans[0].Lower)
-				}
-			}
+			err = s.readByPrimaryKey(ctx, spans[0].Lower)
 		case s.Source.StoredRow != nil && !s.Source.Options.IsUpdated && isNulledByOwnTable(table, s.pass.Index):
 			err = s.readChangingSpan(ctx, spans[0])
 		default:
@@ -175,6 +174,17 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 			spans = s.pass.Sample.skipGroup(spans, bytes.Clone(s.groupPrefix), s.pass.IsReverse)
 		} else {
 			spans = spans[1:]
+		}
+	}
+	return err
+}
+
+func (s *scanRun) readByPrimaryKey(ctx *expression.Context, primaryKey []byte) (err error) {
+	var encoded []byte
+	if encoded, err = s.state.Transaction.Get(ctx, s.Source.Table, primaryKey, s.options); encoded != nil && err == nil {
+		var isMatch bool
+		if isMatch, err = s.visitRow(ctx, primaryKey, encoded); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
+			s.state.Transaction.UnlockRow(primaryKey)
 		}
 	}
 	return err

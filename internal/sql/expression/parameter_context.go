@@ -270,9 +270,9 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 	case c == contextInteger, c == contextDecimal, c == contextDouble:
 		return c.convertToNumber(state, v)
 	case c == contextComparedInteger:
-		return contextInteger.convertComparedNumber(state, v), true
+		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
-		return contextDecimal.convertComparedNumber(state, v), true
+		return contextDecimal.convertComparedNumber(state, v)
 	case c == contextComparedDate: // MySQL ignores a suffix such as Z or UTC, even in a strict write.
 		trimmed := sqlvalue.Value{Type: v.Type, Datum: strings.TrimRightFunc(v.Datum.(string), unicode.IsLetter)}
 		if trimmed.Datum != v.Datum {
@@ -288,15 +288,12 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 	}
 }
 
-func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) sqlvalue.Value {
-	// truncatedZero reads as 0 with a warning, as a blank parameter does in MySQL. A blank literal raises none.
-	const truncatedZero = "\x00"
-	if number, isValid := c.convertToNumber(state, v); isValid {
-		return number
-	} else if strings.Trim(v.Datum.(string), " ") == "" {
-		v.Datum = truncatedZero
+// convertComparedNumber keeps an invalid string unless it is blank, which raises a warning only as a parameter.
+func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	if number, isValid := c.convertToNumber(state, v); isValid || strings.Trim(v.Datum.(string), " ") == "" {
+		return number, isValid
 	}
-	return v
+	return v, true
 }
 
 func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
