@@ -4,10 +4,10 @@ A tester's lead, confirmed against MySQL 8.4.
 
 InnoDB reads such a subquery's current rows under shared locks, also in a READ ONLY transaction. Here `CALL p((SELECT n FROM t))` passed the snapshot's value, because those locks were taken only in read-write transactions.
 
-**Fix.** They are now taken on the leader, and a follower forwards a `SET`, `DO` or `CALL` argument that has such a subquery. `local` reads still take none.
+**Fix.** They are now taken on the leader, and a follower forwards a `DO`, or a `SET` with one assignment, that has such a subquery and no stored function. `local` reads still take none.
 
-**What remains.** The expressions in a stored program, and those that call a stored function, while the transaction runs on a follower: `test/repro/open/answers/follower_program_reads_snapshot_in_subquery.py`. The program's plain reads need the follower's snapshot, and its locks the leader. Two options were rejected without a trial. Error 1235 would stop reporting procedures that work now. Reading the current rows without locks would make two such subqueries disagree, which neither MySQL nor the snapshot does.
+**What remains.** All other such expressions while the transaction runs on a follower: `test/repro/open/answers/follower_program_reads_snapshot_in_subquery.py`. The program's plain reads need the follower's snapshot, and its locks the leader. Forwarding the arguments of `CALL` was tried and undone: a tester showed that reporting procedures then got error 1235. Reading the current rows without locks would make two such subqueries disagree, which neither MySQL nor the snapshot does.
 
-**Cost.** These subqueries now block writers, as in MySQL. On a follower, a `CALL` with such an argument gets 1235 if the transaction has a snapshot and the procedure reads a table.
+**Cost.** These subqueries now block writers, as in MySQL.
 
 **Test.** `TestSubqueriesOfAReadOnlyTransactionLockCurrentRows`.

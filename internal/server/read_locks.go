@@ -33,6 +33,8 @@ type readLockPeers struct {
 	server *Server
 	// connections maps a member's ID to its *peerConnection.
 	connections sync.Map
+	// stalledMembers has the IDs of the members that probeMember is calling.
+	stalledMembers sync.Map
 }
 
 func (p *readLockPeers) openStream(ctx context.Context, member consensus.Member) (net.Conn, error) {
@@ -41,8 +43,6 @@ func (p *readLockPeers) openStream(ctx context.Context, member consensus.Member)
 }
 
 func (p *readLockPeers) ListReaders(ctx context.Context, query txn.ReaderQuery) (readers []txn.Reader) {
-	ctx, cancel := context.WithTimeout(ctx, readLockTimeout)
-	defer cancel()
 	members := p.server.config.Cluster.Members()
 	results := make(chan []txn.Reader, len(members))
 	for _, member := range members {
@@ -55,13 +55,36 @@ func (p *readLockPeers) ListReaders(ctx context.Context, query txn.ReaderQuery) 
 }
 
 func (p *readLockPeers) listMemberReaders(ctx context.Context, member consensus.Member, query txn.ReaderQuery) []txn.Reader {
-	if cluster := p.server.config.Cluster; member.ID == cluster.Self().ID || !cluster.IsReachable(member.ID) {
+	cluster := p.server.config.Cluster
+	if _, isStalled := p.stalledMembers.Load(member.ID); isStalled || member.ID == cluster.Self().ID || !cluster.IsReachable(member.ID) {
 		return nil
 	}
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return p.openStream(ctx, member) }
 	// A failed member must not block DDL, so its readers lose their locks.
-	readers, _ := transport.Call[[]txn.Reader](ctx, dial, member.PeerAddress, readLockService, readLockCall{Query: &query})
+	startTime := time.Now()
+	readers, err := p.callMember(ctx, member, query)
+	if err != nil && ctx.Err() == nil && time.Since(startTime) > readLockTimeout/2 {
+		if _, isProbed := p.stalledMembers.LoadOrStore(member.ID, true); !isProbed {
+			go p.probeMember(member)
+		}
+	}
 	return readers
+}
+
+func (p *readLockPeers) callMember(ctx context.Context, member consensus.Member, query txn.ReaderQuery) ([]txn.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, readLockTimeout)
+	defer cancel()
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return p.openStream(ctx, member) }
+	return transport.Call[[]txn.Reader](ctx, dial, member.PeerAddress, readLockService, readLockCall{Query: &query})
+}
+
+// probeMember keeps statements from waiting for member until it answers, or is unreachable and so skipped in any case.
+func (p *readLockPeers) probeMember(member consensus.Member) {
+	defer p.stalledMembers.Delete(member.ID)
+	for ctx := p.server.ctx; p.server.config.Cluster.IsReachable(member.ID); {
+		if _, err := p.callMember(ctx, member, txn.ReaderQuery{}); err == nil || poll.Sleep(ctx, readLockTimeout/10) != nil {
+			return
+		}
+	}
 }
 
 func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLockRequest) (txn.ReadGrant, error) {

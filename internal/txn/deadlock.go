@@ -16,6 +16,10 @@ func (t *lockTable) resolveDeadlocks(newest *waiter) {
 				victim = w
 			}
 		}
+		if victim.canPassLock() {
+			t.cancelWait(victim, errLockPassed)
+			continue
+		}
 		reportDeadlock(search.path, victim)
 		t.cancelWait(victim, ErrDeadlock)
 	}

@@ -61,12 +61,9 @@ func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
 
 // AddTableLock adds an exclusive lock to those of LockTables, which must be in effect.
 func (s *Session) AddTableLock(ctx context.Context, table TableLock, timeout time.Duration) error {
-	_, err := s.tables.acquire(ctx, table.getKey(), modeExclusive, timeout)
+	err := s.tables.excludeReaders(ctx, table, timeout)
 	if err == nil {
-		_, err = s.tables.acquire(ctx, table.getReadKey(), modeExclusive, timeout)
-	}
-	if err == nil {
-		err = s.tables.excludeReaders(ctx, []TableLock{table}, timeout)
+		_, err = s.tables.acquire(ctx, table.getKey(), modeExclusive, timeout)
 	}
 	return ConvertError(err)
 }

@@ -23,6 +23,8 @@ const (
 	maxReaderPollInterval = 50 * time.Millisecond
 	// readerRoundCount bounds how often DDL waits for the current readers, because new ones may never cease.
 	readerRoundCount = 2
+	// readChangeCount makes a read the victim of any deadlock, since it may be able to pass the lock.
+	readChangeCount = -1
 )
 
 // ReadLockRequest asks for the read keys of Names. A Timeout of 0 gives ErrLockNotAvailable instead of a wait.
@@ -66,14 +68,14 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 	if err != nil {
 		return ReadGrant{}, err
 	}
-	scope.changeCount.Store(-1) // The read is the victim of any deadlock, since it may be able to pass the lock.
+	scope.changeCount.Store(readChangeCount)
 	granted := ReadGrant{Release: scope.release, IsUnlocked: true}
 	for _, name := range sortTableLocks(request.Names) {
-		if period, _ := scope.table.findWriteLock(name); period != nil && period.CheckAuthority(name.Database) != nil {
+		if period := scope.table.findWriteLock(name); period != nil && period.CheckAuthority(name.Database) != nil {
 			continue // A cutover or rollback has ended the lock, which an idle holder has not noticed yet.
 		}
-		_, err := scope.acquire(ctx, name.getReadKey(), modeIntentShared, request.Timeout)
-		if period, _ := scope.table.findWriteLock(name); period == nil && errors.Is(err, ErrDeadlock) {
+		_, err := scope.acquire(ctx, name.getReadKey(), modeShared, request.Timeout)
+		if errors.Is(err, errLockPassed) {
 			granted.IsUnlocked = false
 		} else if err != nil {
 			scope.release()
@@ -83,12 +85,20 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 	return granted, nil
 }
 
-// findWriteLock reports whether LOCK TABLES has the read key of name. period is nil until that statement has all of its locks.
-func (t *lockTable) findWriteLock(name TableLock) (period *commit.GatePeriod, isLocked bool) {
+// errLockPassed ends the wait of a request that canPassLock.
+var errLockPassed = errors.New("the read passes a pending LOCK TABLES")
+
+// canPassLock reports whether w, the victim of a deadlock, is a read that no granted LOCK TABLES excludes. The caller holds the mutex.
+func (w *waiter) canPassLock() bool {
+	return w.scope.changeCount.Load() == readChangeCount && !slices.ContainsFunc(w.lock.holders, func(h holder) bool { return h.scope.period.Load() != nil })
+}
+
+// findWriteLock returns the period in which LOCK TABLES ... WRITE was granted on name, or nil.
+func (t *lockTable) findWriteLock(name TableLock) *commit.GatePeriod {
 	if scope := t.findExclusiveHolder(name.getReadKey()); scope != nil {
-		return scope.period.Load(), true
+		return scope.period.Load()
 	}
-	return nil, false
+	return nil
 }
 
 func (t *lockTable) findExclusiveHolder(key []byte) *lockScope {
@@ -118,9 +128,8 @@ func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout
 	}
 	// DDL must queue behind LOCK TABLES at once, to precede the waiting writers. The cut-over of gh-ost depends on that.
 	if s.global != nil || slices.ContainsFunc(names, func(name TableLock) bool {
-		_, isLocked := scope.table.findWriteLock(name)
 		holder := scope.table.findExclusiveHolder(name.getKey())
-		return isLocked || holder != nil && holder.session == s
+		return scope.table.findWriteLock(name) != nil || holder != nil && holder.session == s
 	}) {
 		return nil
 	}
@@ -137,12 +146,16 @@ func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout
 	}))
 }
 
-// excludeReaders waits until no transaction has read names, whose read keys s holds, and keeps them marked while it does.
-func (s *lockScope) excludeReaders(ctx context.Context, names []TableLock, timeout time.Duration) error {
-	if len(names) == 0 {
+// excludeReaders takes the read key of name, keeps it marked, and waits until no transaction has read it. It precedes the table's own
+// lock, which such a transaction may still need for a foreign key check or a locking read.
+func (s *lockScope) excludeReaders(ctx context.Context, name TableLock, timeout time.Duration) error {
+	if !s.table.conflictsWithReads(name) {
 		return nil
 	}
-	query := ReaderQuery{Names: names, MarksNames: true}
+	if _, err := s.acquire(ctx, name.getReadKey(), modeExclusive, timeout); err != nil {
+		return err
+	}
+	query := ReaderQuery{Names: []TableLock{name}, MarksNames: true}
 	err := s.pollReaders(ctx, query, timeout, func(readers []Reader) []Reader { return readers })
 	if err == nil {
 		s.scheduleMarkRenewal(query)

@@ -207,7 +207,14 @@ func appendTableLockKey(dst []byte, database, name string) []byte {
 // sortTableLocks returns a copy in the fixed order that prevents deadlocks between two sessions that lock several tables.
 func sortTableLocks(tables []TableLock) []TableLock {
 	return slices.SortedFunc(slices.Values(tables), func(a, b TableLock) int {
-		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
+		order := cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
+		switch {
+		case order != 0 || a.Exclusive == b.Exclusive:
+			return order
+		case a.Exclusive:
+			return -1
+		}
+		return 1
 	})
 }
 
@@ -231,20 +238,17 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
 	}
 	tables = sortTableLocks(tables)
-	var readConflicts []TableLock
 	for i := 0; i < len(tables) && err == nil; i++ {
 		mode := modeShared
 		if tables[i].Exclusive {
 			mode = modeExclusive
 		}
-		_, err = scope.acquire(ctx, appendTableLockKey(nil, tables[i].Database, tables[i].Name), mode, timeout)
-		if err == nil && isExplicit && scope.table.conflictsWithReads(tables[i]) {
-			readConflicts = append(readConflicts, tables[i])
-			_, err = scope.acquire(ctx, tables[i].getReadKey(), modeExclusive, timeout)
+		if isExplicit {
+			err = scope.excludeReaders(ctx, tables[i], timeout)
 		}
-	}
-	if err == nil {
-		err = scope.excludeReaders(ctx, readConflicts, timeout)
+		if err == nil {
+			_, err = scope.acquire(ctx, tables[i].getKey(), mode, timeout)
+		}
 	}
 	if err == nil && isExplicit {
 		err = scope.excludeStream(ctx, tables, timeout)

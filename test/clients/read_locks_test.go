@@ -63,6 +63,7 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {
 	f.reader.execute(f.beginStatements...)
 	f.reader.requireRows("30", "SELECT SUM(n) FROM v")
+	f.reader.execute("SET autocommit = 0", "UNLOCK TABLES")
 	otherID := f.other.query("SELECT CONNECTION_ID()")
 	for _, statement := range []string{
 		"RENAME TABLE t TO old, u TO t", "ALTER TABLE t DROP n, ADD n INT", "CREATE INDEX n ON t (n)", "TRUNCATE t", "DROP VIEW v", "LOCK TABLES t WRITE",
@@ -72,7 +73,9 @@ func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {
 		f.observer.execute("KILL QUERY " + otherID)
 		requireErrorNumber(t, sqlerror.QueryInterrupted, <-result, statement)
 	}
-	f.other.execute("LOCK TABLES t READ", "UNLOCK TABLES", "FLUSH TABLES WITH READ LOCK", "UNLOCK TABLES", "DROP TABLE u")
+	f.other.execute("LOCK TABLES t READ")
+	f.other.requireError(1099, "SELECT * FROM t FOR UPDATE")
+	f.other.execute("UNLOCK TABLES", "FLUSH TABLES WITH READ LOCK", "UNLOCK TABLES", "DROP TABLE u")
 	result := f.startBlocked(f.other, "DROP TABLE t")
 	f.observer.execute("SELECT * FROM t", "INSERT INTO t VALUES (3, 30)")
 	f.reader.execute("COMMIT")
@@ -114,9 +117,9 @@ func checkReaderWaitsForTableLock(t *testing.T, f readLockFixture) {
 
 func checkReadLockDeadlocks(t *testing.T, f readLockFixture) {
 	f.reader.execute(f.beginStatements...)
-	f.reader.execute("SELECT * FROM t")
-	result := f.startBlocked(f.other, "LOCK TABLES t WRITE, u WRITE")
 	f.reader.execute("SELECT * FROM u")
+	result := f.startBlocked(f.other, "LOCK TABLES t WRITE, u WRITE")
+	f.reader.execute("SELECT * FROM t", "SELECT * FROM u FOR SHARE")
 	f.reader.requireError(sqlerror.Deadlock, "SELECT * FROM t FOR SHARE")
 	require.NoError(t, <-result)
 
@@ -158,7 +161,10 @@ func TestSubqueriesOfAReadOnlyTransactionLockCurrentRows(t *testing.T) {
 	database := createDatabase(t, leader, "CREATE TABLE t (n INT)", "INSERT INTO t VALUES (0)", "CREATE PROCEDURE assign(value INT) SET @n = value",
 		"CREATE PROCEDURE assign_subquery() SET @n = (SELECT n FROM t)")
 	writer := connect(t, leader, database)
-	statements := []string{"SET @n = (SELECT n FROM t)", "DO @n := (SELECT n FROM t)", "CALL assign((SELECT n FROM t))", "CALL assign_subquery()"}
+	writer.execute("CREATE PROCEDURE report(value INT) SELECT * FROM t", "CREATE FUNCTION read_n() RETURNS INT READS SQL DATA BEGIN SELECT n INTO @n FROM t; RETURN @n; END",
+		"CREATE VIEW v AS SELECT read_n() FROM t")
+	connect(t, follower, database).execute("START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL report((SELECT n FROM t))", "SET @n = (SELECT * FROM v)", "COMMIT")
+	statements := []string{"SET @n = (SELECT n FROM t)", "SET @n = (SELECT SUM(n) FROM t)", "DO @n := (SELECT n FROM t)", "CALL assign((SELECT n FROM t))", "CALL assign_subquery()"}
 	for reader, statements := range map[client][]string{connect(t, leader, database): statements, connect(t, follower, database): statements[:3]} {
 		for _, statement := range statements {
 			reader.execute("START TRANSACTION READ ONLY")

@@ -113,7 +113,9 @@ func (e *editor) configureAccount(account *Account, specification userSpecificat
 	if err := e.checkCurrentPassword(account, specification); err != nil {
 		return err
 	}
-	account.PasswordExpired = account.PasswordExpired && !specification.identified || specification.isAlteration && specification.hasOnlyPlugin
+	// MySQL logs IDENTIFIED BY '', which does not expire the password, with only the account's plugin.
+	expires := specification.isAlteration && specification.hasOnlyPlugin && (!e.replicated || specification.plugin != account.Plugin)
+	account.PasswordExpired = account.PasswordExpired && !specification.identified || expires
 	for _, option := range options {
 		option(account)
 	}

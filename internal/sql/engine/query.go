@@ -62,6 +62,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err != nil {
 			return err
 		}
+		if s.needsLeaderForSubquery(f, planned) {
+			return commit.ErrNotLeader
+		}
 		if planned.functionEffects.hasWrite || query.Writes { // As in MySQL, max_execution_time applies only to a SELECT that changes nothing.
 			s.stopExecutionTimer()
 		}
@@ -104,15 +107,21 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	case s.statement.isRunning:
 		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
 	case s.transaction == nil:
-		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || s.canLockWhileReadOnly(query))
+		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || s.canLockWhileReadOnly())
 	}
-	return s.InTransaction() && (!s.current.ReadOnly || s.canLockWhileReadOnly(query))
+	return s.InTransaction() && (!s.current.ReadOnly || s.canLockWhileReadOnly())
 }
 
-// canLockWhileReadOnly is false for local reads, and for a stored program on a follower: on the leader, its plain reads would lack the snapshot.
-func (s *Session) canLockWhileReadOnly(query *ast.Query) bool {
+func (s *Session) canLockWhileReadOnly() bool {
 	_, err := s.engine.config.Pipeline.Epoch()
-	return !s.settings.readsLocally && (err == nil || len(s.running) == 0 && !callsStoredFunction(query))
+	return !s.settings.readsLocally && err == nil
+}
+
+// needsLeaderForSubquery reports whether a READ ONLY transaction on a follower must take the locks of locksSubqueries on the leader.
+// A statement with a stored program stays here, because the program's plain reads need the snapshot.
+func (s *Session) needsLeaderForSubquery(f *frame, planned *queryPlan) bool {
+	return f.isSingleExpression && len(planned.tables) > 0 && s.isReadOnlyHere() && !s.settings.readsLocally && !s.canLockWhileReadOnly() &&
+		!slices.ContainsFunc(planned.objects, func(object *catalog.Object) bool { return object.Kind == catalog.ObjectFunction })
 }
 
 // runAssignment runs body, which evaluates and assigns values, as one statement if one of them calls a stored function. A failed

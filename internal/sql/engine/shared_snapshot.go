@@ -43,7 +43,7 @@ func (s *Session) RunOnSnapshot(shared *txn.SharedSnapshot, execute func() error
 	return err
 }
 
-// MayReleaseReadLocks reports whether the statement can end the open transaction, or roll back to a savepoint.
+// MayReleaseReadLocks reports whether the statement can end the open transaction and continue, or roll back to a savepoint.
 func (s *Session) MayReleaseReadLocks(statement *Statement) bool {
 	statement = s.resolveExecute(statement)
 	switch command := statement.command.(type) {
@@ -51,7 +51,7 @@ func (s *Session) MayReleaseReadLocks(statement *Statement) bool {
 		return true
 	case *ast.Savepoint:
 		return command.Operation == ast.SavepointRollback
-	case *ast.Prepare, *ast.Deallocate:
+	case *ast.Prepare, *ast.Deallocate, *ast.Signal, *ast.Set, *ast.UnlockTables: // After a commit of the last two, no transaction is open.
 		return false
 	}
 	return statement.MayCommit()
