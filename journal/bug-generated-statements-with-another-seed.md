@@ -20,3 +20,6 @@ Each has 30,000 statements. The causes are model-labelled.
 | 9301 | 12 | Two joins of a derived `DATE` with a value that has a time; in the one that was repeated, MySQL agrees without its index lookup. One outer aggregate in the `WHERE` of a derived table, not traced. |
 | 9302 | 18 | `<= ALL` of JSON values, a listed fault of MySQL. `MAX(NULLIF(bit, n))`, whose digits MySQL takes from a temporary table. |
 | 9303 | 19 | MySQL loses the rows of a `LATERAL` union. MySQL ignores an `OFFSET`. A strict `DELETE` converts a string in another row, and fails only here. |
+
+The seeds 9401 to 9403 fail too: 7 of their 90,000 statements differ, and 53 are rejected only by MySQL. Four of the differences have an outer reference in an aggregate or `HAVING`;
+the others are `<= ALL` of dates and text, a join of a derived `DATE`, and `-0` in `INTERSECT`. None was traced.
