@@ -4,9 +4,11 @@ Found by an independent model's test (`common_alters_stop_reverse_stream.py`).
 
 **Cause.** The planner lacked five of MySQL's checks.
 
-**Fix.** `SET DEFAULT` on a large object or an `AUTO_INCREMENT` column, `MODIFY` of a column that the statement adds, and a copy that redefines a foreign key's column get MySQL's errors. Removing `AUTO_INCREMENT` counts as a copy. Dropping a referenced unique key is refused only until `finish`, because MySQL before 8.4 allows it.
+**Fix.** `SET DEFAULT` with a literal on a large object or an invalid value on an `AUTO_INCREMENT` column, `MODIFY` of a column that the statement adds, and a copy that redefines a foreign key's column get MySQL's errors. Removing `AUTO_INCREMENT` counts as a copy. Dropping a referenced unique key is refused only until `finish`, because MySQL before 8.4 allows it.
 
 **Siblings.** 1,408 statements of one or two of 52 clauses ran on both servers. They found the widened `VARCHAR` and the `NOT NULL` column of a foreign key. What still differs is MySQL's rejection of `ALGORITHM` and `LOCK` clauses, which the binlog omits, and a fault of MySQL in a statement that is refused until `finish`.
+
+The earlier check also rejected an expression such as `(JSON_ARRAY())`, which MySQL accepts (`json_column_default_is_refused.py`).
 
 **Wrong on the first try.** Any longer `VARCHAR` was rejected in a copy, but MySQL accepts one whose length prefix keeps its size (`widened_foreign_key_column_is_refused.py`).
 

@@ -167,7 +167,7 @@ func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEd
 			column.Default = nil
 		case edit.SetDefault.Expression != nil && edit.SetDefault.Expression.HasVariable:
 			b.fail(defaultContext.variable, "Default value expression of column '%s' cannot refer user or system variables.", column.Name)
-		case column.Type.Kind.IsLargeObject() && b.session.isClient():
+		case column.Type.Kind.IsLargeObject() && b.session.isClient() && isLiteralDefault(edit.SetDefault.Expression):
 			b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 		case !column.AutoIncrement:
 			column.Default = b.resolveDefault(column, edit.SetDefault)
@@ -178,6 +178,11 @@ func (b *tableBuilder) editColumns(drafts []draftColumn, edits []syntax.ColumnEd
 		}
 	}
 	return unmatched
+}
+
+// isLiteralDefault takes nil for a default without parentheses.
+func isLiteralDefault(expression *syntax.Expression) bool {
+	return expression == nil || len(expression.Columns) == 0 && !hasTokens(expression.Text, "(")
 }
 
 // mergeSelectColumns appends the columns of CREATE TABLE ... SELECT. A declared column with the same

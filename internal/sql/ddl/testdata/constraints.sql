@@ -81,3 +81,9 @@ ALTER TABLE owner MODIFY code varchar(100)
 ALTER TABLE owned MODIFY code varchar(10) not null, ALGORITHM=COPY
 ALTER TABLE owned MODIFY code varchar(20) not null
 ALTER TABLE owner MODIFY code varchar(30), ALGORITHM=COPY
+ALTER TABLE owner ALTER note SET DEFAULT (json_array())
+ALTER TABLE owner ALTER note SET DEFAULT ('(')
+ALTER TABLE owner ALTER note SET DEFAULT ((1))
+ALTER TABLE owner ALTER note SET DEFAULT (-1)
+ALTER TABLE owner ALTER note SET DEFAULT (NULL)
+ALTER TABLE owner ALTER note SET DEFAULT (code)
