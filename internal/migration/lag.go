@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,8 +57,10 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := source.CancelOnServerChange(ctx, current.Source, serverUUID)
-	defer cancel()
+	t.streamProgress.SetSourceUUID(serverUUID)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	address := &source.AddressMonitor{Config: current.Source, ServerUUID: serverUUID, OnChange: cancel}
 	monitor := &lagMonitor{}
 	for count := 0; ; count++ {
 		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {
@@ -68,8 +71,8 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 			monitor.setCompleteTime(t.readBacklogStart(ctx, current))
 		}
 		t.lagMonitor.Store(monitor)
-		if err := poll.Sleep(ctx, sampleInterval); err != nil {
-			return err
+		if err := cmp.Or(address.Check(ctx, conn), poll.Sleep(ctx, sampleInterval)); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
 }

@@ -98,7 +98,7 @@ type attempt struct {
 	// StartsReverseStream and Notes go into the result of a cutover.
 	StartsReverseStream bool     `json:"starts_reverse_stream,omitempty"`
 	Notes               []string `json:"notes,omitempty"`
-	// SourceStart is the result of readServerStart before the attempt, or empty.
+	// SourceStart is the result of ReadServerStart before the attempt, or empty.
 	SourceStart string `json:"source_start,omitempty"`
 	// ClusterWasReadOnly means that super_read_only was set on the cluster before a rollback, so an abort keeps it.
 	ClusterWasReadOnly bool        `json:"cluster_was_read_only,omitempty"`
@@ -141,7 +141,7 @@ type reverseStream struct {
 	Restrictions sourceRestrictions `json:"restrictions,omitzero"`
 	// Tuning is nil after a cutover with a member of an earlier release.
 	Tuning *reverseTuning `json:"tuning,omitempty"`
-	// ServerStart is the result of readServerStart for the last known process of the source. It is empty if an earlier release wrote the record.
+	// ServerStart is the result of ReadServerStart for the last known process of the source. It is empty if an earlier release wrote the record.
 	ServerStart string `json:"server_start,omitempty"`
 	// IsUnlogged means that the source's binlog lacks the transactions of the reverse stream.
 	IsUnlogged bool `json:"is_unlogged,omitempty"`

@@ -192,3 +192,15 @@ func TestMySQL57StatementsThatFailPartly(t *testing.T) {
 	k.requireRecopied()
 	k.RunCLI("migrate", "verify")
 }
+
+func TestMySQL57IDSwapKeepsCounter(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MySQL57)
+	k.createLedger()
+	k.writeEntries(k.source, 2)
+	k.follow()
+	k.execute("BEGIN", "UPDATE entries SET id = 1000 WHERE id = 1", "UPDATE entries SET id = 1 WHERE id = 2", "UPDATE entries SET id = 2 WHERE id = 1000", "COMMIT")
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	cluster := k.connect(k.Leader())
+	k.writeEntries(cluster, 1)
+	require.Equal(t, "3", queryValue(t, cluster, "SELECT MAX(id) FROM entries"))
+}

@@ -25,6 +25,7 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 			"INSERT INTO sessions VALUES (2, 0), (1, 0)",
 			"CREATE TABLE shipments (id INT, shipped_at TIMESTAMP NULL, shipped_on DATE AS (DATE(shipped_at)) STORED NOT NULL, next_day DATE AS (shipped_on + INTERVAL 1 DAY), "+
 				"label VARCHAR(30) CHARSET latin1 AS (CONCAT(_latin1 X'E9', shipped_at)) STORED, PRIMARY KEY (id, shipped_on), CHECK (id > 0), CHECK (HOUR(shipped_at) = 20)) ENGINE = MyISAM",
+			"CREATE TABLE depots (x INT, location POINT AS (POINT(x, x)) STORED NOT NULL /*!80003 SRID 0 */, SPATIAL KEY (location)) ENGINE = MyISAM", "INSERT INTO depots (x) VALUES (1)",
 			"SET time_zone = '-08:00'", "INSERT INTO shipments (id, shipped_at) VALUES (1, '2026-12-31 20:00:00')",
 			"CREATE TABLE large (body LONGBLOB) ENGINE = MyISAM", "INSERT INTO large VALUES ('')"+strings.Repeat(", (REPEAT('x', 1 << 20))", 5))
 		k.requireRefusal("`large` ENGINE=InnoDB", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())

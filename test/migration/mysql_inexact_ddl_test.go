@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -76,4 +77,22 @@ func TestRebuildingRenameBlocksChildrenUntilTheyAreRebuilt(t *testing.T) {
 	k.requireRecopied()
 	k.execute("DELETE FROM renamed")
 	k.requireCaughtUp()
+}
+
+func TestDroppedDefaultAndDiscardedTablespace(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE notes (id INT PRIMARY KEY, rating INT DEFAULT 5, body TEXT, tags JSON, at TIMESTAMP NULL, label CHAR(3))", "INSERT INTO notes (id) VALUES (1)")
+	k.follow()
+	k.execute("CREATE TABLE plain SELECT * FROM notes")
+	k.requireRecopied()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+	k.execute("ALTER TABLE notes ALTER rating DROP DEFAULT", "CREATE TABLE copied SELECT * FROM notes")
+	k.requireRecopied()
+	k.RunCLI("migrate", "verify")
+
+	k.execute("ALTER TABLE plain DISCARD TABLESPACE")
+	k.waitForFailure("import the tablespace")
+	k.execute("DROP TABLE plain", "DELETE FROM notes")
+	k.waitForStatus(func(status migration.Status) bool { return status.Failure == "" })
+	k.requireRecopied()
 }

@@ -132,6 +132,9 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 		if l.waitsForStream = source.IsCausedByDDL(err); errors.Is(err, errPlanOutdated) {
 			l.waitsForStream, err = true, nil
 		}
+		if source.IsTablespaceDiscarded(err) {
+			return l.abandonRecopy(ctx, fmt.Errorf("%w; import the tablespace or drop the table on the source", err))
+		}
 		if err != nil && !source.IsTransient(err) {
 			return err
 		}

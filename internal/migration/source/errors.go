@@ -35,6 +35,11 @@ func IsAccessDenied(err error) bool {
 // IsQueryTimeout reports whether a query exceeded its MAX_EXECUTION_TIME, which leaves its transaction open.
 func IsQueryTimeout(err error) bool { return GetErrorNumber(err) == sqlerror.QueryTimeout }
 
+// IsTablespaceDiscarded reports whether a read followed DISCARD TABLESPACE.
+func IsTablespaceDiscarded(err error) bool {
+	return GetErrorNumber(err) == mysql.ER_TABLESPACE_DISCARDED
+}
+
 // IsCausedByDDL reports whether a read of a snapshot failed because of later DDL.
 func IsCausedByDDL(err error) bool {
 	return errors.Is(err, ErrDefinitionChanged) || GetErrorNumber(err) == sqlerror.TableDefinitionStale

@@ -123,7 +123,10 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+readerSQLMode)
 }
 
-var checkConstraintPattern = regexp.MustCompile("(?m)^  CONSTRAINT (`(?:[^`]|``)*`) CHECK ")
+var (
+	checkConstraintPattern = regexp.MustCompile("(?m)^  CONSTRAINT (`(?:[^`]|``)*`) CHECK ")
+	sridPattern            = regexp.MustCompile("(?m)^  (`(?:[^`]|``)*`) .* STORED (?:NOT NULL )?/[*]!80003( SRID [0-9]+)")
+)
 
 func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 	const nameField, typeField, collationField, nullField, extraField = 0, 1, 2, 3, 6
@@ -132,6 +135,17 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 	if err != nil {
 		return err
 	}
+	if err := l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+temporary+" LIKE "+original); err != nil {
+		return err
+	}
+	definition, err := l.conn.QueryRow(ctx, "SHOW CREATE TABLE "+temporary, 2)
+	if err != nil {
+		return err
+	}
+	sridClauses := map[string]string{}
+	for _, match := range sridPattern.FindAllStringSubmatch(definition[1], -1) {
+		sridClauses[match[1]] = match[2]
+	}
 	var columns, changes []string
 	for _, row := range rows {
 		if !strings.Contains(row[extraField], "VIRTUAL GENERATED") {
@@ -139,22 +153,15 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 		}
 		// A stored value may depend on the session that wrote it, so it must not be computed again.
 		if strings.Contains(row[extraField], "STORED GENERATED") {
-			change := "MODIFY " + catalog.QuoteIdentifier(row[nameField]) + " " + row[typeField]
+			change := "MODIFY " + catalog.QuoteIdentifier(row[nameField]) + " " + row[typeField] + sridClauses[catalog.QuoteIdentifier(row[nameField])]
 			if row[collationField] != "" {
-				change += " COLLATE " + row[collationField]
+				change += " COLLATE " + catalog.QuoteString(row[collationField])
 			}
 			if row[nullField] == "NO" {
 				change += " NOT"
 			}
 			changes = append(changes, change+" NULL")
 		}
-	}
-	if err := l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+temporary+" LIKE "+original); err != nil {
-		return err
-	}
-	definition, err := l.conn.QueryRow(ctx, "SHOW CREATE TABLE "+temporary, 2)
-	if err != nil {
-		return err
 	}
 	// A constraint may depend on the session too, and MySQL refuses to rename a temporary table if it has generated the constraint's name.
 	for _, match := range checkConstraintPattern.FindAllStringSubmatch(definition[1], -1) {

@@ -1,14 +1,20 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/transload/transload/internal/base/poll"
 )
 
-const serverCheckInterval = 5 * time.Second
+const (
+	minimumLoginInterval  = 5 * time.Second
+	readOnlyLoginInterval = time.Minute
+	writableLoginInterval = 5 * time.Minute
+	addressCheckTimeout   = 10 * time.Second
+)
 
 // ReadServerStart returns the start time of the source's process, in Unix seconds.
 func (c *Conn) ReadServerStart(ctx context.Context) (string, error) {
@@ -20,22 +26,56 @@ func (c *Conn) ReadServerStart(ctx context.Context) (string, error) {
 	return row[0], nil
 }
 
-// CancelOnServerChange returns a context that ends, with a transient cause, once config.Address leads to another server than that of serverUUID.
-// A switchover by DNS or a proxy leaves the established connections on the demoted server, which only looks idle.
-func CancelOnServerChange(ctx context.Context, config Config, serverUUID string) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for poll.Sleep(ctx, serverCheckInterval) == nil {
-			if current, err := ReadServerUUID(ctx, config); err == nil && current != serverUUID {
-				cancel(fmt.Errorf("%s now leads to server %s instead of %s: %w", config.Address, current, serverUUID, ErrRetry))
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
+// AddressMonitor notices that the source's address leads to another server than an established connection.
+// A switchover by DNS or a proxy leaves that connection on the demoted server, which only looks idle.
+type AddressMonitor struct {
+	Config Config
+	// ServerUUID is that of the connection.
+	ServerUUID string
+	// OnChange gets a transient error, on another goroutine.
+	OnChange func(error)
+
+	// serverState has read_only and gtid_executed, and changed at changeTime.
+	serverState                     []string
+	readTime, changeTime, loginTime time.Time
+	// isDenied ends the logins, which could otherwise lock the account after a change of its password.
+	isDenied atomic.Bool
 }
 
-// ReadServerUUID returns the server_uuid of a new connection.
-func ReadServerUUID(ctx context.Context, config Config) (string, error) {
+// Check starts a login if one is due. Accounts can limit their logins, so those are frequent only soon after the server has become read-only and idle.
+func (m *AddressMonitor) Check(ctx context.Context, conn *Conn) error {
+	now := time.Now()
+	if now.Sub(m.readTime) < time.Second {
+		return nil
+	}
+	queryContext, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	state, err := conn.QueryRow(queryContext, "SELECT @@global.read_only, @@global.gtid_executed", 2)
+	if err != nil {
+		return err
+	}
+	if m.readTime, m.loginTime = now, cmp.Or(m.loginTime, now); !slices.Equal(state, m.serverState) {
+		m.serverState, m.changeTime = state, now
+	}
+	interval := writableLoginInterval
+	if idleDuration := now.Sub(m.changeTime); state[0] == "1" && idleDuration >= minimumLoginInterval {
+		interval = min(max(idleDuration/2, minimumLoginInterval), readOnlyLoginInterval)
+	}
+	if now.Sub(m.loginTime) < interval || m.isDenied.Load() {
+		return nil
+	}
+	m.loginTime = now
+	go func() {
+		current, err := readServerUUID(ctx, m.Config)
+		if m.isDenied.Store(IsAccessDenied(err)); err == nil && current != m.ServerUUID {
+			m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
+		}
+	}()
+	return nil
+}
+
+// readServerUUID returns the server_uuid of a new connection.
+func readServerUUID(ctx context.Context, config Config) (string, error) {
 	conn, err := Connect(ctx, config)
 	if err != nil {
 		return "", err

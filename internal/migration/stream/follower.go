@@ -168,11 +168,12 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if f.options.Until != nil && position.ContainsSet(*f.options.Until) {
 		return nil
 	}
+	monitoredUUID := f.options.Progress.sourceUUID.Load()
 	server, err := f.inspectServer(ctx, position)
 	if err != nil {
 		return err
 	}
-	streamContext, cancel := source.CancelOnServerChange(ctx, f.options.Source, server.uuid)
+	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := f.openStream(streamContext, position)
 	if err != nil {
@@ -182,6 +183,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 
 	resolver := newResolver(f, position)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
+	resolver.serverUUID, resolver.monitoredUUID = server.uuid, monitoredUUID
 	resolver.rows.cascadeChecks = newCascadeChecks(server.startTime)
 	defer resolver.rows.cascadeChecks.closeConnection()
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)

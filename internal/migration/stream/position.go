@@ -73,4 +73,12 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	return CheckPosition(ctx, r.options.Source, resolved)
 }
 
+// checkServerChange ends the connection if a later one has reached another server.
+func (r *resolver) checkServerChange() error {
+	if latest := r.options.Progress.sourceUUID.Load(); latest != r.monitoredUUID && *latest != r.serverUUID {
+		return fmt.Errorf("the source's address now leads to server %s: %w", *latest, source.ErrRetry)
+	}
+	return nil
+}
+
 func isRefusal(err error) bool { return source.GetErrorNumber(err) == binlog.ErrorNumberFatal }

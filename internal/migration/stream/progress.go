@@ -15,6 +15,7 @@ type Progress struct {
 	commitTimeMicros    atomic.Int64
 	retryError          atomic.Pointer[string]
 	sourceGTIDSet       atomic.Pointer[gtid.Set]
+	sourceUUID          atomic.Pointer[string]
 	cutoverRequestCount atomic.Int32
 }
 
@@ -65,3 +66,6 @@ func (p *Progress) addCommitted(committed *batch) {
 	p.byteCount.Add(uint64(committed.binlogSize))
 	p.commitTimeMicros.Store(committed.commitTime.UnixMicro())
 }
+
+// SetSourceUUID reports the server_uuid of a new connection to the source.
+func (p *Progress) SetSourceUUID(uuid string) { p.sourceUUID.Store(&uuid) }

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -48,6 +49,9 @@ type resolver struct {
 	// These are the state of completeBinlogStart.
 	initialPosition       gtid.Set
 	isBinlogStartComplete bool
+	// serverUUID is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
+	serverUUID    string
+	monitoredUUID *string
 	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
 	awaited        gtid.Set
 	heartbeatCount uint64
@@ -73,7 +77,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 }
 
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
-	r.rows.ctx = ctx
+	r.rows.ctx, r.rows.isMySQL57 = ctx, ddl.IsMySQL57(r.serverVersion)
 	r.startGeneration(1)
 	err := r.checkUnloggedState(ctx, gtid.GTID{})
 	if err == nil {
@@ -126,7 +130,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
 			r.rows.cascadeChecks.closeConnection()
-			err = cmp.Or(r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
+			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:

@@ -39,6 +39,8 @@ type rowResolver struct {
 	// lastRowIDs has the largest row ID assigned, by primary index ID, and the largest AUTO_INCREMENT value by its counter's ID.
 	lastRowIDs          map[uint32]uint64
 	tracksAutoIncrement bool
+	// isMySQL57 means that an UPDATE does not advance InnoDB's AUTO_INCREMENT counter.
+	isMySQL57 bool
 	// decodeBuffer belongs to recordAutoIncrement.
 	decodeBuffer rowcodec.Row
 	// searchStarts has, by row-hash prefix, where the last search for that row ended.
@@ -295,7 +297,12 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 			return err
 		}
 	}
-	if err := cmp.Or(r.replaceRow(row.table, key, stored, after), r.recordAutoIncrement(row.table, after)); err != nil || !row.needsCascade {
+	if !r.isMySQL57 || !row.table.HasTransactionalEngine() {
+		if err := r.recordAutoIncrement(row.table, after); err != nil {
+			return err
+		}
+	}
+	if err := r.replaceRow(row.table, key, stored, after); err != nil || !row.needsCascade {
 		return err
 	}
 	return r.cascadeEncoded(row.table, stored, after.encoded)

@@ -1,5 +1,5 @@
 """MIG-19, MIG-22: the stream and the lag follow the source's address to a promoted replica, although the demoted server keeps their connections."""
-from harness import PASSWORD, Cluster, Link, MySQL, expect, run_scenario, wait_until
+from harness import PASSWORD, Cluster, Link, MySQL, run_scenario, wait_until
 
 
 def scenario() -> None:
@@ -11,6 +11,9 @@ def scenario() -> None:
     link = Link(primary.port)
     cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}")
     cluster.run("migrate", "wait")
+    primary.query("INSERT INTO d.t VALUES (3)", "DELETE FROM d.t WHERE id = 3")
+    cluster.run("migrate", "wait")
+    replica.query(f"DO WAIT_FOR_EXECUTED_GTID_SET('{primary.query('SELECT @@gtid_executed')[0][0]}')")
     primary.query("SET GLOBAL super_read_only = ON")
     replica.query("STOP REPLICA", "RESET REPLICA ALL")
     link.target_port = replica.port
