@@ -6,7 +6,7 @@ Found by `TestTruncationOfAReplacedMemoryTableIsNotAppliedAfterARollback`, which
 
 **Cause.** The leader searched once after a restart for the `TRUNCATE` that MySQL logs at the first use of such a table. The applier logged it later.
 
-**Fix.** Each new transaction of the old source is classified, also at the end of the refill and of the rollback's drain.
+**Fix.** Each new transaction of the old source is classified, also at the end of the refill and of the rollback's drain. The `DROP TEMPORARY TABLE` that MySQL 5.7 logs at a disconnect is no write of the source either.
 
 **Test.** `TestLateTruncationOfAMemoryTableIsNoWriteOfTheSource`.
 

@@ -68,7 +68,7 @@ func (request PromoteRequest) checkConfirmation(guarantee fenceGuarantee, mayHav
 
 // waitForReceivedTransactions returns once the stream of a lost source has stopped advancing. A promotion discards the rest.
 func (t *term) waitForReceivedTransactions(ctx context.Context) error {
-	const idleTime = 250 * time.Millisecond
+	const idleTime, applyTimeout = 250 * time.Millisecond, 15 * time.Second
 	for isAdvancing := t.machine.State().Gate.Mode.AcceptsUpstream(); isAdvancing; {
 		before := t.machine.State().UpstreamGTIDSet()
 		if err := cmp.Or(poll.Sleep(ctx, idleTime), t.epoch.Barrier(ctx)); err != nil {
@@ -79,7 +79,15 @@ func (t *term) waitForReceivedTransactions(ctx context.Context) error {
 	if ids := t.manager.config.Transactions.ListStreamBlockers(); len(ids) > 0 {
 		return fmt.Errorf("received transactions of the source wait for the table locks of connection %d; end it with KILL, and repeat the command", ids[0])
 	}
-	return nil
+	// DDL or a large transaction can take longer than idleTime.
+	ctx, cancel := context.WithTimeoutCause(ctx, applyTimeout, fmt.Errorf("timeout of %s expired", applyTimeout))
+	defer cancel()
+	return poll.WaitUntil(ctx, func() error {
+		if t.streamProgress.IsApplying(t.machine.State().UpstreamGTIDSet()) {
+			return errors.New("the stream is still applying received transactions; repeat the command, or discard them with `transload migrate pause` first")
+		}
+		return t.epoch.Barrier(ctx)
+	})
 }
 
 // Promote enables writes on the cluster without the source, which is lost. The migration is then in PhaseCompleted,

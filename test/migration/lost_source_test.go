@@ -1,6 +1,7 @@
 package migration_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,4 +74,21 @@ func TestPromotionKeepsTheCounterOfDeletedRows(t *testing.T) {
 	cluster := k.connect(k.Nodes[0])
 	require.Zero(t, tryWrite(t, cluster))
 	require.Equal(t, "3", queryValue(t, cluster, "SELECT id FROM entries"))
+}
+
+func TestPromotionKeepsATransactionThatIsSlowToApply(t *testing.T) {
+	t.Parallel()
+	upstream := clustertest.StartUpstream(t)
+	k := newTakeover(t, upstream.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	name := fmt.Sprintf("follow-resolved-%s:%d", queryValue(t, k.source, "SELECT @@server_uuid"), readExecutedSet(t, k.source).Count()+1)
+	k.armFailpoint(name, failpoint.WaitAction)
+	k.execute("INSERT INTO entries (note) VALUES ('received')")
+	k.waitForFailpoint(name)
+	require.NoError(t, upstream.Kill(t.Context()))
+	k.requireRefusal("still applying received transactions", "migrate", "promote", "--external-fence")
+	k.releaseFailpoint(name)
+	k.RunCLI("migrate", "promote", "--external-fence")
+	require.Equal(t, "received", queryValue(t, k.connect(k.Nodes[0]), "SELECT note FROM entries"))
 }

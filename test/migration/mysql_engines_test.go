@@ -182,8 +182,25 @@ func TestLateTruncationOfAMemoryTableIsNoWriteOfTheSource(t *testing.T) {
 	require.NoError(t, server.Restart(t.Context()))
 	k.waitForCondition(k.source, "COUNT(*) FROM entries")
 	k.execute("SELECT * FROM other.carts")
+	k.requireNoEarlierSourceWrite()
+}
+
+func TestTemporaryTableOfMySQL57IsNoWriteOfTheSource(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k.follow()
+	session := k.openSession(k.source)
+	clustertest.Execute(t, session, "CREATE TEMPORARY TABLE scratch (id INT)")
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	final := readExecutedSet(t, k.source)
+	discardSession(session)
+	k.waitForCondition(k.source, "NOT GTID_SUBSET(@@global.gtid_executed, '"+final.String()+"')")
+	k.requireNoEarlierSourceWrite()
+}
+
+// requireNoEarlierSourceWrite commits a transaction on the old source, and requires that the status lists only that one.
+func (k *takeover) requireNoEarlierSourceWrite() {
 	const writeGTID = "11111111-1111-1111-1111-111111111111:1"
 	k.execute("SET GLOBAL super_read_only = OFF", "SET gtid_next = '"+writeGTID+"'", "BEGIN", "COMMIT")
 	status := k.waitForStatus(func(status migration.Status) bool { return strings.Contains(status.SourceOnlyGTIDSet, writeGTID) })
-	require.Equal(t, writeGTID, status.SourceOnlyGTIDSet)
+	require.Equal(k.t, writeGTID, status.SourceOnlyGTIDSet)
 }

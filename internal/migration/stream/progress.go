@@ -16,6 +16,7 @@ type Progress struct {
 	retryError          atomic.Pointer[string]
 	sourceGTIDSet       atomic.Pointer[gtid.Set]
 	sourceUUID          atomic.Pointer[string]
+	lastReceivedGTID    atomic.Pointer[gtid.GTID]
 	cutoverRequestCount atomic.Int32
 }
 
@@ -45,6 +46,12 @@ func (p *Progress) Measure() Measurement {
 	return measurement
 }
 
+// IsApplying reports whether the current connection has received a whole transaction that applied lacks.
+func (p *Progress) IsApplying(applied gtid.Set) bool {
+	last := p.lastReceivedGTID.Load()
+	return last != nil && p.isConnected.Load() && !applied.Contains(*last)
+}
+
 // SetSourceGTIDSet tells the Followers what the source has executed. Without it, a Follower knows of no backlog beyond Options.Until.
 func (p *Progress) SetSourceGTIDSet(executed gtid.Set) { p.sourceGTIDSet.Store(&executed) }
 
@@ -57,6 +64,7 @@ func (p *Progress) BeginCutover() (end func()) {
 func (p *Progress) setRetryError(err error) { p.retryError.Store(new(err.Error())) }
 
 func (p *Progress) setConnected() {
+	p.lastReceivedGTID.Store(nil)
 	p.isConnected.Store(true)
 	p.retryError.Store(nil)
 }

@@ -93,6 +93,9 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		if r.options.replay != nil && transaction.FollowsUpstream && r.options.Until.Contains(transaction.GTID) {
 			return ErrPurged
 		}
+		if !transaction.HasMore {
+			r.options.Progress.lastReceivedGTID.Store(new(transaction.GTID))
+		}
 		for _, joined := range r.joiner.addPart(transaction) {
 			r.addTransaction(ctx, joined)
 		}

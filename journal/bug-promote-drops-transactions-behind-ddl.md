@@ -1,0 +1,13 @@
+# `promote` dropped transactions behind a slow one
+
+Found by an independent model's test.
+
+**Cause.** It took 250 ms without a commit for the end of the stream, although an index build or a large transaction was running.
+
+**Fix.** It waits up to 15 s until the stream has applied the last transaction that it received, and is otherwise refused.
+
+**Test.** `TestPromotionKeepsATransactionThatIsSlowToApply`.
+
+**Cost.** That wait.
+
+**What failed.** Waiting for the end of the connection refused the promotion of an idle cluster whose source was silent.
