@@ -146,6 +146,10 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		if err := s.waitWhilePaused(ctx); err != nil {
 			return result, err
 		}
+	} else if !s.engine.IsPinned() && !s.engine.Autocommit() { // The statement may start a READ ONLY transaction.
+		if _, err := s.admitReadOnlyLocks(ctx, parsed); err != nil {
+			return result, err
+		}
 	}
 	switch {
 	case parsed.local != nil:

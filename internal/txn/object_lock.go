@@ -49,7 +49,8 @@ func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
 	if used == nil && t.hasSharedSnapshot {
 		used = t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name)
 	}
-	if used != nil && used.SQL != object.SQL && !t.statement.hasFreshSnapshot {
+	wasTable := object.Kind == catalog.ObjectView && t.snapshot.Catalog.Table(object.Database, object.Name) != nil
+	if (wasTable || used != nil && used.SQL != object.SQL) && !t.statement.hasFreshSnapshot {
 		return ErrSnapshotTooOld
 	}
 	if t.usedObjects == nil {

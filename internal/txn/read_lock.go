@@ -44,7 +44,7 @@ type Reader struct {
 
 // readRegistry is one node's part of the locks. Each of its names has Exclusive set.
 type readRegistry struct {
-	// mutex protects sessions and the writes of their readNames.
+	// mutex protects sessions and the writes of their readNames and readLifetime.
 	mutex sync.Mutex
 	// sessions has the Reader.SequenceNumber of each session with readNames.
 	sessions           map[*Session]uint64
@@ -73,7 +73,8 @@ func (m *Manager) ListReaders(query ReaderQuery) (readers []Reader) {
 	m.reads.mutex.Lock()
 	defer m.reads.mutex.Unlock()
 	for session, sequenceNumber := range m.reads.sessions {
-		if slices.ContainsFunc(session.readNames, func(name TableLock) bool { return isSelected[name] }) {
+		hasEnded := session.readLifetime != nil && session.readLifetime.Err() != nil
+		if !hasEnded && slices.ContainsFunc(session.readNames, func(name TableLock) bool { return isSelected[name] }) {
 			readers = append(readers, Reader{session.id, sequenceNumber, session})
 		}
 	}
@@ -87,6 +88,9 @@ func (s *Session) addReadLocks(names []TableLock) {
 	if len(s.readNames) == 0 {
 		registry.lastSequenceNumber++
 		registry.sessions[s] = registry.lastSequenceNumber
+		if s.readLifetime = nil; s.shared != nil {
+			s.readLifetime = s.shared.Lifetime
+		}
 	}
 	s.readNames = append(s.readNames, names...)
 }

@@ -71,11 +71,7 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 	scope.changeCount.Store(readChangeCount)
 	granted := ReadGrant{Release: scope.release, IsUnlocked: true}
 	for _, name := range sortTableLocks(request.Names) {
-		if period := scope.table.findWriteLock(name); period != nil && period.CheckAuthority(name.Database) != nil {
-			continue // A cutover or rollback has ended the lock, which an idle holder has not noticed yet.
-		}
-		_, err := scope.acquire(ctx, name.getReadKey(), modeShared, request.Timeout)
-		if errors.Is(err, errLockPassed) {
+		if err := scope.acquireReadKey(ctx, name, request.Timeout); errors.Is(err, errLockPassed) {
 			granted.IsUnlocked = false
 		} else if err != nil {
 			scope.release()
@@ -83,6 +79,20 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 		}
 	}
 	return granted, nil
+}
+
+// acquireReadKey ignores a lock that a cutover or rollback has ended, which an idle holder has not noticed yet.
+func (s *lockScope) acquireReadKey(ctx context.Context, name TableLock, timeout time.Duration) error {
+	err := s.table.epoch.RunWithAuthority(ctx, []string{name.Database}, func(ctx context.Context) (err error) {
+		if period := s.table.findWriteLock(name); period == nil || period.CheckAuthority(name.Database) == nil {
+			_, err = s.acquire(ctx, name.getReadKey(), modeShared, timeout)
+		}
+		return err
+	})
+	if errors.Is(err, commit.ErrAuthorityChanged) {
+		return nil
+	}
+	return err
 }
 
 // errLockPassed ends the wait of a request that canPassLock.

@@ -34,13 +34,16 @@ func (t *Transaction) CheckRepeatedRead(ctx context.Context, tables []*catalog.T
 		if table.IsTemporary() || named != nil && named.ID == table.ID && named.Version == table.Version {
 			continue
 		}
-		if named == nil || !t.hasReadLock(ctx, TableLock{table.Database, table.Name, true}) {
+		if named == nil && earlier.Object(catalog.ObjectView, table.Database, table.Name) == nil || !t.hasReadLock(ctx, TableLock{table.Database, table.Name, true}) {
 			return ErrSnapshotTooOld
 		}
 	}
 	for _, object := range objects {
 		named := earlier.Object(object.Kind, object.Database, object.Name)
-		if named == nil || named.SQL != object.SQL && !t.hasReadLock(ctx, NewObjectLock(object.Kind, object.Database, object.Name)) {
+		if named != nil && named.SQL == object.SQL {
+			continue
+		}
+		if named == nil && earlier.Table(object.Database, object.Name) == nil || !t.hasReadLock(ctx, NewObjectLock(object.Kind, object.Database, object.Name)) {
 			return ErrSnapshotTooOld
 		}
 	}

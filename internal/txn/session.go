@@ -40,6 +40,8 @@ type Session struct {
 	hasLostLocks          bool
 	// readNames are the retained locks of LockForRead, oldest first.
 	readNames []TableLock
+	// readLifetime is their SharedSnapshot.Lifetime, or nil.
+	readLifetime context.Context
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
 	// transaction is the open transaction that DescribeTransaction reports, or nil.

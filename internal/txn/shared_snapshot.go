@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"slices"
 
 	"github.com/transload/transload/internal/store/statemachine"
@@ -15,6 +16,8 @@ type SharedSnapshot struct {
 	ChangedTableIDs []uint32
 	// View is the reading node's state at Index.
 	View *statemachine.View
+	// Lifetime ends with the reading node's link to the transaction, and so do the locks of its reads. It may be nil.
+	Lifetime context.Context
 }
 
 // ShareSnapshot returns what the transaction's next plain read depends on, or nil if that read must run here.

@@ -170,7 +170,7 @@ func checkView(view *statemachine.View, isFresh bool, table *catalog.Table, inde
 func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
 	named := earlier.Table(table.Database, table.Name)
 	if named == nil || named.ID != table.ID {
-		return named != nil
+		return named != nil || earlier.Object(catalog.ObjectView, table.Database, table.Name) != nil
 	}
 	for position := range table.Columns {
 		if other := named.FindColumn(table.Columns[position].Name); other >= 0 && findCell(named, other) != findCell(table, position) {

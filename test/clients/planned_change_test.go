@@ -56,13 +56,17 @@ func TestPlannedLeaderChangesFailNoShortReadOnlyTransaction(t *testing.T) {
 	cluster := clustertest.Start(t, 3, "--election-timeout=2s")
 	database := createDatabase(t, cluster.Nodes[0].Endpoint, "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE PROCEDURE report() SELECT * FROM t")
 	var isDone atomic.Bool
+	const implicitRead = "DO (SELECT id FROM t)"
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	defer isDone.Store(true)
 	for _, node := range cluster.Nodes {
-		for _, read := range []string{"CALL report()", "SELECT * FROM t FOR SHARE", "DO GET_LOCK(UUID(), 0)", "SET @id = (SELECT id FROM t)"} {
+		for _, read := range []string{"CALL report()", "SELECT * FROM t FOR SHARE", "DO GET_LOCK(UUID(), 0)", "SET @id = (SELECT id FROM t)", implicitRead} {
 			c := connect(t, node.Endpoint, database)
 			statements := []string{"START TRANSACTION READ ONLY", read, "DO SLEEP(0.005)", read, "DO RELEASE_ALL_LOCKS()", "COMMIT"}
+			if read == implicitRead {
+				statements[0] = "SET autocommit = 0, transaction_read_only = 1"
+			}
 			readers.Go(func() {
 				for i := 0; !isDone.Load(); i = (i + 1) % len(statements) {
 					if !assert.NoError(t, c.try(statements[i]), "statement %d of the transaction with %s", i, read) {

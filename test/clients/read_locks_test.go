@@ -58,6 +58,12 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 			})
 		}
 	}
+	t.Run("leader_change", func(t *testing.T) {
+		database := createDatabase(t, follower, "CREATE TABLE t (n INT)")
+		connect(t, follower, database).execute("START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT * FROM t")
+		cluster.KillLeader()
+		connect(t, cluster.Leader().Endpoint, database).execute("DROP TABLE t")
+	})
 }
 
 func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {

@@ -55,6 +55,8 @@ type effects struct {
 	mayReadUngated, needsConfirmedRoute bool
 	control                             transactionControl
 	hasSeveralStatements                bool
+	// parenthesisDepth is that of the token under analysis.
+	parenthesisDepth int
 }
 
 func analyzeText(text string, mode lexer.Mode) (found effects) {
@@ -159,6 +161,10 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 	startsAssignment := cursor.Previous.Is("SET") || cursor.Previous.Is(",")
 	token := cursor.Advance()
 	switch next := cursor.Token; {
+	case token.Is("("):
+		e.parenthesisDepth++
+	case token.Is(")"):
+		e.parenthesisDepth--
 	case token.Kind != lexer.Word:
 	case next.Text == "(" && token.Is("GET_LOCK"):
 		e.namedLockDelta++
@@ -172,7 +178,7 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.readsFoundRows = e.readsFoundRows || !e.hasSeveralStatements || !e.hasSelect
 	case token.Is("RENAME"):
 		e.mayRenameTable = true
-	case token.Is("FROM") && !next.Is("DUAL"):
+	case token.Is("FROM") && !next.Is("DUAL") && !next.Is("(") && e.parenthesisDepth == 0:
 		e.nextTransaction = cleared
 	case isSet:
 		name := strings.ToLower(token.Text)

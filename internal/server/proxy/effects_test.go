@@ -63,7 +63,7 @@ func TestStatementsWithPasswordsAreNotSampled(t *testing.T) {
 func TestTextWithoutAnEffectKeepsTheTrackedState(t *testing.T) {
 	assert.False(t, analyzeText("SET @text = CAST(ROW_COUNT() AS CHAR CHARACTER SET ascii)", lexer.Mode{}).changesParsing)
 	assert.True(t, analyzeText("SET @a = 1, CHARSET latin1", lexer.Mode{}).changesParsing)
-	assert.Equal(t, unchanged, analyzeText("SELECT 1 FROM DUAL", lexer.Mode{}).nextTransaction)
+	assert.Equal(t, unchanged, analyzeText("SELECT EXTRACT(YEAR FROM NOW()) FROM DUAL; SELECT * FROM (SELECT 1) AS constants", lexer.Mode{}).nextTransaction)
 }
 
 func TestRenamedTemporaryTableIsLeftToTheInventory(t *testing.T) {

@@ -5,9 +5,11 @@ import pymysql
 from harness import Cluster, MySQL, expect, query, run_scenario, wait_until
 
 SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "CREATE TABLE u LIKE t",
-          "INSERT INTO t VALUES (1, 10)", "INSERT INTO u VALUES (7, 70)", "CREATE SQL SECURITY INVOKER VIEW v AS SELECT * FROM t"]
+          "INSERT INTO t VALUES (1, 10)", "INSERT INTO u VALUES (7, 70)", "CREATE SQL SECURITY INVOKER VIEW v AS SELECT * FROM t",
+          "CREATE SQL SECURITY INVOKER VIEW w AS SELECT * FROM u"]
 CASES = [("t", "RENAME TABLE t TO old, u TO t"), ("t", "ALTER TABLE t DROP n, ADD n INT"), ("v", "RENAME TABLE t TO old, u TO t"),
-         ("v", "CREATE OR REPLACE SQL SECURITY INVOKER VIEW v AS SELECT * FROM u"), ("t", "CREATE INDEX n ON t (n)"), ("t", "TRUNCATE t")]
+         ("v", "CREATE OR REPLACE SQL SECURITY INVOKER VIEW v AS SELECT * FROM u"), ("t", "CREATE INDEX n ON t (n)"), ("t", "TRUNCATE t"),
+         ("t", "RENAME TABLE t TO old, w TO t"), ("v", "RENAME TABLE v TO old, u TO v")]
 
 
 def scenario() -> None:
