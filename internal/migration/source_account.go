@@ -48,8 +48,10 @@ func checkUnfencePrivileges(ctx context.Context, current record) error {
 		return err
 	}
 	defer conn.Close()
-	// That channel does not exist, but its removal needs the same privileges as that of the reverse stream.
-	err = channel{conn, probeChannel}.remove(ctx)
+	// The receiver is running, and probeChannel does not exist. Together they need the privileges for the removal of the reverse stream.
+	if err = (channel{conn, reverseChannel}).execute(ctx, "START REPLICA IO_THREAD"); !source.IsAccessDenied(err) {
+		err = channel{conn, probeChannel}.remove(ctx)
+	}
 	if err == nil && !current.Fence.IsExternal {
 		err = cmp.Or(conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"), checkSchemaFencePrivileges(ctx, conn, current))
 	}

@@ -130,4 +130,8 @@ func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
 	k.RunCLI("migrate", "resume", "--source", k.sourceEndpoint.FormatURL())
 	k.RunCLI("migrate", "rollback")
 	k.requireOnlySourceWritable()
+
+	k.RunCLI("migrate", "cutover")
+	clustertest.Execute(t, cluster, "REVOKE REPLICATION_SLAVE_ADMIN ON *.* FROM mover")
+	k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
 }
