@@ -21,6 +21,8 @@ type Result struct {
 	Change *catalog.Change
 	// Counters are committed with Change.
 	Counters []Counter
+	// SetsAutoIncrement is true if the statement has that table option.
+	SetsAutoIncrement bool
 	// RecountTable, if set, got a new AUTO_INCREMENT counter, which must be raised to the largest
 	// value in the column.
 	RecountTable *catalog.Table

@@ -265,6 +265,7 @@ func (b *tableBuilder) planCounter() {
 	if b.work.NumbersRows {
 		b.result.RecountTable = b.table
 	}
+	b.result.SetsAutoIncrement = b.nextAutoIncrement != nil
 	if next := b.nextAutoIncrement; next != nil && *next > 1 {
 		b.result.Counters = append(b.result.Counters, Counter{ID: b.table.AutoIncrementCounterID, Value: *next - 1})
 	}

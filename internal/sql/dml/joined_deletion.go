@@ -12,11 +12,12 @@ import (
 // MySQL deletes each row of the first table of a join before it reads the next. So a stored function sees the earlier deletions,
 // and a cascade can remove the partner of a later row.
 
-// interleaveDeletion reports whether change is a DELETE whose first target MySQL must read first, and whose join can see its effects. It
+// interleaveDeletion reports whether change is a DELETE with a target that MySQL must read first, and whose join can see its effects. It
 // then marks the tables of change, so that the planner builds a join that can run between the deletions.
 func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
-	target := change.Targets[0].Scan
-	if change.Targets[0].Assignments != nil || findFirstScan(change.Input) != target || isReadTwice(change.Input, target) {
+	target := findFirstScan(change.Input)
+	targetIndex := slices.IndexFunc(change.Targets, func(t plan.Target) bool { return t.Scan == target })
+	if change.Targets[0].Assignments != nil || targetIndex < 0 || isReadTwice(change.Input, target) {
 		return false
 	}
 	joined := joinedTables{schema: schema, target: target.Table}
@@ -27,6 +28,7 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 		return false
 	}
 	target.Options.IsReadFirst = true
+	change.Targets = slices.Insert(slices.Delete(change.Targets, targetIndex, targetIndex+1), 0, plan.Target{Scan: target})
 	for _, scan := range joined.scans {
 		scan.Options.IsChanging = isChanging(scan)
 	}

@@ -158,6 +158,11 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 		return nil, err
 	}
 	s.hasCommitted = true
+	if classification.Action != ddl.ActionCreate || classification.Object == ddl.ObjectIndex || result.SetsAutoIncrement {
+		for _, target := range classification.Targets {
+			s.engine.recordOpenedTable(target.Database, target.Name)
+		}
+	}
 	for _, warning := range result.Warnings {
 		expression.Note(ctx, warning)
 	}

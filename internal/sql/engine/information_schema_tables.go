@@ -47,6 +47,12 @@ func (s *Session) hasInitializedCounter(table *catalog.Table) bool {
 	return next > 1 || err != nil
 }
 
+func (e *Engine) recordOpenedTable(database, name string) {
+	if table := e.config.Pipeline.Machine().State().Catalog.Table(database, name); table != nil {
+		e.recordQueriedTables([]*catalog.Table{table})
+	}
+}
+
 func (e *Engine) recordQueriedTables(tables []*catalog.Table) {
 	for _, table := range tables {
 		for last := e.lastQueriedTableID.Load(); last < table.ID && !table.IsTemporary(); last = e.lastQueriedTableID.Load() {

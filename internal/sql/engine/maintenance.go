@@ -28,6 +28,7 @@ func (s *Session) executeMaintenance(ctx *expression.Context, f *frame, command 
 		add := func(kind, text string) {
 			rows = append(rows, expression.Row{name.Database + "." + name.Name, command.Operation, kind, text})
 		}
+		s.engine.recordOpenedTable(name.Database, name.Name)
 		var fault string
 		if err == nil && command.Operation == "check" {
 			fault, err = s.checkTable(ctx, name)

@@ -233,6 +233,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 				return "", nil, err
 			}
 		}
+		s.engine.recordQueriedTables([]*catalog.Table{table})
 		next, err := s.getNextAutoIncrement(table)
 		return "Table,Create Table", expression.Row{table.Name, s.adaptDefinition(ddl.FormatCreateTableIn(table, next, s.values.TimeZone))}, err
 	}

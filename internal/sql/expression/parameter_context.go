@@ -17,6 +17,8 @@ type parameterContext uint8
 const (
 	contextNone parameterContext = iota
 	contextInteger
+	// contextUnsigned makes a negative number a DECIMAL.
+	contextUnsigned
 	contextDecimal
 	contextDouble
 	contextTime
@@ -174,7 +176,12 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 			return context, peers
 		}
 	}
-	return getNumericContext(peers), peers
+	context := getNumericContext(peers)
+	isBranch := c.Name == "if" || strings.HasPrefix(c.Name, "case")
+	if context == contextInteger && !isBranch && slices.ContainsFunc(peers, func(e Expression) bool { return e.Type().Unsigned && listUntypedPlaceholders(e) == nil }) {
+		context = contextUnsigned
+	}
+	return context, peers
 }
 
 func (f *Facts) recordParameterContexts(c *Call) {
@@ -267,7 +274,7 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
 	case !isString:
 		return v, true
-	case c == contextInteger, c == contextDecimal, c == contextDouble:
+	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDouble:
 		return c.convertToNumber(state, v)
 	case c == contextComparedInteger:
 		return contextInteger.convertComparedNumber(state, v)
@@ -298,7 +305,7 @@ func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) 
 
 func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	text := strings.Trim(v.Datum.(string), " ")
-	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && c == contextInteger {
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && (c == contextInteger || c == contextUnsigned && integer >= 0) {
 		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeSigned}, true
 	}
 	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
@@ -309,7 +316,7 @@ func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sql
 	if isValid = state.Try(func(trial *sqlvalue.Context) { double.Datum = trial.ToDouble(v) }); c == contextDouble || isValid && text != "" {
 		return double, isValid
 	}
-	if c == contextInteger {
+	if c == contextInteger || c == contextUnsigned {
 		state.Try(func(trial *sqlvalue.Context) {
 			number.Datum, number.Type = trial.ToInteger(v).Saturate(), sqlvalue.TypeSigned
 		})

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/transload/transload/internal/sql/expression"
@@ -69,7 +70,7 @@ func (g *joinGraph) projectBranches(input *joinInput, branches [][]joinCondition
 	return g.builder.newCondition("or", alternatives...)
 }
 
-// propagateConstants adds a = constant for the first input if a = b and b = constant, so that it does not lock all its rows.
+// propagateConstants repeats the comparisons of a column for an equal column of the first input, so that it does not lock all its rows.
 func (g *joinGraph) propagateConstants() {
 	conditions := listExpressions(g.conditions)
 	for _, input := range g.inputs[1:] {
@@ -77,31 +78,47 @@ func (g *joinGraph) propagateConstants() {
 			conditions = append(conditions, table.conditions...)
 		}
 	}
-	constants := map[expression.ColumnID]plan.Expression{}
-	for previousCount := -1; previousCount < len(constants); {
-		previousCount = len(constants)
+	// sources maps a column to the equal one of the first input.
+	sources := map[expression.ColumnID]*plan.Column{}
+	for previousCount := -1; previousCount < len(sources); {
+		previousCount = len(sources)
 		for _, condition := range conditions {
 			operands := matchCall(condition, string(expression.Equal))
+			if operands == nil || !isTrueForAll(operands, isColumn) || !compareAlike(operands[0].Type(), operands[1].Type()) {
+				continue
+			}
 			for side, operand := range operands {
-				column, isColumn := operand.(*plan.Column)
-				if !isColumn || constants[column.ID] != nil {
-					continue
-				}
-				value := operands[1-side]
-				if other, isColumn := value.(*plan.Column); isColumn && compareAlike(column.ValueType, other.ValueType) {
-					value = constants[other.ID]
-				}
-				if value == nil || !isFixed(value, g.columns) {
-					continue
-				}
-				implied := g.builder.newCondition(string(expression.Equal), column, value)
-				if implied == nil || g.builder.matchOwnTypeComparison(implied) == nil {
-					continue
-				}
-				if constants[column.ID] = value; g.inputs[0].columns.Contains(column.ID) {
-					g.conditions = append(g.conditions, newJoinConditions(implied)...)
+				column, source := operand.(*plan.Column), sources[operands[1-side].(*plan.Column).ID]
+				if g.inputs[0].columns.Contains(column.ID) {
+					sources[column.ID] = column
+				} else if source != nil {
+					sources[column.ID] = source
 				}
 			}
 		}
 	}
+	for _, condition := range conditions {
+		if implied := g.transferComparison(condition, sources); implied != nil {
+			g.conditions = append(g.conditions, newJoinConditions(implied)...)
+		}
+	}
+}
+
+// transferComparison returns condition for the columns in sources, or nil unless it compares columns with constants in their own types.
+func (g *joinGraph) transferComparison(condition plan.Expression, sources map[expression.ColumnID]*plan.Column) plan.Expression {
+	if branches := matchCall(condition, "or"); branches != nil {
+		branches = mapExpressions(branches, func(e plan.Expression) plan.Expression { return g.transferComparison(e, sources) })
+		if slices.Contains(branches, nil) {
+			return nil
+		}
+		return g.builder.newCondition("or", branches...)
+	}
+	if comparison, left, right, isComparison := expression.MatchComparison(condition); isComparison && isFixed(left, g.columns) {
+		condition = cmp.Or(g.builder.newCondition(string(comparison.Swap()), right, left), condition)
+	}
+	column := g.builder.matchOwnTypeComparison(condition)
+	if column == nil || sources[column.ID] == nil || !isTrueForAll(condition.Operands()[1:], func(e plan.Expression) bool { return isFixed(e, g.columns) }) {
+		return nil
+	}
+	return g.builder.newCondition(condition.(*expression.Call).Name, append([]plan.Expression{sources[column.ID]}, condition.Operands()[1:]...)...)
 }
