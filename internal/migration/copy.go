@@ -83,6 +83,7 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: t.throttle,
 		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
 		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
+		CheckSource: stream.New(t.epoch, options).CheckSource,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter

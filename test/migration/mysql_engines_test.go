@@ -26,6 +26,7 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 			"CREATE TABLE shipments (id INT, shipped_at TIMESTAMP NULL, shipped_on DATE AS (DATE(shipped_at)) STORED NOT NULL, next_day DATE AS (shipped_on + INTERVAL 1 DAY), "+
 				"label VARCHAR(30) CHARSET latin1 AS (CONCAT(_latin1 X'E9', shipped_at)) STORED, PRIMARY KEY (id, shipped_on), CHECK (id > 0), CHECK (HOUR(shipped_at) = 20)) ENGINE = MyISAM",
 			"CREATE TABLE depots (x INT, location POINT AS (POINT(x, x)) STORED NOT NULL /*!80003 SRID 0 */, SPATIAL KEY (location)) ENGINE = MyISAM", "INSERT INTO depots (x) VALUES (1)",
+			"CREATE TABLE tokens (token CHAR(255)) ENGINE = MEMORY", "INSERT INTO tokens VALUES ('')"+strings.Repeat(", ('')", 100), "SET GLOBAL max_heap_table_size = 16384",
 			"SET time_zone = '-08:00'", "INSERT INTO shipments (id, shipped_at) VALUES (1, '2026-12-31 20:00:00')",
 			"CREATE TABLE large (body LONGBLOB) ENGINE = MyISAM", "INSERT INTO large VALUES ('')"+strings.Repeat(", (REPEAT('x', 1 << 20))", 5))
 		k.requireRefusal("`large` ENGINE=InnoDB", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
@@ -51,7 +52,7 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 		k.requireCaughtUp()
 		require.Zero(t, k.Status().Migration.RecopyCount)
 
-		k.execute("SET sql_log_bin = 0", "INSERT INTO sessions VALUES (3, 0)")
+		k.execute("SET GLOBAL max_heap_table_size = DEFAULT", "SET sql_log_bin = 0", "INSERT INTO sessions VALUES (3, 0)")
 		k.requireRefusal("`sessions`", "migrate", "cutover", "--source-restarts-read-only")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.sessions")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration"
 )
 
 func TestBinlogResetStopsStreamOnlyIfGTIDsAreReused(t *testing.T) {
@@ -28,4 +31,41 @@ func TestBinlogResetStopsStreamOnlyIfGTIDsAreReused(t *testing.T) {
 	resetAndResume("@purged", 10)
 	k.waitForFailure("its binlog was reset")
 	require.Equal(t, "3", queryValue(t, k.connect(k.Leader()), "SELECT COUNT(*) FROM entries"))
+}
+
+func TestBinlogResetStopsLoad(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.armFailpoint("load-block-chunks", "")
+	k.startMigration()
+	k.waitForStatus(func(status migration.Status) bool { return status.Load != nil && len(status.Load.Tables) > 0 })
+	k.RunCLI("migrate", "pause")
+	k.execute("RESET BINARY LOGS AND GTIDS")
+	k.writeEntries(k.source, 10)
+	k.disarmFailpoint("load-block-chunks")
+	k.RunCLI("migrate", "resume")
+	k.waitForFailure("its binlog was reset")
+}
+
+func TestBinlogResetIsNotInferredFromConcurrentPurge(t *testing.T) {
+	const name = "follow-after-first-transaction"
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.execute("FLUSH BINARY LOGS")
+	for _, purges := range []bool{true, false} {
+		k.writeEntries(k.source, 1)
+		k.requireCaughtUp()
+		k.RunCLI("migrate", "pause")
+		k.armFailpoint(name, failpoint.WaitAction)
+		k.RunCLI("migrate", "resume")
+		k.waitForFailpoint(name)
+		for purges && queryValue(t, k.source, "SELECT @@global.gtid_purged") == "" {
+			// The source refuses while it is sending the first file.
+			_, _ = k.source.ExecContext(t.Context(), "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
+		}
+		k.disarmFailpoint(name + failpoint.WaitingSuffix)
+	}
+	k.writeEntries(k.source, 1)
+	k.requireCaughtUp()
 }

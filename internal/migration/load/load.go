@@ -53,6 +53,8 @@ type Options struct {
 	Throttle *rate.Limiter
 	// CatchUp applies the stream, restricted by filter, and returns once the committed set contains until.
 	CatchUp func(ctx context.Context, until gtid.Set, filter stream.Filter) error
+	// CheckSource, if set, precedes each attempt, and fails if the source's history is no longer that of the load position.
+	CheckSource func(context.Context) error
 	// CheckPrivileges, if set, returns what hides objects of database from the account, or "". A copy would take them for dropped.
 	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
 	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
@@ -163,6 +165,11 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	}
 	if tables := listTables(l.epoch.State()); currentStage == stageNone && len(tables) > 0 {
 		return fmt.Errorf("the cluster is not empty: it has table %s and no recorded position", tables[0].QualifiedName())
+	}
+	if l.options.CheckSource != nil {
+		if err := l.options.CheckSource(ctx); err != nil {
+			return err
+		}
 	}
 	conn, err := source.Connect(ctx, l.getSnapshotServer())
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -36,6 +37,12 @@ func (s binlogStart) isResetOf(previous binlogStart) bool {
 		(s.FirstTransaction != "" && previous.FirstTransaction != "" && (s.FileNumber == previous.FileNumber || s.Purged.Equal(previous.Purged)))
 }
 
+// CheckSource fails if the source has reused GTIDs of the committed position. No Follower may be running.
+func (f *Follower) CheckSource(ctx context.Context) error {
+	_, err := f.inspectServer(ctx, f.epoch.State().UpstreamGTIDSet())
+	return err
+}
+
 // checkBinlogReset fails if the source has reused GTIDs of position, and otherwise updates the record. It precedes the connection's first transaction.
 func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, position gtid.Set) (err error) {
 	var previous binlogStart
@@ -48,19 +55,22 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 	if current.Purged, err = conn.ReadPurgedGTIDSet(ctx); err != nil {
 		return err
 	}
-	// The many short connections of a copy leave the rest to the connection that follows them.
+	// The many short connections of a copy leave the rest to CheckSource.
 	if f.options.Until != nil && (recorded == nil || current.Purged.Equal(previous.Purged)) {
 		return nil
+	}
+	// A purge may be concurrent, so the check takes an upper bound of the file number, and the record a lower one.
+	lowerFileNumber, err := readOldestFileNumber(ctx, conn)
+	if err != nil {
+		return err
 	}
 	if current.FirstTransaction, err = f.describeFirstTransaction(ctx, conn, current.Purged); err != nil {
 		return err
 	}
-	// This is read last, so that a concurrent purge can only raise it.
-	files, err := conn.Query(ctx, "SHOW BINARY LOGS")
-	if err != nil || len(files) == 0 {
+	failpoint.Trigger("follow-after-first-transaction")
+	if current.FileNumber, err = readOldestFileNumber(ctx, conn); err != nil {
 		return err
 	}
-	current.FileNumber, _ = strconv.Atoi(strings.TrimPrefix(path.Ext(files[0][0]), ".")) // MySQL numbers every file.
 	if current.isResetOf(previous) {
 		for origin := range position.Subtract(current.Purged).Intervals() {
 			if gtid.FormatUUID(origin.UUID) == serverUUID {
@@ -69,11 +79,20 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 			}
 		}
 	}
+	current.FileNumber = lowerFileNumber
 	encoded, err := json.Marshal(current)
 	if err != nil || string(encoded) == string(recorded) {
 		return err
 	}
 	return f.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: binlogStartRecordName, Value: encoded}}})
+}
+
+func readOldestFileNumber(ctx context.Context, conn *source.Conn) (int, error) {
+	files, err := conn.Query(ctx, "SHOW BINARY LOGS")
+	if err != nil || len(files) == 0 {
+		return 0, err
+	}
+	return strconv.Atoi(strings.TrimPrefix(path.Ext(files[0][0]), "."))
 }
 
 // completeBinlogStart updates the record once, after the connection's first transaction, if the binlog may have been empty before that.

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -22,8 +23,9 @@ import (
 // Later writes can hide that, so the first such transaction also commits a record, which has the child table compared again.
 
 const (
-	orphanQueryCount   = 16
-	orphanQueryTimeout = 10 * time.Second
+	orphanQueryCount        = 16
+	maxOrphanConditionCount = 128
+	orphanQueryTimeout      = 10 * time.Second
 )
 
 // cascadeRecordPrefix is followed by the qualified name of a foreign key. The value identifies both tables and the source's process at that transaction.
@@ -50,6 +52,9 @@ type cascadeChecks struct {
 	commitTime      time.Time
 	// queryCounts has, by record name, the number of queries for orphans that are still due.
 	queryCounts map[string]int
+	// conditions await checkOrphans, and references has the foreign key of each.
+	conditions []string
+	references []catalog.Reference
 	// conn serves a burst of queries, and is nil otherwise.
 	conn *source.Conn
 }
@@ -65,20 +70,19 @@ func (c *cascadeChecks) closeConnection() {
 	}
 }
 
-// evaluateCondition returns the value of a Boolean SQL expression on the source.
-func (c *cascadeChecks) evaluateCondition(ctx context.Context, config source.Config, condition string) (_ bool, err error) {
+// evaluateConditions returns the values of c.conditions on the source.
+func (c *cascadeChecks) evaluateConditions(ctx context.Context, config source.Config) (_ []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, orphanQueryTimeout)
 	defer cancel()
 	if c.conn == nil {
 		if c.conn, err = source.Connect(ctx, config); err != nil {
-			return false, err
+			return nil, err
 		}
 		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1"); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	row, err := c.conn.QueryRow(ctx, "SELECT "+condition, 1)
-	return err == nil && row[0] == "1", err
+	return c.conn.QueryRow(ctx, "SELECT "+strings.Join(c.conditions, ", "), len(c.conditions))
 }
 
 type recordedForeignKey struct {
@@ -115,20 +119,46 @@ func (r *rowResolver) recordFirstCascade(action referentialAction, parentRow, ch
 		return nil
 	}
 	checks.queryCounts[name]--
-	switch isOrphan, err := r.isOrphanOnSource(action, parentRow, childRow); {
-	case err != nil:
-		// Later DDL or a lock must not stop the stream.
-		checks.closeConnection()
-		delete(checks.queryCounts, name)
-	case isOrphan:
-		return newReplayFailure(action.Child, fmt.Errorf("the source has skipped a cascade of foreign key %s; if that recurs, run ALTER TABLE %s FORCE on the source",
-			catalog.QuoteIdentifier(action.ForeignKey.Name), action.Child.QualifiedName()))
+	if condition, err := formatOrphanCondition(action, parentRow, childRow); err == nil {
+		checks.conditions, checks.references = append(checks.conditions, condition), append(checks.references, action.Reference)
 	}
-	return nil
+	if len(checks.conditions) < maxOrphanConditionCount {
+		return nil
+	}
+	return r.checkOrphans()
 }
 
-// isOrphanOnSource reports whether the source now has childRow and not its parent.
-func (r *rowResolver) isOrphanOnSource(action referentialAction, parentRow, childRow rowcodec.Row) (bool, error) {
+// checkOrphans evaluates the collected conditions in one round trip, and returns an Invalidation if one is true.
+func (r *rowResolver) checkOrphans() error {
+	checks := r.cascadeChecks
+	if checks == nil || len(checks.conditions) == 0 {
+		return nil
+	}
+	results, err := checks.evaluateConditions(r.ctx, r.options.Source)
+	references := checks.references
+	if checks.conditions, checks.references = nil, nil; err != nil {
+		// Later DDL or a lock must not stop the stream.
+		checks.closeConnection()
+		for _, reference := range references {
+			delete(checks.queryCounts, getCascadeRecordName(reference.Child, reference.ForeignKey))
+		}
+	}
+	invalid := &Invalidation{MayCascade: true}
+	for index, result := range results {
+		if child := references[index].Child; result == "1" {
+			invalid.Tables = append(invalid.Tables, ddl.GetTableName(child))
+			invalid.Cause = fmt.Sprintf("the source has skipped a cascade of foreign key %s; if that recurs, run ALTER TABLE %s FORCE on the source",
+				catalog.QuoteIdentifier(references[index].ForeignKey.Name), child.QualifiedName())
+		}
+	}
+	if len(invalid.Tables) == 0 {
+		return nil
+	}
+	return invalid
+}
+
+// formatOrphanCondition returns SQL that is true if the source has childRow and not its parent.
+func formatOrphanCondition(action referentialAction, parentRow, childRow rowcodec.Row) (string, error) {
 	childColumns := slices.Clone(action.ForeignKey.Columns)
 	if !action.Child.HasRowID() {
 		for _, part := range action.Child.Primary.Parts {
@@ -137,10 +167,7 @@ func (r *rowResolver) isOrphanOnSource(action referentialAction, parentRow, chil
 	}
 	childExists, childError := formatRowExists(action.Child, childColumns, childRow)
 	parentExists, parentError := formatRowExists(action.parent, action.parentColumns, parentRow)
-	if err := errors.Join(childError, parentError); err != nil {
-		return false, err
-	}
-	return r.cascadeChecks.evaluateCondition(r.ctx, r.options.Source, childExists+" AND NOT "+parentExists)
+	return childExists + " AND NOT " + parentExists, errors.Join(childError, parentError)
 }
 
 // formatRowExists returns SQL that is true if table has a row with the values of row at positions.

@@ -125,7 +125,7 @@ func (r *rowResolver) resolveRows(rows []decodedRow) error {
 			return err
 		}
 	}
-	return nil
+	return r.checkOrphans()
 }
 
 // isCopied reports whether the cluster holds the source's row at key. The key is nil for a row ID.
