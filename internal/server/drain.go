@@ -88,6 +88,23 @@ func (s *session) waitWhilePaused(ctx context.Context) error {
 	return s.process.leaderActivity.beginAfterPause(ctx, s.server, &s.server.pause)
 }
 
+// waitUnlessBlocking is waitWhilePaused for an open READ ONLY transaction. That passes the pause while a statement waits for its
+// metadata locks, because the pause waits for that statement.
+func (s *session) waitUnlessBlocking(ctx context.Context) error {
+	const checkInterval = 10 * time.Millisecond
+	for {
+		waitContext, cancel := context.WithTimeout(ctx, checkInterval)
+		err := s.waitWhilePaused(waitContext)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		if s.server.config.Transactions.IsBlockingReader(uint64(s.process.ConnectionID)) {
+			s.process.leaderActivity.begin(s.server)
+			return nil
+		}
+	}
+}
+
 // beginAfterPause begins the activity once current is nil or has ended.
 func (a *activity) beginAfterPause(ctx context.Context, s *Server, current *atomic.Pointer[context.Context]) error {
 	for {

@@ -21,3 +21,18 @@ func TestPauseIsGivenUpWhileASlowTransactionIsOpen(t *testing.T) {
 	<-paused
 	require.NoError(t, (*server.pause.Load()).Err(), "the last pause lasts")
 }
+
+func TestPauseAdmitsAReaderThatBlocksDDL(t *testing.T) {
+	server := startServer(t, Config{})
+	reader := connect(t, server.root, "CREATE DATABASE d", "CREATE TABLE d.t (id INT)", "START TRANSACTION READ ONLY", "SELECT * FROM d.t")
+	writer, result := connect(t, server.root), make(chan error, 1)
+	go func() {
+		_, err := writer.ExecContext(t.Context(), "TRUNCATE d.t")
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return server.config.Transactions.GetWaiterCount() == 1 }, testTimeout, time.Millisecond)
+	server.pause.Store(new(t.Context()))
+	requireOutcome(t, 0, reader, "SELECT * FROM d.t FOR SHARE")
+	requireOutcome(t, 0, reader, "COMMIT")
+	require.NoError(t, <-result)
+}

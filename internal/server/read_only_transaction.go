@@ -33,7 +33,7 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 func (s *session) admitReadOnlyLocks(ctx context.Context, parsed *statement) (isLeader bool, err error) {
 	mayLock := parsed.engine != nil && !parsed.engine.IsPlainRead() && !parsed.engine.UsesOnlyVariables()
 	if mayLock && !s.process.leaderActivity.isOpen() {
-		err = s.waitWhilePaused(ctx)
+		err = s.waitUnlessBlocking(ctx)
 	}
 	if _, epochErr := s.server.config.Pipeline.Epoch(); epochErr != nil {
 		s.process.leaderActivity.end()

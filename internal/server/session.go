@@ -141,15 +141,19 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		return result, newLocksLostError()
 	}
 	// A follower forwards the BEGIN of a READ ONLY transaction only to take locks.
-	startsOnLeader := !s.engine.IsPinned() && (s.needsLeader(parsed) || s.process.forwarded != nil && parsed.engine != nil && parsed.engine.IsPlainBegin())
-	if startsOnLeader {
-		if err := s.waitWhilePaused(ctx); err != nil {
-			return result, err
-		}
-	} else if !s.engine.IsPinned() && !s.engine.Autocommit() { // The statement may start a READ ONLY transaction.
-		if _, err := s.admitReadOnlyLocks(ctx, parsed); err != nil {
-			return result, err
-		}
+	isForwardedBegin := s.process.forwarded != nil && parsed.engine != nil && parsed.engine.IsPlainBegin()
+	startsOnLeader := false
+	switch {
+	case s.engine.IsPinned():
+	case s.needsLeader(parsed):
+		startsOnLeader, err = true, s.waitWhilePaused(ctx)
+	case isForwardedBegin:
+		startsOnLeader, err = true, s.waitUnlessBlocking(ctx)
+	case !s.engine.Autocommit(): // The statement may start a READ ONLY transaction.
+		_, err = s.admitReadOnlyLocks(ctx, parsed)
+	}
+	if err != nil {
+		return result, err
 	}
 	switch {
 	case parsed.local != nil:

@@ -254,3 +254,19 @@ func (t *lockTable) setBlockingReaders(w *waiter, readers []Reader, pollTime tim
 	t.resolveDeadlocks(w)
 	return nil
 }
+
+// IsBlockingReader reports whether DDL or LOCK TABLES waits for a plain read of the session sessionID.
+func (m *Manager) IsBlockingReader(sessionID uint64) bool {
+	table, err := m.getLockTable()
+	if err != nil {
+		return false
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, w := range table.waiting {
+		if slices.ContainsFunc(w.readers, func(reader *Session) bool { return reader.id == sessionID }) {
+			return true
+		}
+	}
+	return false
+}

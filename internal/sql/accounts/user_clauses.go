@@ -113,9 +113,7 @@ func (e *editor) configureAccount(account *Account, specification userSpecificat
 	if err := e.checkCurrentPassword(account, specification); err != nil {
 		return err
 	}
-	// MySQL logs IDENTIFIED BY '', which does not expire the password, with only the account's plugin.
-	expires := specification.isAlteration && specification.hasOnlyPlugin && (!e.replicated || specification.plugin != account.Plugin)
-	account.PasswordExpired = account.PasswordExpired && !specification.identified || expires
+	account.PasswordExpired = account.PasswordExpired && !specification.identified || specification.isAlteration && specification.hasOnlyPlugin
 	for _, option := range options {
 		option(account)
 	}

@@ -66,7 +66,8 @@ func (s *Session) checkTableLocks(planned *queryPlan) error {
 		case table.IsTemporary() || isExclusive:
 		case !isLocked:
 			return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", table.Name)
-		case slices.Contains(planned.targets, table), slices.Contains(planned.lockedTables, table):
+		// The tables that a stored program reads FOR UPDATE have only an implicit shared lock.
+		case slices.Contains(planned.targets, table), len(s.running) == 0 && slices.Contains(planned.lockedTables, table):
 			return newReadLockError(table.Name)
 		}
 	}

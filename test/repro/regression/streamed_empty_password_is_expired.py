@@ -1,4 +1,4 @@
-"""An empty password that was set on the source is not expired on the cluster."""
+"""An empty password that was set on the source works through the proxy, unless the source has expired it."""
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, pymysql, run_scenario, wait_until
 
@@ -17,6 +17,12 @@ def check_login():
         cluster.nodes[0].query("SELECT 1", user="probe", password=NEW_PASSWORD)
     except pymysql.MySQLError as error:
         expect(False, f"the source accepts the login, and the proxy gives {error}")
+    source.query("ALTER USER probe IDENTIFIED WITH caching_sha2_password")
+    try:
+        cluster.nodes[0].query("SELECT 1", user="probe", password="")
+    except pymysql.MySQLError:
+        return
+    expect(False, "the proxy accepts an expired password")
 
 
 run_scenario(check_login)
