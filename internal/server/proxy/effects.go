@@ -55,8 +55,8 @@ type effects struct {
 	mayReadUngated, needsConfirmedRoute bool
 	control                             transactionControl
 	hasSeveralStatements                bool
-	// parenthesisDepth is that of the token under analysis.
-	parenthesisDepth int
+	// expressionLevels has a bit for each open parenthesis, the innermost lowest. It is set until a SELECT follows.
+	expressionLevels uint64
 }
 
 func analyzeText(text string, mode lexer.Mode) (found effects) {
@@ -162,9 +162,11 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 	token := cursor.Advance()
 	switch next := cursor.Token; {
 	case token.Is("("):
-		e.parenthesisDepth++
+		e.expressionLevels = e.expressionLevels<<1 | 1
 	case token.Is(")"):
-		e.parenthesisDepth--
+		e.expressionLevels >>= 1
+	case token.Is("SELECT"):
+		e.expressionLevels &^= 1
 	case token.Kind != lexer.Word:
 	case next.Text == "(" && token.Is("GET_LOCK"):
 		e.namedLockDelta++
@@ -178,7 +180,7 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.readsFoundRows = e.readsFoundRows || !e.hasSeveralStatements || !e.hasSelect
 	case token.Is("RENAME"):
 		e.mayRenameTable = true
-	case token.Is("FROM") && !next.Is("DUAL") && !next.Is("(") && e.parenthesisDepth == 0:
+	case token.Is("FROM") && e.expressionLevels&1 == 0 && isAtTableName(*cursor), token.Is("JOIN") && isAtTableName(*cursor):
 		e.nextTransaction = cleared
 	case isSet:
 		name := strings.ToLower(token.Text)
@@ -190,4 +192,12 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 			e.systemVariables = append(e.systemVariables, strings.Clone(name))
 		}
 	}
+}
+
+// isAtTableName follows FROM or JOIN.
+func isAtTableName(cursor lexer.Cursor) bool {
+	for cursor.Token.Is("(") {
+		cursor.Advance()
+	}
+	return !cursor.IsAt("DUAL", "SELECT", "WITH", "VALUES")
 }

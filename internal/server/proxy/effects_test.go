@@ -64,6 +64,9 @@ func TestTextWithoutAnEffectKeepsTheTrackedState(t *testing.T) {
 	assert.False(t, analyzeText("SET @text = CAST(ROW_COUNT() AS CHAR CHARACTER SET ascii)", lexer.Mode{}).changesParsing)
 	assert.True(t, analyzeText("SET @a = 1, CHARSET latin1", lexer.Mode{}).changesParsing)
 	assert.Equal(t, unchanged, analyzeText("SELECT EXTRACT(YEAR FROM NOW()) FROM DUAL; SELECT * FROM (SELECT 1) AS constants", lexer.Mode{}).nextTransaction)
+	for _, text := range []string{"SELECT * FROM (SELECT id FROM t) AS derived", "SELECT (SELECT MAX(id) FROM t)", "SELECT * FROM (t, u)"} {
+		assert.Equal(t, cleared, analyzeText(text, lexer.Mode{}).nextTransaction, text)
+	}
 }
 
 func TestRenamedTemporaryTableIsLeftToTheInventory(t *testing.T) {
