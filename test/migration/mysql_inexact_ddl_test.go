@@ -84,10 +84,10 @@ func TestDroppedDefaultAndDiscardedTablespace(t *testing.T) {
 	k.execute("CREATE TABLE notes (id INT PRIMARY KEY, rating INT DEFAULT 5, body TEXT, tags JSON, at TIMESTAMP NULL, label CHAR(3))", "INSERT INTO notes (id) VALUES (1)")
 	k.follow()
 	k.execute("CREATE TABLE plain SELECT * FROM notes")
+	k.execute("ALTER TABLE notes ALTER rating DROP DEFAULT", "CREATE TABLE copied SELECT * FROM notes", "CREATE TABLE unfilled SELECT * FROM notes LIMIT 0",
+		"CREATE TABLE summary SELECT MAX(id) AS last_id FROM notes")
 	k.requireRecopied()
 	require.Zero(t, k.Status().Migration.RecopyCount)
-	k.execute("ALTER TABLE notes ALTER rating DROP DEFAULT", "CREATE TABLE copied SELECT * FROM notes")
-	k.requireRecopied()
 	k.RunCLI("migrate", "verify")
 
 	k.execute("ALTER TABLE plain DISCARD TABLESPACE")

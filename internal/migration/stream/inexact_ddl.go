@@ -60,22 +60,11 @@ func (r *resolver) refuseInexactPlan(statement *classifiedStatement, plan *ddl.R
 		}) {
 			return sqlerror.NewUnsupported("a cascade from a table that is not migrated")
 		}
-		if statement.IsGenerated && (slices.ContainsFunc(table.Columns, source.MayBePrintedInexactly) || r.hasDroppedDefault(statement, table)) {
+		if statement.IsGenerated && slices.ContainsFunc(table.Columns, source.MayBePrintedInexactly) {
 			return sqlerror.NewUnsupported("a label or default that the source may have logged inexactly")
 		}
 	}
 	return nil
-}
-
-// hasDroppedDefault reports whether statement, which the source has generated for table, has a nullable column without a default.
-// Only in a definition does that text not mean DEFAULT NULL.
-func (r *resolver) hasDroppedDefault(statement *classifiedStatement, table *catalog.Table) bool {
-	session := statement.session
-	session.Origin = ddl.OriginDefinition
-	defined, err := ddl.Plan(r.rows.catalog, session, statement.SQL)
-	return err == nil && len(defined.Change.PutTables) == 1 && !slices.EqualFunc(defined.Change.PutTables[0].Columns, table.Columns, func(a, b catalog.Column) bool {
-		return (a.Default == nil) == (b.Default == nil)
-	})
 }
 
 // mayStoreLocalTimes reports whether a stored generated column of table may depend on the time zone of its writer.

@@ -248,11 +248,31 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 	if isMigrated {
 		var result *ddl.Result
 		if _, result, err = r.planDDL(ctx, id, statement); err == nil {
+			r.removeImplicitDefaults(statement, result.Change)
 			schemachange.SetCreateTime(r.epoch, result.Change, statement.Time)
 			return result.Change, nil
 		}
 	}
 	return nil, r.skipRefusedDDL(ctx, id, statement, err)
+}
+
+// removeImplicitDefaults corrects change if it is the plan of CREATE TABLE ... SELECT. MySQL logs that as a definition,
+// in which a nullable column without DEFAULT has none.
+func (r *resolver) removeImplicitDefaults(statement *classifiedStatement, change *catalog.Change) {
+	if !statement.IsGenerated || r.options.replay != nil || change == nil || len(change.PutTables) != 1 {
+		return
+	}
+	session := statement.session
+	session.Origin = ddl.OriginDefinition
+	defined, err := ddl.Plan(r.rows.catalog, session, statement.SQL)
+	if err != nil || len(defined.Change.PutTables) != 1 {
+		return
+	}
+	for position, column := range defined.Change.PutTables[0].Columns {
+		if column.Default == nil {
+			change.PutTables[0].Columns[position].Default = nil
+		}
+	}
 }
 
 func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement) (session ddl.Session, result *ddl.Result, err error) {
@@ -321,6 +341,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		if stopDropSearch() != nil {
 			return errIndexDropped
 		}
+		r.removeImplicitDefaults(statement, transaction.Catalog)
 		markEncryptedTables(transaction.Catalog, id, encryptedNames)
 		// Clients may lock the tables during the build, which changes nothing that they see.
 		releaseLock()
