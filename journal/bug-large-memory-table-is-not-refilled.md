@@ -8,6 +8,6 @@ Found by a model's test of the refill.
 
 **Test.** `TestRefillRaisesTheHeapLimitForALargeTable`, `TestRollbackRefillsCrashedMyISAMTables` and `test/repro/regression/refill_follows_rolling_upgrade.py`.
 
-**Still open.** A read-only database refuses `REPAIR TABLE`, and lifting that fence ends client sessions: `test/repro/open/progress/crashed_myisam_table_in_read_only_database.py`. Tables above 64 MiB are not checked.
+**Still open.** A read-only database refuses `REPAIR TABLE`, and lifting that fence ends client sessions: `test/repro/open/progress/crashed_myisam_table_in_read_only_database.py`. Tables above 64 MiB are not checked, nor is one that the backlog renames (`renamed_crashed_myisam_blocks_rollback.py`).
 
 **Cost.** `super_read_only` is off during a repair, once for each restart and leader.

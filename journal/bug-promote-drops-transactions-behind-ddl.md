@@ -11,3 +11,5 @@ Found by an independent model's test.
 **Cost.** That wait.
 
 **What failed.** Waiting for the end of the connection refused the promotion of an idle cluster whose source was silent.
+
+**Still open.** The stream cannot pass DDL for which it must query the lost source, so later transactions are among the last writes that a promotion may lose: `test/repro/open/limits/promote_drops_writes_behind_rename.py`. Passing it would skip the check for encryption.

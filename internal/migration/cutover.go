@@ -112,6 +112,9 @@ func (t *term) beginCutover(ctx context.Context, checked record, request Cutover
 		err = t.waitForLowLag(ctx)
 	}
 	if err == nil {
+		err = t.checkSchemaAfterFailover(ctx)
+	}
+	if err == nil {
 		err = t.checkTablesBeforeFreeze(ctx, checked, request.Timeout)
 	}
 	if err == nil {

@@ -130,7 +130,7 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 	}
 	v.report.SnapshotCount++
 	v.report.GTIDSet = snapshot.GTIDSet.String()
-	if options.TableIDs == nil {
+	if options.TableIDs == nil || options.IncludesSchema {
 		v.report.compareSchemas(schema, view.Catalog, selection, options.MayLackEvents)
 		if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
 			return err

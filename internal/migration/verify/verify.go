@@ -32,6 +32,8 @@ type Options struct {
 	MayLackEvents bool
 	// TableIDs, unless nil, restricts the comparison to the rows of those tables.
 	TableIDs map[uint32]bool
+	// IncludesSchema compares all definitions although TableIDs is set.
+	IncludesSchema bool
 	// IsReverse means that the source follows the cluster.
 	IsReverse bool
 	// Followed is the cluster's state machine if the source follows it without log_replica_updates, and nil otherwise.

@@ -1,4 +1,4 @@
-"""A cutover compares the rows of a promoted replica, although `verify` has found the former source equal."""
+"""A cutover compares the rows and the schema of a promoted replica, although `verify` has found the former source equal."""
 from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 STATEMENTS = ["DELETE FROM d.t WHERE id = 2"]
@@ -23,6 +23,13 @@ def scenario() -> None:
     replica.query("INSERT INTO d.t VALUES (3, 3)")
     result = cluster.run("migrate", "cutover", check=IS_CONTROL)
     expect(IS_CONTROL or "row (id=2) is only in the cluster" in result.stderr, f"exit code {result.returncode}: {result.stderr}")
+    if not IS_CONTROL:
+        cluster.run("migrate", "recopy", "--tables", "d.t")
+        replica.query("SET sql_log_bin = 0", "CREATE TABLE d.extra (id INT PRIMARY KEY)")
+        result = cluster.run("migrate", "cutover", check=False)
+        expect("`extra` is missing in the cluster" in result.stderr, f"exit code {result.returncode}: {result.stderr}")
+        cluster.run("migrate", "recopy", "--tables", "d.extra")
+        cluster.run("migrate", "cutover", "--timeout", "100s")
 
 
 run_scenario(scenario)
