@@ -22,6 +22,9 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 	}
 	joined := joinedTables{schema: schema, target: target.Table}
 	joined.addNode(change.Input)
+	if slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, joined.testsChangedTable) }) {
+		return false
+	}
 	isChanging := func(scan *plan.Scan) bool { return scan != target && joined.isChanged(scan.Table) }
 	if !slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, isVolatileStoredCall) }) &&
 		!slices.ContainsFunc(joined.scans, joined.cascadesToOtherPartners) && (len(change.Targets) == 1 || !slices.ContainsFunc(joined.scans, isChanging)) {
@@ -33,11 +36,7 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 		scan.Options.IsChanging = isChanging(scan)
 	}
 	for _, derived := range joined.materialized {
-		plan.VisitAllNodes(derived, func(node plan.Node) {
-			if scan, isScan := node.(*plan.Scan); isScan && joined.isChanged(scan.Table) {
-				derived.Shared.IsEvaluatedOnce = true
-			}
-		})
+		derived.Shared.IsEvaluatedOnce = derived.Shared.IsEvaluatedOnce || joined.readsChangedTable(derived)
 	}
 	return true
 }
@@ -77,6 +76,23 @@ func (j *joinedTables) addNode(node plan.Node) {
 	for _, input := range plan.ListInputs(node) {
 		j.addNode(input)
 	}
+}
+
+// testsChangedTable reports whether e is EXISTS or IN of a table that cascades change. MySQL often materializes that before the
+// first deletion, so interleaving could delete rows that it keeps.
+func (j *joinedTables) testsChangedTable(e plan.Expression) (isFound bool) {
+	if mayBecomeSemiJoin(e) {
+		plan.VisitSubqueries(e, func(query plan.Node) { isFound = isFound || j.readsChangedTable(query) })
+	}
+	return isFound
+}
+
+func (j *joinedTables) readsChangedTable(root plan.Node) (isFound bool) {
+	plan.VisitAllNodes(root, func(node plan.Node) {
+		scan, isScan := node.(*plan.Scan)
+		isFound = isFound || isScan && j.isChanged(scan.Table)
+	})
+	return isFound
 }
 
 // isChanged reports whether the deletion or its cascades can change table, which may be nil.
