@@ -98,6 +98,7 @@ func enableWrites(current *record, transaction *logentry.Transaction, cluster dr
 		current.Reverse.ServerStart, current.Reverse.HasExactLocalAccounts = current.Attempt.SourceStart, true
 	}
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &logentry.Gate{Mode: logentry.GateOpen}
+	current.IsProxySuspended = false
 	current.Phase, current.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: final.String(), Notes: current.Attempt.Notes}
 	return nil
 }
