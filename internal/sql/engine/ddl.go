@@ -259,7 +259,7 @@ func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, sessio
 	if s.isTemporaryTable(classification.Targets[0]) {
 		return Result{}, sqlerror.NewUnsupported("CREATE TABLE ... SELECT with the name of a temporary table")
 	}
-	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, classification.Select); err != nil {
+	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, classification); err != nil {
 		return Result{}, err
 	}
 	insertRows := func(parent context.Context, table *catalog.Table, submit commit.SubmitFunc) (err error) {
@@ -277,15 +277,15 @@ func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, sessio
 }
 
 // defineSelectColumns returns the columns that a table gets from a query.
-func (s *Session) defineSelectColumns(ctx *expression.Context, f *frame, query string) ([]catalog.Column, error) {
-	bound, err := s.bindDefinitionQuery(ctx, f.program, query)
+func (s *Session) defineSelectColumns(ctx *expression.Context, f *frame, statement *ddl.Classification) ([]catalog.Column, error) {
+	bound, err := s.bindDefinitionQuery(ctx, f.program, statement.Select)
 	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(bound.DeferredError, binder.CheckColumnNames(bound.Columns)); err != nil {
 		return nil, err
 	}
-	if name := findWrittenTable(bound.Query); name != "" {
+	if name := findWrittenTable(bound.Query); name != "" && !statement.IsConditional { // IF NOT EXISTS may skip the query.
 		return nil, sqlerror.New(1746, "Can't update table %s while a table is being created.", name)
 	}
 	return s.defineColumns(bound.Columns)

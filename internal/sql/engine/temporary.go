@@ -229,7 +229,7 @@ func (s *Session) fillTemporaryTable(ctx *expression.Context, session ddl.Sessio
 
 // createTemporaryTableFromQuery fills the table under another name, because the query may read the table that it will hide.
 func (s *Session) createTemporaryTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, statement *ddl.Classification) (result Result, err error) {
-	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, statement.Select); err != nil {
+	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, statement); err != nil {
 		return Result{}, err
 	}
 	definition, err := s.changeTemporaryTable(ctx, session, text, statement)
