@@ -8,4 +8,4 @@ Found by an independent model's test.
 
 **Test.** `TestPromotionKeepsTheCounterOfDeletedRows`.
 
-**Cost.** One more decoding of each such row; not measured.
+**Cost.** One more decoding of each such row; not measured. At first each batch also repeated all earlier counters, for which a tester measured 34% more CPU with 3,000 tables.

@@ -166,6 +166,7 @@ func (t *term) detectSourceFailover(ctx context.Context, config source.Config) e
 	if err != nil {
 		return err
 	}
+	t.streamProgress.SetSourceUUID(uuid)
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		previousUUID := cmp.Or(current.ComparedServerUUID, current.SourceUUID)
 		if uuid == previousUUID {

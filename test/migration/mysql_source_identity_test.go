@@ -3,6 +3,7 @@
 package migration_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,15 @@ func TestBinlogResetIsNotInferredFromConcurrentPurge(t *testing.T) {
 	}
 	k.writeEntries(k.source, 1)
 	k.requireCaughtUp()
+}
+
+func TestBinlogResetStopsConnectedStream(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE notes (body LONGTEXT)")
+	k.follow()
+	// The new file stays shorter than the old one, so the source sends nothing more.
+	k.execute("INSERT INTO notes VALUES (REPEAT('x', 100000))")
+	k.requireCaughtUp()
+	k.execute(append([]string{"RESET BINARY LOGS AND GTIDS"}, slices.Repeat([]string{"INSERT INTO notes VALUES ('')"}, 10)...)...)
+	require.Contains(t, k.waitForStatus(func(status migration.Status) bool { return status.Failure != "" }).Failure, "has diverged")
 }

@@ -68,7 +68,7 @@ func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
 		CommitTime: committed.commitTime,
 		Conditions: logentry.Conditions{UpstreamGTIDs: new(r.submitted)},
 		Records:    committed.records,
-		Counters:   r.rows.listCounters(),
+		Counters:   r.rows.takeCounters(),
 	}
 }
 

@@ -60,6 +60,7 @@ func CheckPosition(ctx context.Context, config source.Config, position gtid.Set)
 const gapCheckInterval = 2 * time.Second
 
 // checkForGap finds GTIDs that were added to gtid_purged after the stream connected, which it would await forever.
+// A reset of the binlog can also leave the connection silent.
 // It asks the source only once that has sent later transactions, or has nothing more to send.
 func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	resolved, awaited := r.submitted.Union(r.pending.open.gtids), r.awaited
@@ -67,8 +68,14 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	if executed := cmp.Or(r.options.Until, r.options.Progress.sourceGTIDSet.Load()); executed != nil {
 		r.awaited, r.heartbeatCount = *executed, reader.heartbeatCount.Load()
 	}
+	if !r.awaited.ContainsSet(awaited) {
+		return fmt.Errorf("the source has lost the transactions %s: %w", awaited.Subtract(r.awaited), source.ErrRetry)
+	}
 	if resolved.ContainsSet(awaited) || (awaited.ContainsSet(resolved) && !isIdle) {
 		return nil
+	}
+	if _, err := r.inspectServer(ctx, resolved); err != nil {
+		return err
 	}
 	return CheckPosition(ctx, r.options.Source, resolved)
 }

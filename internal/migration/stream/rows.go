@@ -36,11 +36,13 @@ type rowResolver struct {
 	changes writeSet
 	// view shows at least every change that is not in changes.
 	view *statemachine.View
-	// lastRowIDs has the largest row ID assigned, by primary index ID, and the largest AUTO_INCREMENT value by its counter's ID.
+	// lastRowIDs has the largest row ID assigned, by primary index ID.
 	lastRowIDs          map[uint32]uint64
 	tracksAutoIncrement bool
 	// isMySQL57 means that an UPDATE does not advance InnoDB's AUTO_INCREMENT counter.
 	isMySQL57 bool
+	// autoIncrementValues has the largest value since takeCounters, by counter ID.
+	autoIncrementValues map[uint32]uint64
 	// decodeBuffer belongs to recordAutoIncrement.
 	decodeBuffer rowcodec.Row
 	// searchStarts has, by row-hash prefix, where the last search for that row ended.
@@ -86,6 +88,7 @@ func newRowResolver(options Options) *rowResolver {
 // startGeneration takes the catalog of view, and forgets what depends on the previous one.
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
+	r.autoIncrementValues = map[uint32]uint64{}
 	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
 	r.recordedForeignKeys, r.unorderedForeignKeys = map[recordedForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
 }
@@ -97,7 +100,12 @@ func (r *rowResolver) beginTransaction() error {
 	return r.spool.beginTransaction()
 }
 
-func (r *rowResolver) listCounters() (counters []logentry.CounterAdvance) {
+// takeCounters returns the counters that must commit with the rows resolved since its last call.
+func (r *rowResolver) takeCounters() (counters []logentry.CounterAdvance) {
+	for id, value := range r.autoIncrementValues {
+		counters = append(counters, logentry.CounterAdvance{ID: id, Value: value})
+	}
+	clear(r.autoIncrementValues)
 	for id, rowID := range r.lastRowIDs {
 		counters = append(counters, logentry.CounterAdvance{ID: id, Value: rowID})
 	}
@@ -183,7 +191,7 @@ func (r *rowResolver) recordAutoIncrement(table *catalog.Table, after image) (er
 		return err
 	}
 	id := table.AutoIncrementCounterID
-	r.lastRowIDs[id] = max(r.lastRowIDs[id], commit.GetAutoIncrementValue(&table.Columns[position].Type, r.decodeBuffer[position]))
+	r.autoIncrementValues[id] = max(r.autoIncrementValues[id], commit.GetAutoIncrementValue(&table.Columns[position].Type, r.decodeBuffer[position]))
 	return nil
 }
 

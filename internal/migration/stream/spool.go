@@ -177,7 +177,7 @@ func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Du
 		return false, err
 	}
 	defer epoch.DiscardFiles(files...)
-	return s.appliedSize == s.committedSize, epoch.Commit(ctx, &logentry.Transaction{Files: files, Counters: append(rows.listCounters(), changes.indexes.Counters()...)})
+	return s.appliedSize == s.committedSize, epoch.Commit(ctx, &logentry.Transaction{Files: files, Counters: append(rows.takeCounters(), changes.indexes.Counters()...)})
 }
 
 func (s *Spool) applyEntry(reader io.Reader, rows *rowResolver) error {
