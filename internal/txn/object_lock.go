@@ -41,7 +41,7 @@ func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) er
 }
 
 // CheckSnapshotObject fails if the transaction may have read its snapshot with another definition of a view or stored function.
-func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
+func (t *Transaction) CheckSnapshotObject(ctx context.Context, object *catalog.Object) error {
 	if t.snapshot == nil || !t.hasSharedSnapshot && (t.options.Autocommit || t.options.Isolation == ReadCommitted) {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (t *Transaction) CheckSnapshotObject(object *catalog.Object) error {
 		used = t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name)
 	}
 	wasTable := object.Kind == catalog.ObjectView && t.snapshot.Catalog.Table(object.Database, object.Name) != nil
-	if (wasTable || used != nil && used.SQL != object.SQL) && !t.statement.hasFreshSnapshot {
+	if wasTable && t.hasReadEarlierKind(ctx, object.Database, object.Name) || used != nil && used.SQL != object.SQL && !t.statement.hasFreshSnapshot {
 		return ErrSnapshotTooOld
 	}
 	if t.usedObjects == nil {

@@ -50,9 +50,23 @@ func (t *Transaction) CheckRepeatedRead(ctx context.Context, tables []*catalog.T
 	return nil
 }
 
+// hasReadEarlierKind reports whether the transaction may have read a name before DDL turned it from a table into a view, or the reverse.
+func (t *Transaction) hasReadEarlierKind(ctx context.Context, database, objectName string) bool {
+	name := TableLock{database, objectName, true}
+	if t.options.Session == nil || t.statement.hasFreshSnapshot || slices.Contains(t.laterKindNames, name) {
+		return false
+	}
+	if t.options.Session.shared != nil || t.hasReadLock(ctx, name) {
+		return true
+	}
+	t.laterKindNames, t.hasReadLaterNames = append(t.laterKindNames, name), true
+	return false
+}
+
+// hasReadLock ignores the locks of the running statement.
 func (t *Transaction) hasReadLock(ctx context.Context, name TableLock) bool {
 	session, peers := t.options.Session, t.manager.peers.Load()
-	return slices.Contains(session.readNames, name) || t.hasSharedSnapshot && peers != nil &&
+	return slices.Contains(session.readNames[:min(t.statement.readLockCount, len(session.readNames))], name) || t.hasSharedSnapshot && peers != nil &&
 		slices.ContainsFunc((*peers).ListReaders(ctx, ReaderQuery{Names: []TableLock{name}}), func(reader Reader) bool { return reader.belongsTo(session) })
 }
 

@@ -138,6 +138,9 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if t.statement.hasUnreadSnapshot = false; t.iterators == nil {
 		t.iterators = storage.NewIteratorPool(snapshot.Reader)
 	}
+	if snapshot.Catalog != t.statement.catalog && snapshot.Catalog.Object(catalog.ObjectView, table.Database, table.Name) != nil && t.hasReadEarlierKind(ctx, table.Database, table.Name) {
+		return nil, ErrSnapshotTooOld
+	}
 	if stored := snapshot.Catalog.TableByID(table.ID); stored != nil && stored.Version < table.Version && !hasSameNames(stored, table) {
 		t.hasReadLaterNames = true
 	}
@@ -170,7 +173,7 @@ func checkView(view *statemachine.View, isFresh bool, table *catalog.Table, inde
 func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
 	named := earlier.Table(table.Database, table.Name)
 	if named == nil || named.ID != table.ID {
-		return named != nil || earlier.Object(catalog.ObjectView, table.Database, table.Name) != nil
+		return named != nil
 	}
 	for position := range table.Columns {
 		if other := named.FindColumn(table.Columns[position].Name); other >= 0 && findCell(named, other) != findCell(table, position) {

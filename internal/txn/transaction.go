@@ -66,6 +66,8 @@ type Transaction struct {
 	usedObjects       map[catalog.ObjectKey]*catalog.Object
 	hasSharedSnapshot bool
 	hasUsedTable      bool
+	// laterKindNames were first read after DDL had turned them from a table into a view, or the reverse.
+	laterKindNames []TableLock
 	// hasReadLaterNames is true once a plain read has used a table whose column names or partitions differ in the snapshot.
 	hasReadLaterNames bool
 	streamed          streamedReads

@@ -48,7 +48,7 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 	} {
 		for name, check := range map[string]func(*testing.T, readLockFixture){
 			"ddl": checkDDLWaitsForReader, "release": checkReadLockRelease, "lock_tables": checkReaderWaitsForTableLock,
-			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork,
+			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork, "first_read": checkFirstReadAfterRename,
 		} {
 			t.Run(placement.name+"/"+name, func(t *testing.T) {
 				endpoint := placement.endpoint
@@ -86,6 +86,16 @@ func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {
 	f.observer.execute("SELECT * FROM t", "INSERT INTO t VALUES (3, 30)")
 	f.reader.execute("COMMIT")
 	require.NoError(t, <-result)
+}
+
+func checkFirstReadAfterRename(_ *testing.T, f readLockFixture) {
+	f.reader.execute(f.beginStatements...)
+	f.reader.execute("SELECT * FROM unrelated")
+	f.other.execute("DROP VIEW v", "RENAME TABLE t TO v", "CREATE VIEW t AS SELECT * FROM v WHERE id = 1")
+	for range 2 {
+		f.reader.requireRows("30", "SELECT SUM(n) FROM v")
+		f.reader.requireRows("10", "SELECT SUM(n) FROM t")
+	}
 }
 
 func checkReadLockRelease(_ *testing.T, f readLockFixture) {

@@ -215,7 +215,7 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 		if s.statement.needsLocks || planned.query.Writes {
 			err = s.transaction.LockObject(ctx, planned.objects[i])
 		} else {
-			err = s.transaction.CheckSnapshotObject(planned.objects[i])
+			err = s.transaction.CheckSnapshotObject(ctx, planned.objects[i])
 		}
 	}
 	return err

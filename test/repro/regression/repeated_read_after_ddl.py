@@ -1,4 +1,4 @@
-"""A migration's DDL does not wait for a REPEATABLE READ transaction, whose repeated read returns the same rows. A first read of a replaced table gets error 1412."""
+"""A migration's DDL does not wait for a REPEATABLE READ transaction, whose repeated read returns the same rows. A first read of a replaced table gets error 1412, unless it is now a view."""
 
 import pymysql
 
@@ -30,7 +30,7 @@ def scenario() -> None:
                 query(later, "START TRANSACTION WITH CONSISTENT SNAPSHOT", read)
                 query(unread, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
                 replicate_statements("USE d", change)
-                for reader, expected in [(first, [(10,)]), (later, [(10,)])] + [(unread, 1412)] * (2 if name == "t" else 0):
+                for reader, expected in [(first, [(10,)]), (later, [(10,)])] + [(unread, [(70,)] if "w TO t" in change else 1412)] * (2 if name == "t" else 0):
                     try:
                         actual = query(reader, read)
                     except pymysql.MySQLError as error:
