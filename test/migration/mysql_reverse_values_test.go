@@ -64,3 +64,15 @@ func TestOldSourceAppliesRowsWithZeroAndInvalidDates(t *testing.T) {
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
 }
+
+func TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache(t *testing.T) {
+	t.Parallel()
+	k := newTakeover(t, mysqltest.Start(t).Endpoint, 1)
+	k.execute("SET GLOBAL sql_mode = '', SESSION sql_mode = ''",
+		"CREATE TABLE parsed (input VARCHAR(10) PRIMARY KEY, day DATE AS (STR_TO_DATE(input, '%Y-%m-%d')), KEY (day))",
+		"INSERT INTO parsed (input) VALUES ('2020-02-30')")
+	k.follow()
+	var dateCount int
+	require.NoError(t, k.openSession(k.connect(k.Nodes[0])).QueryRowContext(t.Context(), "SELECT COUNT(day) FROM parsed").Scan(&dateCount))
+	require.Zero(t, dateCount)
+}

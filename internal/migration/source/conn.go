@@ -103,6 +103,9 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 // Conn is a session on the source. It never reconnects, and it is not safe for concurrent use,
 // except for Close. A call whose context ends closes the connection.
 type Conn struct {
+	// modeAssignment is the last one of setReaderSQLMode.
+	modeAssignment string
+
 	client *client.Conn
 	// input replaces the client's reader after the handshake, and largePacket holds what does not fit its buffer.
 	input       *bufio.Reader

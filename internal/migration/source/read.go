@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
@@ -65,6 +67,9 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	}
 	ctx, stopYielding := s.YieldToDDL(ctx, conn, query.Table)
 	defer stopYielding()
+	if err := conn.setReaderSQLMode(ctx, query.Table); err != nil {
+		return 0, err
+	}
 	defer conn.isReceivingRows.Store(false)
 	startTime := time.Now()
 	rows := startReadAhead(ctx, func(cells [][]byte) error {
@@ -84,6 +89,28 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+IgnoreSecondaryIndexes+" LIMIT 2")
 	}
 	return time.Since(startTime), err
+}
+
+// setReaderSQLMode sets readerSQLMode, except for a table with STR_TO_DATE and no stored date in a key. That mode changes the function's
+// value, and stays in the source's table cache for the application's later statements.
+func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error {
+	var parsesDates, hasDateKey bool
+	for position, column := range table.Columns {
+		parsesDates = parsesDates || column.Generated != nil && strings.Contains(column.Generated.Expression, "str_to_date(")
+		hasDateKey = hasDateKey || column.Type.Kind.IsTemporal() && !column.IsVirtual() &&
+			slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool { return index.HasColumn(position) })
+	}
+	assignment := readerSQLMode
+	if parsesDates && !hasDateKey {
+		assignment = "sql_mode = ''"
+	}
+	if assignment != c.modeAssignment {
+		if err := c.Execute(ctx, "SET SESSION "+assignment); err != nil {
+			return err
+		}
+		c.modeAssignment = assignment
+	}
+	return nil
 }
 
 // receiveRows runs query and adds its result to rows.

@@ -137,7 +137,7 @@ func (c *Conn) prepareReader(ctx context.Context) error {
 		return err
 	}
 	packetLimit, _ := strconv.Atoi(row[0]) // Zero means no padding.
-	return c.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ', "+readerSQLMode+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
+	return c.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
 }
 
 // startReaders starts a transaction on every reader, and sets GTIDSet.
