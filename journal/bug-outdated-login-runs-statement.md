@@ -6,7 +6,7 @@ A node without a quorum accepts logins against its own copy of the accounts. Onl
 
 **Fix.** Except for root, such a session can only use variables, run `KILL` and send administrative requests. Everything else waits for a quorum first, and then repeats the check.
 
-**What remains.** Root, administrative requests and the `local` reads of open sessions use the node's copy, since they are promised to work without a quorum.
+**What remains.** Root, administrative requests and the `local` reads of open sessions use the node's copy, since they are promised to work without a quorum, and a node that is cut off cannot learn of the change. `test/repro/open/answers/local_read_outlives_revocation.py` shows the last.
 
 **Cost.** A new connection to a node that is far behind gets 1290 for writes too.
 

@@ -4,6 +4,8 @@ Found by an independent model's test.
 
 Its analysis of the text took `CAST(... AS CHAR)` for a change of the character set and `FROM DUAL` for the start of a transaction, and missed `DROP TEMPORARY TABLES` and a renamed temporary table. Those four are fixed, at no cost; the tests are in `server/proxy/effects_test.go`.
 
+A tester then showed that `EXTRACT(... FROM ...)` also dropped a pending `SET TRANSACTION`. Ignoring every `FROM` in parentheses failed: a cutover closed sessions whose derived table had consumed the setting. A `FROM` now counts if it belongs to a query and names a table.
+
 Three cases remain in `test/repro/open/answers/proxy_changes_counts_and_pending_state.py`. No option was tried:
 
 | Case | Option, and why not |

@@ -27,7 +27,7 @@ An independent model's test found these faults in the first version:
 - `LOCK TABLES` took its table locks before it waited for readers, so a reader's foreign key check deadlocked. It now waits first, table by table.
 - A follower whose reports arrived, but that could not be dialed, added 2 s to each statement. It is now skipped until a probe succeeds (`one_way_partition_stalls_table_locks.py`).
 - A follower released its locks at a redundant `SET autocommit` or `UNLOCK TABLES`, and kept them after a leader change had ended the transaction.
-- A read kept waiting for a table lock that a rollback had ended.
+- A read kept waiting for a table lock that a rollback had ended (`rollback_leaves_read_waiting_for_table_lock.py`).
 - A table that was replaced by a view, or the reverse, did not count as changed.
 
 **Cost.** A round trip to every node for DDL on an existing table and for `LOCK TABLES ... WRITE`, and up to 2 s just after a node has stalled. An idle transaction now blocks DDL, as in MySQL. One more peer service, which earlier releases refuse.

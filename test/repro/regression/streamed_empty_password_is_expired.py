@@ -17,12 +17,15 @@ def check_login():
         cluster.nodes[0].query("SELECT 1", user="probe", password=NEW_PASSWORD)
     except pymysql.MySQLError as error:
         expect(False, f"the source accepts the login, and the proxy gives {error}")
-    source.query("ALTER USER probe IDENTIFIED WITH caching_sha2_password")
-    try:
-        cluster.nodes[0].query("SELECT 1", user="probe", password="")
-    except pymysql.MySQLError:
-        return
-    expect(False, "the proxy accepts an expired password")
+    source.query("ALTER USER probe IDENTIFIED WITH caching_sha2_password", "INSERT INTO shop.t VALUES (2)")
+    wait_until(lambda: cluster.nodes[0].query("SELECT * FROM shop.t WHERE id = 2"), "the stream")
+    for flag in "--enable", "--disable":
+        cluster.run("migrate", "proxy", flag)
+        try:
+            cluster.nodes[0].query("SELECT 1", user="probe", password="")
+        except pymysql.MySQLError:
+            continue
+        expect(False, f"after proxy {flag}, the node accepts an expired password")
 
 
 run_scenario(check_login)
