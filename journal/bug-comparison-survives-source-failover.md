@@ -1,8 +1,10 @@
 # A cutover trusted the comparisons of a former source
 
-Found by an independent model's test.
+Found by an independent model's tests (`comparison_survives_source_failover.py`, `failover_comparison_omits_other_objects.py`).
 
 **Symptom.** After a failover to a replica with other rows, the cutover succeeded.
+
+**Cause.** The record of a comparison did not name the server that it had read.
 
 **Fix.** `resume` and `cutover` make every table pending if `server_uuid` has changed, which also covers a failover behind one address. Each later cutover also compares all definitions.
 

@@ -6,11 +6,8 @@
 
 **Cause.** The table was created under a larger session `max_heap_table_size`. A restart gives it the global one.
 
-**Fix.** A table above that limit is not refilled.
+**Fix.** The leader [raises that limit](bug-large-memory-table-is-not-refilled.md), and skips the table if its account may not.
 
-**Still open.** The rollback is refused until that table is replaced or dropped: `test/repro/open/progress/large_memory_table_is_not_refilled.py`.
-The source cannot hold the rows with its own settings. Raising its global limit was not tried.
-
-**Test.** `TestRefillSkipsATableThatTheSourceCannotHold`.
+**Test.** `TestRefillRaisesTheHeapLimitForALargeTable`.
 
 **Cost.** None.

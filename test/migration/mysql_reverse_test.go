@@ -117,7 +117,7 @@ func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "cutover")
 	cluster := k.connect(k.Leader())
-	for _, privilege := range []string{"SYSTEM_VARIABLES_ADMIN", "ALTER", "RELOAD"} {
+	for _, privilege := range []string{"SYSTEM_VARIABLES_ADMIN", "ALTER", "CONNECTION_ADMIN", "RELOAD"} {
 		clustertest.Execute(t, cluster, "REVOKE "+privilege+" ON *.* FROM mover")
 		k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
 		k.requireOnlyClusterWritable()
