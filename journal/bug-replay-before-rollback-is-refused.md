@@ -10,6 +10,8 @@ Found by an independent model's test (`replay_before_rollback_is_refused.py`) of
 
 **Fix.** Each rollback stores a record with the last own GTID number and the upstream set. A reader that has that set gets the binlog up to that number, and then 1236. A rollback by an earlier release has no record.
 
+**Siblings.** A discard empties the upstream set, so a replay took the original cluster for a diverged one; it now requires only the transactions of its plan (`test/repro/regression/replay_before_discard_is_refused.py`). Still open, with no fix tried: a stop time between the last commit and the rollback, whose time the binlog lacks (`test/repro/open/progress/replay_to_time_before_rollback_is_refused.py`).
+
 **Cost.** One small record for each rollback.
 
 **Tests.** `test/repro/regression/replay_before_rollback_is_refused.py` and `test/repro/regression/replay_skips_source_writes_before_marker.py`.

@@ -128,8 +128,12 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 	if received := f.options.Received.Take(position); received != nil {
 		return received, nil
 	}
+	required := position
+	if f.options.replay != nil { // A discard removes the source's transactions from the original cluster's set.
+		required = position.Intersect(*f.options.Until)
+	}
 	// A replay may end before the transactions that the binlog lacks; see planReplay.
-	if err := CheckPosition(streamContext, f.options.Source, position); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
+	if err := CheckPosition(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
 	return openAdaptiveStream(streamContext, &f.options, position)

@@ -136,6 +136,10 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 		if missing.Intersects(state.OwnGTIDSet()) || replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, s.lastNumberBeforeGap)) {
 			return 0, newPurgedError(missing)
 		}
+	} else if number := state.FindLastNumberBeforeGap(replicaSet); number > 0 && !replicaSet.Contains(gtid.GTID{Source: s.source, Number: number + 1}) {
+		// After a discard, only this record has the source's transactions since the rollback.
+		discarded, _ := state.GetLastUpstreamEnd()
+		s.gapSet, s.lastNumberBeforeGap = discarded.Subtract(replicaSet).Subtract(state.OwnGTIDSet()), number
 	}
 	for i, candidate := range slices.Backward(log.files) {
 		if replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, candidate.FirstNumber-1)) {
