@@ -1,13 +1,12 @@
-# An ascii column accepted other bytes
+# An ascii column accepts other bytes
 
-Found by an independent model's test.
+Found by an independent model's test. Open.
 
-**Symptom.** `x'41FF'` was stored where MySQL reports error 1366.
+**Symptom.** `x'41FF'` is stored, as in MySQL 5.7 and 8.0.21. MySQL 8.4 reports error 1366.
 
-**Cause.** Every byte counted as valid in a single-byte character set.
+**Cause.** Every byte counts as valid in a single-byte character set.
 
-**Fix.** A binary string ends at its first byte above 127, with that error or warning. As in MySQL, a copy from a column into `TEXT` is unchecked.
+**What failed.** Checking each binary string caused two worse bugs, and was undone. A copy of a `BLOB` column into `TEXT`, which MySQL does not check, was
+truncated (`blob_copy_to_ascii_text_is_truncated.py`). A dump of an older source no longer loaded (`dump_with_non_ascii_byte_stops_load.py`).
 
-**Test.** parameter_contexts.txt in internal/sql/engine/testdata.
-
-**Cost.** None measured; no format changes.
+**Test.** test/repro/open/answers/remaining_query_differences.py. parameter_contexts.txt in internal/sql/engine/testdata has the copy.

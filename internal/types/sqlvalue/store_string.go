@@ -4,7 +4,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -44,10 +43,6 @@ func (s storer) convertString(v Value) string {
 	invalidOffset := -1
 	if validLength := GetValidLength(text, t.Collation); validLength < len(text) {
 		text, invalidOffset = text[:validLength], validLength
-	} else if from == catalog.CollationBinary && t.Collation.CharsetName() == "ascii" && !IsASCII(text) &&
-		(t.Kind != catalog.KindText || !v.Type.IsColumn) { // MySQL copies a column into TEXT unchecked.
-		invalidOffset = strings.IndexFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
-		text = text[:invalidOffset]
 	} else if !isExact {
 		invalidOffset = findInconvertible(original, t.Collation, from)
 	}

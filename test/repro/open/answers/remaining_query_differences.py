@@ -25,6 +25,8 @@ STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
     "DELETE t, child FROM t LEFT JOIN child ON parent = t.id WHERE t.id = 1; SELECT ROW_COUNT()",
     # MySQL gives a quotient of placeholders the type of the column, and so truncates it.
     "PREPARE p FROM 'UPDATE t SET n = ? / ?'; SET @a = '5', @b = '3'; EXECUTE p USING @a, @b; SELECT n FROM t",
+    # The bytes of an ascii column are not checked (1366).
+    "CREATE TABLE codes (code VARCHAR(9) CHARSET ascii); INSERT INTO codes VALUES (x'41FF')",
     # Most deprecation warnings are missing.
     "SELECT 1 && 1; SELECT @@warning_count",
     # The functions of a new view are not searched for temporary tables (1352).
