@@ -19,9 +19,8 @@ def scenario() -> None:
     node.query("INSERT INTO shop.t VALUES (3)")
     restored = Cluster(1, start=False)
     command = [TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", backup, "--replay-from", node.url]
-    if subprocess.run(command, timeout=60).returncode == 0:
-        restored.start()
-        expect(restored.nodes[0].query("SHOW DATABASES LIKE 'billing'"), "the replay succeeded, and the restored cluster lacks the database billing")
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    expect(result.returncode and "has a gap" in result.stderr, f"the replay reports no gap: {result.stderr[-400:]}")
 
 
 run_scenario(scenario)

@@ -31,8 +31,9 @@ def scenario() -> None:
     with contextlib.suppress(pymysql.IntegrityError, pymysql.OperationalError):
         first.query("SET innodb_lock_wait_timeout = 1", INSERT.format(2))
     upgrade_node(cluster, last)
-    rows = first.query("SELECT id, is_on_time, due = reported FROM d.t FORCE INDEX (is_on_time) WHERE is_on_time >= 0 ORDER BY id")
-    expect(rows == [(1, 1, 1)], f"(id, column, expression) = {rows}")
+    for clause in "FORCE INDEX (is_on_time) WHERE is_on_time >= 0", "":  # The first query waits for the rebuild.
+        rows = first.query(f"SELECT id, is_on_time, due = reported FROM d.t {clause} ORDER BY id")
+        expect(rows == [(1, 1, 1)], f"(id, column, expression) = {rows}")
 
 
 run_scenario(scenario)
