@@ -20,6 +20,9 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
 	if change.Targets[0].Assignments != nil || targetIndex < 0 || isReadTwice(change.Input, target) {
 		return false
 	}
+	if targetIndex > 0 && change.Targets[targetIndex].IsConstant { // MySQL then deletes a partner first, with its triggers.
+		return false
+	}
 	joined := joinedTables{schema: schema, target: target.Table}
 	joined.addNode(change.Input)
 	if slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, joined.testsChangedTable) }) {
