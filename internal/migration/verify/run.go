@@ -57,7 +57,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		if err == nil {
 			return v.finishReport(time.Since(v.startTime)), nil
 		}
-		if !source.IsTransient(err) {
+		if !source.IsTransient(err) || (options.IncludesSchema && source.IsCausedByDDL(err)) {
 			return nil, err
 		}
 		if progress := v.measureProgress(); progress > maximumProgress {
