@@ -81,11 +81,16 @@ func (j *joinedTables) addNode(node plan.Node) {
 	}
 }
 
-// testsChangedTable reports whether e is EXISTS or IN of a table that cascades change. MySQL often materializes that before the
+// testsChangedTable reports whether e is EXISTS or IN of rows that another row's cascades change. MySQL often materializes that before the
 // first deletion, so interleaving could delete rows that it keeps.
 func (j *joinedTables) testsChangedTable(e plan.Expression) (isFound bool) {
 	if mayBecomeSemiJoin(e) {
-		plan.VisitSubqueries(e, func(query plan.Node) { isFound = isFound || j.readsChangedTable(query) })
+		plan.VisitSubqueries(e, func(query plan.Node) {
+			plan.VisitAllNodes(query, func(node plan.Node) {
+				scan, isScan := node.(*plan.Scan)
+				isFound = isFound || isScan && j.cascadesToOtherPartners(scan)
+			})
+		})
 	}
 	return isFound
 }

@@ -47,7 +47,8 @@ func TestJoinedDeleteLocksOnlyPropagatedRange(t *testing.T) {
 	holder.MustExecute(`CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (3), (5), (7);
 		CREATE TABLE links (id INT PRIMARY KEY, old_id INT, new_id INT, KEY (old_id), FOREIGN KEY (new_id) REFERENCES orders (id) ON DELETE CASCADE);
 		INSERT INTO links SELECT id, id, id FROM orders`)
-	for _, condition := range []string{"WHERE l.old_id = 3", "WHERE l.old_id IN (1, 3)", "WHERE 4 > l.old_id", "WHERE l.old_id = 1 OR l.old_id = 3", "AND o.id = 3", "WHERE o.id = 3"} {
+	for _, condition := range []string{"WHERE l.old_id = 3", "WHERE l.old_id IN (1, 3)", "WHERE 4 > l.old_id",
+		"WHERE l.old_id = 1 OR l.old_id > 2 AND l.old_id < 4 AND l.id = 3", "WHERE l.old_id = 1 OR l.old_id = 3", "AND o.id = 3", "WHERE o.id = 3"} {
 		holder.MustExecute("BEGIN; DELETE o FROM orders o STRAIGHT_JOIN links l ON l.old_id = o.id " + condition)
 		other.RequireRows("SELECT id FROM orders WHERE id = 7 FOR UPDATE NOWAIT", "7")
 		other.RequireError("SELECT id FROM orders WHERE id = 3 FOR UPDATE NOWAIT", 3572)

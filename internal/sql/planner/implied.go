@@ -104,7 +104,7 @@ func (g *joinGraph) propagateConstants() {
 	}
 }
 
-// transferComparison returns condition for the columns in sources, or nil unless it compares columns with constants in their own types.
+// transferComparison returns what condition implies for the columns in sources, or nil unless it compares columns with constants in their own types.
 func (g *joinGraph) transferComparison(condition plan.Expression, sources map[expression.ColumnID]*plan.Column) plan.Expression {
 	if branches := matchCall(condition, "or"); branches != nil {
 		branches = mapExpressions(branches, func(e plan.Expression) plan.Expression { return g.transferComparison(e, sources) })
@@ -112,6 +112,17 @@ func (g *joinGraph) transferComparison(condition plan.Expression, sources map[ex
 			return nil
 		}
 		return g.builder.newCondition("or", branches...)
+	}
+	if conjuncts := matchCall(condition, "and"); conjuncts != nil {
+		var implied plan.Expression
+		for _, conjunct := range conjuncts {
+			if term := g.transferComparison(conjunct, sources); implied == nil {
+				implied = term
+			} else if term != nil {
+				implied = g.builder.newCondition("and", implied, term)
+			}
+		}
+		return implied
 	}
 	if comparison, left, right, isComparison := expression.MatchComparison(condition); isComparison && isFixed(left, g.columns) {
 		condition = cmp.Or(g.builder.newCondition(string(comparison.Swap()), right, left), condition)
