@@ -4,7 +4,7 @@ Found by an independent model's test (`cutover_corrupts_definer_of_latin1_event.
 
 **Symptom.** The source's event had a doubly encoded definer, and never ran again.
 
-**Cause.** An earlier fix of this round sent `ALTER EVENT` in UTF-8 under the event's `character_set_client`.
+**Cause.** An earlier fix sent `ALTER EVENT` in UTF-8 under the event's `character_set_client`.
 
 **Fix.** The statement is converted to that character set, or else sent under utf8mb4.
 

@@ -4,7 +4,7 @@ Found by an independent model's test (`ignored_duplicate_advances_myisam_counter
 
 **Symptom.** The next id was 71 instead of 2.
 
-**Cause.** An earlier fix of this round applied InnoDB's rule to every engine.
+**Cause.** An earlier fix applied InnoDB's rule to every engine.
 
 **Fix.** It applies only to InnoDB.
 

@@ -4,7 +4,7 @@ Found by an independent model's test (`json_filter_after_join_locks_other_rows.p
 
 **Symptom.** Trigger: UPDATE jobs JOIN customers ... WHERE jobs.payload->>'$.k' = '1', with a TEXT column, in an open transaction. Result: the customers of all jobs are locked.
 
-**Cause.** An earlier fix of this round introduced it. needsJoinedRow (planner/fallible.go, 3000eaf) tests the filter after the locking lookup.
+**Cause.** An earlier fix introduced it. needsJoinedRow (planner/fallible.go, 3000eaf) tests the filter after the locking lookup.
 
 **Fix.** The prefilter of [the slow join](bug-json-filter-after-join-is-quadratic.md).
 

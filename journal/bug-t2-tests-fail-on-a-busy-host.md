@@ -5,7 +5,7 @@ Found in earlier runs of the suite, without output. The consensus tests were the
 | Test | Cause | Change |
 |---|---|---|
 | `TestFollowerFetchesMissedFilesAndSkipsACorruptCopy` (seen), `TestMembersAreAddedAndRemoved` | **The system.** Reports expired by wall time, so after a pause of its own a node held healthy peers to be unreachable. It then ordered a snapshot, or refused a leadership transfer. | A report expires only when its timeout has also passed in ticks, like an election timeout. `TestPauseOfANodeExpiresNoReport` |
-| `TestRemovalThatLeavesNoQuorumIsRefused` (seen), `TestLeadershipEndsUpOnANodeThatCanApply` (seen) | A peer call or the request timed out during a stall. The refusal is documented and right. | `retryAfterTimeout` repeats a membership change only if it failed after that timeout, and a timer measured a stall of the process meanwhile. A first version did not measure, and a reviewer judged it weaker on liveness. |
+| `TestRemovalThatLeavesNoQuorumIsRefused` (seen), `TestLeadershipEndsUpOnANodeThatCanApply` (seen) | A peer call or the request timed out during a stall. The refusal is documented and right. | `retryAfterTimeout` repeats a membership change only if it failed after that timeout, and a timer measured a stall of the process meanwhile. It repeats once, after a stall of half the timeout. Only such a stall makes these tests weaker on liveness than they were. |
 | `TestFileThatFailsValidationIsDownloadedAgain`, `TestProposalHasAnOutcomeWhenNothingIsApplied` | They assumed that the leader they had found still led. Threads without CPU time for 100 ms cause an election. | `callLeader` repeats the step after `ErrNotLeader`, and only once that node has really lost the term. The assertions are unchanged. Two siblings use it too. |
 | `TestCorruptTemporaryFileRollsTheTransactionBack` | It polled for a file that exists for milliseconds. If it missed it, the statement rightly succeeded. | A failpoint holds the statement between the file's last write and its first read. |
 

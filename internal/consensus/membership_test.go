@@ -61,20 +61,21 @@ func measureLongestStall(action func() error) (time.Duration, error) {
 	}
 }
 
-// retryAfterTimeout repeats a change that has failed after peerCallTimeout while the host stalled this process for half an election timeout.
-// Any other error is returned, unless it shows that an attempt with an unknown outcome has succeeded.
+// retryAfterTimeout repeats a change once if it has failed after peerCallTimeout, and the host stalled this process for half of that time.
+// The repetition may show that an attempt with an unknown outcome has succeeded.
 func (n *testNode) retryAfterTimeout(change func(*Node, context.Context, string) error, address string) error {
-	for isOutcomeUnknown := false; ; {
-		startTime := time.Now()
-		stall, err := measureLongestStall(func() error { return change(n.node().Node, n.cluster.ctx, address) })
-		switch {
-		case err == nil, isOutcomeUnknown && (strings.Contains(err.Error(), "already a member") || strings.Contains(err.Error(), "no member has")):
-			return nil
-		case time.Since(startTime) < peerCallTimeout.scale(n.config.ElectionTimeout), stall < n.config.ElectionTimeout/2, n.cluster.ctx.Err() != nil:
-			return err
-		}
-		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, ErrOutcomeUnknown)
+	attempt := func() error { return change(n.node().Node, n.cluster.ctx, address) }
+	startTime, timeout := time.Now(), peerCallTimeout.scale(n.config.ElectionTimeout)
+	stall, firstError := measureLongestStall(attempt)
+	if firstError == nil || time.Since(startTime) < timeout || stall < timeout/2 {
+		return firstError
 	}
+	n.cluster.t.Logf("repeating the change of %s after a stall of %s: %v", address, stall, firstError)
+	err := attempt()
+	if err != nil && errors.Is(firstError, ErrOutcomeUnknown) && (strings.Contains(err.Error(), "already a member") || strings.Contains(err.Error(), "no member has")) {
+		return nil
+	}
+	return err
 }
 
 func (n *testNode) waitForPromotion() {
