@@ -210,7 +210,16 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	if t.options.Isolation == ReadCommitted {
 		t.closeSnapshot()
 	}
+	defer t.discardEmptyScope()
 	return cmp.Or(t.handleError(cmp.Or(t.changes.getError(), err)), statementErr)
+}
+
+// discardEmptyScope lets a READ ONLY transaction that has locked nothing survive a leader change.
+func (t *Transaction) discardEmptyScope() {
+	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.scope.held)+len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedAnswer {
+		t.scope = nil
+		t.publishedScope.Store(nil)
+	}
 }
 
 // waitForFuture returns once later snapshots of the session have the transaction of future. Only local reads need it applied.

@@ -192,4 +192,10 @@ func TestSubqueriesOfAReadOnlyTransactionLockCurrentRows(t *testing.T) {
 			reader.execute("COMMIT")
 		}
 	}
+
+	// A subquery that locks nothing does not tie the transaction to the leadership.
+	reader := connect(t, leader, database)
+	reader.execute("START TRANSACTION READ ONLY", "SELECT * FROM t", "SET @n = (SELECT COUNT(*) FROM information_schema.SCHEMATA)")
+	cluster.RunCLI("member", "transfer-leader", follower.Address)
+	reader.execute("SELECT * FROM t", "COMMIT")
 }
