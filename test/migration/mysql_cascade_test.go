@@ -107,11 +107,14 @@ func TestMyISAMParentDoesNotCascade(t *testing.T) {
 func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.execute("CREATE TABLE orders (id INT PRIMARY KEY, total INT)", "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
-		"INSERT INTO orders (id) VALUES (1), (2), (3), (4), (5)", "INSERT INTO items SELECT id FROM orders", "ALTER TABLE orders RENAME sales, MODIFY total BIGINT")
+		"INSERT INTO orders (id) VALUES (1), (2), (3), (4), (5)", "INSERT INTO items SELECT id FROM orders",
+		"CREATE TABLE dropped (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)", "INSERT INTO dropped TABLE items", "ALTER TABLE orders RENAME sales, MODIFY total BIGINT")
 	k.follow()
 	// A recopy does not repair the source.
 	for _, statement := range []string{"DELETE FROM sales WHERE id = 4", "DELETE FROM sales WHERE id = 5"} {
-		k.execute(statement)
+		k.RunCLI("migrate", "pause")
+		k.execute(statement, "DROP TABLE IF EXISTS dropped")
+		k.RunCLI("migrate", "resume")
 		k.requireRecopied()
 	}
 	// These leave no orphan.

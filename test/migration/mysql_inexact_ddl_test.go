@@ -90,8 +90,11 @@ func TestDroppedDefaultAndDiscardedTablespace(t *testing.T) {
 	require.Zero(t, k.Status().Migration.RecopyCount)
 	k.RunCLI("migrate", "verify")
 
-	k.execute("ALTER TABLE plain DISCARD TABLESPACE")
+	k.RunCLI("migrate", "pause")
+	k.execute("ALTER TABLE plain DISCARD TABLESPACE", "SET binlog_format = STATEMENT", "DELETE FROM summary")
+	k.RunCLI("migrate", "resume")
 	k.waitForFailure("import the tablespace")
+	require.Len(t, k.waitForStatus(func(status migration.Status) bool { return !status.IsRecopying }).InvalidTables, 1)
 	k.execute("DROP TABLE plain", "DELETE FROM notes")
 	k.waitForStatus(func(status migration.Status) bool { return status.Failure == "" })
 	k.requireRecopied()

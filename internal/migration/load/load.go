@@ -135,7 +135,7 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 			l.waitsForStream, err = true, nil
 		}
 		if source.IsTablespaceDiscarded(err) {
-			return l.abandonRecopy(ctx, fmt.Errorf("%w; import the tablespace or drop the table on the source", err))
+			err = l.blockDiscardedTables(ctx, err)
 		}
 		if err != nil && !source.IsTransient(err) {
 			return err

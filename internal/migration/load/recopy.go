@@ -199,6 +199,27 @@ func (l *loader) abandonRecopy(ctx context.Context, cause error) error {
 	return nil
 }
 
+// blockDiscardedTables blocks each table that is being copied again and has no tablespace. During the first load, it returns cause with the remedy.
+func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
+	const remedy = "import the tablespace or drop the table on the source"
+	if l.epoch.State().Gate.Mode == logentry.GateLoading {
+		return fmt.Errorf("%w; %s", cause, remedy)
+	}
+	conn, err := source.Connect(ctx, l.getSnapshotServer())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for _, table := range l.epoch.State().Catalog.ListRecopiedTables(catalog.RecopyRunning) {
+		if _, err := conn.Query(ctx, "SELECT 1 FROM "+table.QualifiedName()+" LIMIT 1"); source.IsTablespaceDiscarded(err) {
+			if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", err, remedy))); err != nil {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("%s: %w", cause.Error(), source.ErrRetry)
+}
+
 // publishCompleteTables removes the mark of each table whose repeated copy is complete.
 func (l *loader) publishCompleteTables(ctx context.Context, position gtid.Set) error {
 	state := l.epoch.State()

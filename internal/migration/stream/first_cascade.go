@@ -70,10 +70,31 @@ func (c *cascadeChecks) closeConnection() {
 	}
 }
 
-// evaluateConditions returns the values of c.conditions on the source.
-func (c *cascadeChecks) evaluateConditions(ctx context.Context, config source.Config) (_ []string, err error) {
+// evaluateConditions returns the values of c.conditions on the source. Later DDL or a lock must neither stop the stream nor hide the
+// orphans of other tables, so it only ends the queries of the affected foreign keys, whose values are empty.
+func (c *cascadeChecks) evaluateConditions(ctx context.Context, config source.Config) []string {
 	ctx, cancel := context.WithTimeout(ctx, orphanQueryTimeout)
 	defer cancel()
+	if results, err := c.selectValues(ctx, config, c.conditions...); err == nil {
+		return results
+	}
+	defer c.closeConnection()
+	results, hasFailed := make([]string, len(c.conditions)), map[string]bool{}
+	for index, reference := range c.references {
+		name := getCascadeRecordName(reference.Child, reference.ForeignKey)
+		if c.conn != nil && !hasFailed[name] {
+			if values, err := c.selectValues(ctx, config, c.conditions[index]); err == nil {
+				results[index] = values[0]
+				continue
+			}
+		}
+		hasFailed[name] = true
+		delete(c.queryCounts, name)
+	}
+	return results
+}
+
+func (c *cascadeChecks) selectValues(ctx context.Context, config source.Config, expressions ...string) (_ []string, err error) {
 	if c.conn == nil {
 		if c.conn, err = source.Connect(ctx, config); err != nil {
 			return nil, err
@@ -82,7 +103,7 @@ func (c *cascadeChecks) evaluateConditions(ctx context.Context, config source.Co
 			return nil, err
 		}
 	}
-	return c.conn.QueryRow(ctx, "SELECT "+strings.Join(c.conditions, ", "), len(c.conditions))
+	return c.conn.QueryRow(ctx, "SELECT "+strings.Join(expressions, ", "), len(expressions))
 }
 
 type recordedForeignKey struct {
@@ -134,15 +155,8 @@ func (r *rowResolver) checkOrphans() error {
 	if checks == nil || len(checks.conditions) == 0 {
 		return nil
 	}
-	results, err := checks.evaluateConditions(r.ctx, r.options.Source)
-	references := checks.references
-	if checks.conditions, checks.references = nil, nil; err != nil {
-		// Later DDL or a lock must not stop the stream.
-		checks.closeConnection()
-		for _, reference := range references {
-			delete(checks.queryCounts, getCascadeRecordName(reference.Child, reference.ForeignKey))
-		}
-	}
+	results, references := checks.evaluateConditions(r.ctx, r.options.Source), checks.references
+	checks.conditions, checks.references = nil, nil
 	invalid := &Invalidation{MayCascade: true}
 	for index, result := range results {
 		if child := references[index].Child; result == "1" {
