@@ -70,6 +70,9 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 		if isDue := current.Paused || current.Failure != "" || count > 0; isDue && count%backlogReadInterval == 0 && !monitor.hasCompleteTime() {
 			monitor.setCompleteTime(t.readBacklogStart(ctx, current))
 		}
+		if uuid := t.streamProgress.TakeStreamUUID(); uuid != nil && *uuid != serverUUID {
+			return fmt.Errorf("the stream has connected to server %s instead of %s: %w", *uuid, serverUUID, source.ErrRetry)
+		}
 		t.lagMonitor.Store(monitor)
 		if err := cmp.Or(address.Check(ctx, conn), poll.Sleep(ctx, sampleInterval)); err != nil {
 			return cmp.Or(context.Cause(ctx), err)

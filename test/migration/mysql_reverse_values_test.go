@@ -70,9 +70,10 @@ func TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache(t *testing.T) {
 	k := newTakeover(t, mysqltest.Start(t).Endpoint, 1)
 	k.execute("SET GLOBAL sql_mode = '', SESSION sql_mode = ''",
 		"CREATE TABLE parsed (input VARCHAR(10) PRIMARY KEY, day DATE AS (STR_TO_DATE(input, '%Y-%m-%d')), KEY (day))",
+		"ALTER TABLE parsed ADD converted DATE AS (CAST(input AS DATE)), ADD created_at DATETIME, ADD KEY (converted), ADD KEY (created_at)",
 		"INSERT INTO parsed (input) VALUES ('2020-02-30')")
 	k.follow()
 	var dateCount int
-	require.NoError(t, k.openSession(k.connect(k.Nodes[0])).QueryRowContext(t.Context(), "SELECT COUNT(day) FROM parsed").Scan(&dateCount))
+	require.NoError(t, k.openSession(k.connect(k.Nodes[0])).QueryRowContext(t.Context(), "SELECT COUNT(day) + COUNT(converted) FROM parsed").Scan(&dateCount))
 	require.Zero(t, dateCount)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
@@ -91,17 +90,21 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	return time.Since(startTime), err
 }
 
-// setReaderSQLMode sets readerSQLMode, except for a table with STR_TO_DATE and no stored date in a key. That mode changes the function's
+// setReaderSQLMode sets readerSQLMode, except for a table with a generated column and no stored date in its key. That mode changes the column's
 // value, and stays in the source's table cache for the application's later statements.
 func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error {
-	var parsesDates, hasDateKey bool
+	var hasExpression, hasDateKey bool
+	keys := []*catalog.Index{table.Primary}
+	if table.HasRowID() {
+		keys = table.ListStoredIndexes()
+	}
 	for position, column := range table.Columns {
-		parsesDates = parsesDates || column.Generated != nil && strings.Contains(column.Generated.Expression, "str_to_date(")
-		hasDateKey = hasDateKey || column.Type.Kind.IsTemporal() && !column.IsVirtual() &&
-			slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool { return index.HasColumn(position) })
+		hasExpression = hasExpression || column.Generated != nil
+		hasDateKey = hasDateKey || column.Type.Kind.IsTemporal() && column.Type.Kind != catalog.KindTimestamp && !column.IsVirtual() &&
+			slices.ContainsFunc(keys, func(index *catalog.Index) bool { return index.HasColumn(position) })
 	}
 	assignment := readerSQLMode
-	if parsesDates && !hasDateKey {
+	if hasExpression && !hasDateKey {
 		assignment = "sql_mode = ''"
 	}
 	if assignment != c.modeAssignment {

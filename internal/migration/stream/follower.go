@@ -177,6 +177,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.options.Progress.streamUUID.Store(&server.uuid)
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := f.openStream(streamContext, position)

@@ -9,14 +9,16 @@ import (
 
 // Progress holds the counters of successive Followers. The zero value is ready for use.
 type Progress struct {
-	isConnected         atomic.Bool
-	transactionCount    atomic.Uint64
-	byteCount           atomic.Uint64
-	commitTimeMicros    atomic.Int64
-	retryError          atomic.Pointer[string]
-	sourceGTIDSet       atomic.Pointer[gtid.Set]
-	sourceUUID          atomic.Pointer[string]
-	lastReceivedGTID    atomic.Pointer[gtid.GTID]
+	isConnected      atomic.Bool
+	transactionCount atomic.Uint64
+	byteCount        atomic.Uint64
+	commitTimeMicros atomic.Int64
+	retryError       atomic.Pointer[string]
+	sourceGTIDSet    atomic.Pointer[gtid.Set]
+	sourceUUID       atomic.Pointer[string]
+	lastReceivedGTID atomic.Pointer[gtid.GTID]
+	// streamUUID is the server_uuid of the latest connection of the stream.
+	streamUUID          atomic.Pointer[string]
 	cutoverRequestCount atomic.Int32
 }
 
@@ -77,3 +79,6 @@ func (p *Progress) addCommitted(committed *batch) {
 
 // SetSourceUUID reports the server_uuid of a new connection to the source.
 func (p *Progress) SetSourceUUID(uuid string) { p.sourceUUID.Store(&uuid) }
+
+// TakeStreamUUID returns the server_uuid of the stream's connection, or nil if that is older than the previous call.
+func (p *Progress) TakeStreamUUID() *string { return p.streamUUID.Swap(nil) }
