@@ -25,6 +25,8 @@ const (
 	// maximumStalledAttemptCount bounds the attempts in a row that get no further than an earlier one.
 	maximumStalledAttemptCount = 10
 	retryDelay                 = 100 * time.Millisecond
+	// maximumSchemaRetryCount replaces maximumStalledAttemptCount for DDL under Options.IncludesSchema.
+	maximumSchemaRetryCount = 3
 )
 
 // verifier is one call of Run.
@@ -57,7 +59,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		if err == nil {
 			return v.finishReport(time.Since(v.startTime)), nil
 		}
-		if !source.IsTransient(err) || (options.IncludesSchema && source.IsCausedByDDL(err)) {
+		if !source.IsTransient(err) || (options.IncludesSchema && source.IsCausedByDDL(err) && v.stalledAttemptCount >= maximumSchemaRetryCount) {
 			return nil, err
 		}
 		if progress := v.measureProgress(); progress > maximumProgress {

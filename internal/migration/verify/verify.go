@@ -32,7 +32,7 @@ type Options struct {
 	MayLackEvents bool
 	// TableIDs, unless nil, restricts the comparison to the rows of those tables.
 	TableIDs map[uint32]bool
-	// IncludesSchema compares all definitions although TableIDs is set, and fails instead of retrying after concurrent DDL.
+	// IncludesSchema compares all definitions although TableIDs is set, and gives up sooner under continuous DDL.
 	IncludesSchema bool
 	// IsReverse means that the source follows the cluster.
 	IsReverse bool
