@@ -77,3 +77,10 @@ func TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache(t *testing.T) {
 	require.NoError(t, k.openSession(k.connect(k.Nodes[0])).QueryRowContext(t.Context(), "SELECT COUNT(day) + COUNT(converted) FROM parsed").Scan(&dateCount))
 	require.Zero(t, dateCount)
 }
+
+func TestLoadKeepsInvalidDatesThatTheGlobalModeAllows(t *testing.T) {
+	k := newMySQLTakeover(t, 1, "--sql-mode=ALLOW_INVALID_DATES")
+	k.execute("CREATE TABLE parsed (input VARCHAR(10) PRIMARY KEY, day DATE AS (CAST(input AS DATE)), KEY (day))", "INSERT INTO parsed (input) VALUES ('2020-02-30')", "FLUSH TABLES")
+	k.follow()
+	require.Equal(t, "2020-02-30", queryValue(t, k.connect(k.Leader()), "SELECT day FROM parsed"))
+}

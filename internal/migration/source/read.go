@@ -91,7 +91,7 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 }
 
 // setReaderSQLMode sets readerSQLMode, except for a table with a generated column and no stored date in its key. That mode changes the column's
-// value, and stays in the source's table cache for the application's later statements.
+// value, and stays in the source's table cache for the application's later statements, so such a table follows the global mode.
 func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error {
 	var hasExpression, hasDateKey bool
 	keys := []*catalog.Index{table.Primary}
@@ -105,7 +105,7 @@ func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error
 	}
 	assignment := readerSQLMode
 	if hasExpression && !hasDateKey {
-		assignment = "sql_mode = ''"
+		assignment = "sql_mode = IF(@@global.sql_mode LIKE '%ALLOW_INVALID_DATES%', 'ALLOW_INVALID_DATES', '')"
 	}
 	if assignment != c.modeAssignment {
 		if err := c.Execute(ctx, "SET SESSION "+assignment); err != nil {
