@@ -210,11 +210,17 @@ func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
 		return err
 	}
 	defer conn.Close()
-	for _, table := range l.epoch.State().Catalog.ListRecopiedTables(catalog.RecopyRunning) {
-		if _, err := conn.Query(ctx, "SELECT 1 FROM "+table.QualifiedName()+" LIMIT 1"); source.IsTablespaceDiscarded(err) {
-			if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", err, remedy))); err != nil {
-				return err
-			}
+	running := l.epoch.State().Catalog.ListRecopiedTables(catalog.RecopyRunning)
+	discarded := slices.DeleteFunc(slices.Clone(running), func(table *catalog.Table) bool {
+		_, err := conn.Query(ctx, "SELECT 1 FROM "+table.QualifiedName()+" LIMIT 1")
+		return !source.IsTablespaceDiscarded(err)
+	})
+	if len(discarded) == 0 { // That query does not reach a later partition.
+		discarded = slices.DeleteFunc(slices.Clone(running), func(table *catalog.Table) bool { return table.Partitioning == nil })
+	}
+	for _, table := range discarded {
+		if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", cause, remedy))); err != nil {
+			return err
 		}
 	}
 	return fmt.Errorf("%s: %w", cause.Error(), source.ErrRetry)
