@@ -7,3 +7,5 @@ The source refused it as the bound of a range. The readers now have ALLOW_INVALI
 **Test.** `test/repro/regression/load_stops_at_invalid_date_in_key.py`.
 
 **A side effect,** found by an independent model's test: MySQL keeps that mode for `STR_TO_DATE` in each table that a reader opens, so the source's application then got `2020-02-30` instead of NULL. Definitions, and tables with any generated column (`load_changes_virtual_date_column.py` showed the same for `CAST`) and no stored date in their key, are now read without that mode, the tables only if the global mode lacks it too (`TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache` in test/migration). As with `mysqldump`, that mode still allows zero dates there.
+
+**Remaining.** Sessions that alone have that mode (`test/repro/open/answers/load_zeroes_virtual_date_with_session_mode.py`). Both fixed modes were tried, and each changes the virtual dates of some application.
