@@ -12,4 +12,4 @@ Found by an independent model's tests (`comparison_survives_source_failover.py`,
 
 **Cost.** One comparison after each failover. Until it ends, `promote` needs `--accept-differences`.
 
-**What failed.** Repeating the comparison of definitions blocked the cutover under continuous DDL. If DDL interrupts it four times in a row, the cutover now looks only for tables that the cluster lacks. It still compares the definitions of the others, but no view or stored program.
+**What failed.** Repeating the comparison of definitions blocked the cutover under continuous DDL. If DDL interrupts it four times in a row, the cutover now [compares them during the freeze](bug-ddl-after-failover-hides-missing-trigger.md). It still compares the definitions of the others, but no view or stored program.

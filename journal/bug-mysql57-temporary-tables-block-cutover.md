@@ -1,9 +1,9 @@
-# Temporary tables can block a cutover from MySQL 5.7 (open)
+# Temporary tables on MySQL 5.7 block the cutover (open)
 
-Found by an independent model's test.
+Found by an independent model's test. At about 200 `DROP TEMPORARY TABLE` a second, the cutover times out with writes frozen meanwhile. Nothing is lost.
 
-**Symptom.** While a session drops about 200 temporary tables a second, the cutover times out, with writes frozen for all of `--timeout`.
+**Cause.** MySQL 5.7.20 logs each with a GTID despite the fence, so the source's GTID set is never final.
 
-**Cause.** MySQL 5.7.20 logs each such DROP with a GTID despite `super_read_only`, so the drain starts over.
+**What failed.** `drainStream` read the additional transactions and accepted them if all were such drops. The stream kept applying later ones, so the commit that enables writes failed its condition on the exact GTID set. A fix must also stop the stream at the final set.
 
-**Why it stays.** No fix was tried. The reproduction depends on timing, so it is no expected failure in CI.
+**Test.** `test/repro/open/progress/mysql57_temporary_tables_block_cutover.py`.

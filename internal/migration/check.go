@@ -14,11 +14,9 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
-	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -182,55 +180,31 @@ func (t *term) detectSourceFailover(ctx context.Context, config source.Config) e
 	})
 }
 
-// checkSchemaAfterFailover refuses the objects in which a promoted replica differs from the server that was loaded.
+// checkSchemaAfterFailover precedes the freeze. If continuous DDL interrupts it, drainStream compares the schema of the fenced source.
 func (t *term) checkSchemaAfterFailover(ctx context.Context) error {
+	err := t.compareSchemaAfterFailover(ctx)
+	t.hasComparedSchema.Store(err == nil)
+	if source.IsCausedByDDL(err) {
+		return nil
+	}
+	return err
+}
+
+// compareSchemaAfterFailover refuses the objects in which a promoted replica differs from the server that was loaded.
+func (t *term) compareSchemaAfterFailover(ctx context.Context) error {
 	current, err := readRecord(t.machine.State())
 	if err != nil || current.SourceUUID == "" || cmp.Or(current.ComparedServerUUID, current.SourceUUID) == current.SourceUUID {
 		return err
 	}
 	options := t.newVerifyOptions(current)
 	options.TableIDs, options.IncludesSchema, options.MayLackEvents = map[uint32]bool{}, true, true
-	return retry(ctx, stream.IsTransient, func(ctx context.Context) error {
+	isRetryable := func(err error) bool { return stream.IsTransient(err) && !source.IsCausedByDDL(err) }
+	return retry(ctx, isRetryable, func(ctx context.Context) error {
 		report, err := verify.Run(ctx, options)
-		if source.IsCausedByDDL(err) {
-			return t.refuseSourceOnlyTables(ctx, current)
-		} else if err != nil || report.IsEqual {
+		if err != nil || report.IsEqual {
 			return err
 		}
 		return fmt.Errorf("the source differs from the server that was loaded: %.*s; `transload migrate verify` lists all differences",
 			maxDifferenceLength, strings.Join(report.SchemaDifferences, "; "))
 	})
-}
-
-// refuseSourceOnlyTables needs no snapshot, so continuous DDL cannot block it. That DDL can drop and create a table between the reads
-// of the two sides, so a table counts only if it is missing in every round.
-func (t *term) refuseSourceOnlyTables(ctx context.Context, current record) error {
-	const roundCount = 10
-	conn, err := source.Connect(ctx, current.Source)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	databases, err := listMigratedDatabases(ctx, conn, current)
-	if err != nil {
-		return err
-	}
-	var missing source.TableNames
-	for round := range roundCount {
-		tables, err := conn.ListTables(ctx, databases)
-		if err := cmp.Or(err, t.applyLatestDDL(ctx, current)); err != nil {
-			return err
-		}
-		var stillMissing source.TableNames
-		for _, table := range tables {
-			name := ddl.Name{Database: table.Database, Name: table.Name}
-			if !table.IsView && current.IncludesTable(name) && (round == 0 || missing.Contains(name)) && t.machine.State().Catalog.Table(name.Database, name.Name) == nil {
-				stillMissing = stillMissing.Union(name)
-			}
-		}
-		if missing = stillMissing; len(missing) == 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("table %s is missing in the cluster; run %s", catalog.QuoteQualifiedName(missing[0].Database, missing[0].Name), t.manager.formatRecopyCommand(missing))
 }

@@ -296,6 +296,11 @@ func (t *term) drainStream(ctx context.Context, session controlSession, current 
 	if err := t.checkTablesInFreeze(ctx, current); err != nil {
 		return err
 	}
+	if !t.hasComparedSchema.Load() {
+		if err := t.compareSchemaAfterFailover(ctx); err != nil {
+			return err
+		}
+	}
 	// This also shows that the source has not restarted, and perhaps lost its fence, in the meantime.
 	latest, err := session.ReadExecutedGTIDSet(ctx)
 	if err == nil && !latest.Equal(final) {

@@ -91,7 +91,7 @@ func (w *definitionWatcher) observe(transaction *binlog.Transaction, err error) 
 	if transaction.Kind == binlog.KindHeartbeat {
 		return true
 	}
-	if statement := transaction.Statement; statement != nil {
+	if statement := transaction.Statement; statement != nil && !statement.IsTemporaryTableDrop() {
 		w.history.addStatement(transaction.GTID, NewDDLSession(statement, w.serverVersion, w.nameCase), statement.SQL)
 		w.hasSeenStatement = true
 	}

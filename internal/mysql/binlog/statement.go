@@ -2,6 +2,7 @@ package binlog
 
 import (
 	"bytes"
+	"strings"
 	"time"
 )
 
@@ -152,4 +153,10 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 		return newUnsupportedError("Query event has unknown status variable %d", code)
 	}
 	return nil
+}
+
+// IsTemporaryTableDrop reports whether SQL is the text that MySQL generates for DROP TEMPORARY TABLE or at a disconnect.
+// MySQL 5.7 logs both in row format and under super_read_only. They change no stored table.
+func (s *Statement) IsTemporaryTableDrop() bool {
+	return strings.HasPrefix(s.SQL, "DROP TEMPORARY TABLE ") || strings.HasPrefix(s.SQL, "DROP /*!40005 TEMPORARY */ TABLE ")
 }
