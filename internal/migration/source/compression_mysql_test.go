@@ -126,7 +126,7 @@ func requireTwinsFollowTheLink(t *testing.T, config Config) {
 	require.NoError(t, snapshot.open(ctx))
 	go snapshot.monitorLink(ctx)
 	readUntilShare := func(expected float64, rowDelay time.Duration) {
-		query := ReadQuery{Table: &catalog.Table{Name: "t"}, Text: "REPEAT('x', 20000) FROM " + FormatSequence(20) + " AS a", HasTimeLimit: true}
+		query := ReadQuery{Table: &catalog.Table{Name: "t", Primary: &catalog.Index{}}, Text: "REPEAT('x', 20000) FROM " + FormatSequence(20) + " AS a", HasTimeLimit: true}
 		for snapshot.usage.link.getCompressedShare() != expected {
 			_, err := snapshot.Read(ctx, snapshot.Connections[0], query, func([][]byte) error { return poll.Sleep(ctx, rowDelay) })
 			require.NoError(t, err)
