@@ -81,10 +81,27 @@ go run ./bench --measures write-only --distributions uniform --peers= --rounds 1
 | Whole command, CPU-seconds | 643 | 718 | 733 | 756 | 759 | 764 |
 | CPU wait, s | **120** | **24** | 9.1 | 3.8 | 5.5 | 2.1 |
 
+## Reads with metadata locks
+
+Plain reads take [metadata locks](bug-reads-take-no-metadata-lock.md) since a later commit, so this series compares `443ddc7` with `eae3fa79`. It shows no cost beyond the variation.
+An earlier series of the same kind is missing, because a filter discarded its output.
+
+```sh
+go run ./bench --measures point-read,read-write --distributions uniform --peers= --rounds 1 --seed 1 \
+  --tables 8 --table-rows 50000 --duration 12s
+```
+
+| | Before 1 | After 1 | Before 2 | After 2 | Before 3 | After 3 |
+|---|---|---|---|---|---|---|
+| `oltp_point_select` on all nodes, tx/s | 127,348 | 138,790 | 141,592 | 147,948 | 151,195 | 152,605 |
+| `oltp_read_write`, tx/s | 4,908 | 5,206 | 4,915 | 5,420 | 5,812 | 5,774 |
+| `oltp_read_write`, p99, ms | 24.4 | 22.7 | 24.8 | 21.5 | 20.0 | 20.0 |
+| CPU wait, s | 9.9 | 11.1 | 27.1 | 2.2 | 1.7 | 0.5 |
+
 ## Not measured
 
 - A cutover, its write freeze, the reverse stream and a rollback.
 - The leader's own comparison, which starts 3 to 6 s after a table's copy. The benchmark calls `migrate verify` immediately. In a longer takeover, more of that comparison may overlap the load or the catch-up.
 - Schemas other than `freight`, sources above 1 GB, data beyond the caches, and separate machines. Verification takes a [larger share](../docs/performance-takeover.md) on the other schemas.
-- Reads, queries, skewed keys, DDL, the proxy, and any MySQL peer.
-- The cost of any single fix, and commits after `0f959b2`.
+- Analytic queries, skewed keys, DDL, the proxy, and any MySQL peer.
+- The cost of any single fix, and the takeover and catch-up after `0f959b2`.
