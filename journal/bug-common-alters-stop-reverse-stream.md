@@ -12,6 +12,10 @@ The earlier check also rejected an expression such as `(JSON_ARRAY())`, which My
 
 **Wrong on the first try.** Any longer `VARCHAR` was rejected in a copy, but MySQL accepts one whose length prefix keeps its size (`widened_foreign_key_column_is_refused.py`).
 
+The first fix also omitted error 1826 for a statement that drops a foreign key and adds one of the same name. MySQL 8.4 rejects that with either algorithm, and with `foreign_key_checks` off.
+
+`TEXT` to `BLOB` and `VARCHAR` to `VARBINARY` counted as copies, so a foreign key's column made `NOT NULL` in the same statement got 1832. They now count as in-place changes if the column has no index, keeps its length prefix and does not shrink. `CHAR` to `BINARY` is still mispredicted (test/repro/open/progress/char_to_binary_is_refused.py); no fix was tried.
+
 **Tests.** constraints.sql in internal/sql/ddl/testdata, and `TestReverseStreamRefusesWhatTheSourceMayReject` in internal/sql/schemachange.
 
 **Cost.** Statements that only Transload accepted now fail.

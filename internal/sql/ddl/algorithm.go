@@ -137,7 +137,7 @@ func (b *tableBuilder) requiresCopy(position int) bool {
 	to, from := &column.Type, &old.Type
 	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(position) })
 	switch {
-	case to.Kind != from.Kind || !convert.KeepsBytes(to, from), column.AutoIncrement != old.AutoIncrement,
+	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && !isBinaryCounterpart(to, from), column.AutoIncrement != old.AutoIncrement,
 		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from),
 		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable):
 		return true
@@ -146,6 +146,12 @@ func (b *tableBuilder) requiresCopy(position int) bool {
 	default:
 		return to.MaxSize() != from.MaxSize()
 	}
+}
+
+// isBinaryCounterpart reports whether to is the binary form of the text type from and holds at least as many bytes.
+func isBinaryCounterpart(to, from *catalog.Type) bool {
+	return (from.Kind == catalog.KindText && to.Kind == catalog.KindBlob || from.Kind == catalog.KindVarChar && to.Kind == catalog.KindVarBinary) &&
+		to.MaxSize() >= from.MaxSize()
 }
 
 // requiresCopyForVirtualColumns reports whether the statement changes the order of the virtual columns, or adds, drops or moves one

@@ -45,6 +45,9 @@ func (b *tableBuilder) buildForeignKeys() {
 		}
 		// Other engines parse a foreign key, create its index, and discard the constraint.
 		if b.table.Engine == innoDB {
+			if findForeignKey(b.old.ForeignKeys, foreignKey.Name) >= 0 { // Even if the statement drops the old key.
+				b.deferForClient(1826, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
+			}
 			foreignKeys = append(foreignKeys, foreignKey)
 			b.addForeignKeyValidation(foreignKey)
 		}

@@ -87,3 +87,9 @@ ALTER TABLE owner ALTER note SET DEFAULT ((1))
 ALTER TABLE owner ALTER note SET DEFAULT (-1)
 ALTER TABLE owner ALTER note SET DEFAULT (NULL)
 ALTER TABLE owner ALTER note SET DEFAULT (code)
+ALTER TABLE owned DROP FOREIGN KEY owned_ibfk_1, ADD CONSTRAINT owned_ibfk_1 FOREIGN KEY (id) REFERENCES owner (id) ON DELETE CASCADE
+ALTER TABLE owned DROP CONSTRAINT owned_ibfk_1, ADD CONSTRAINT OWNED_ibfk_1 FOREIGN KEY (id) REFERENCES owner (id)
+CREATE TABLE attachment (id int, body text, title varchar(10), foreign key (id) references owner (id))
+ALTER TABLE attachment MODIFY body mediumblob, MODIFY id int not null
+ALTER TABLE attachment MODIFY title varbinary(39), MODIFY id int not null
+ALTER TABLE attachment MODIFY body blob, MODIFY title varbinary(40), MODIFY id int not null
