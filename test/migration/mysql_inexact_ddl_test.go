@@ -99,3 +99,19 @@ func TestDroppedDefaultAndDiscardedTablespace(t *testing.T) {
 	k.waitForStatus(func(status migration.Status) bool { return status.Failure == "" })
 	k.requireRecopied()
 }
+
+func TestDiscardedPartitionBlocksOnlyItsTable(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	const partitioning = " PARTITION BY HASH (id) PARTITIONS 2"
+	k.execute("CREATE TABLE archive (id INT PRIMARY KEY)"+partitioning, "INSERT INTO archive VALUES (1), (2)",
+		"CREATE TABLE partitioned (id INT PRIMARY KEY)"+partitioning, "CREATE TABLE plain (id INT PRIMARY KEY)")
+	k.follow()
+	k.RunCLI("migrate", "pause")
+	k.execute("ALTER TABLE archive DISCARD PARTITION p1 TABLESPACE", "SET binlog_format = STATEMENT", "INSERT INTO partitioned VALUES (1)", "INSERT INTO plain VALUES (1)")
+	k.RunCLI("migrate", "resume")
+	k.waitForFailure("import the tablespace")
+	require.Len(t, k.waitForStatus(func(status migration.Status) bool { return !status.IsRecopying }).InvalidTables, 1)
+	k.execute("DROP TABLE archive")
+	k.waitForStatus(func(status migration.Status) bool { return status.Failure == "" })
+	k.requireRecopied()
+}

@@ -210,15 +210,12 @@ func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
 		return err
 	}
 	defer conn.Close()
-	running := l.epoch.State().Catalog.ListRecopiedTables(catalog.RecopyRunning)
-	discarded := slices.DeleteFunc(slices.Clone(running), func(table *catalog.Table) bool {
-		_, err := conn.Query(ctx, "SELECT 1 FROM "+table.QualifiedName()+" LIMIT 1")
-		return !source.IsTablespaceDiscarded(err)
-	})
-	if len(discarded) == 0 { // That query does not reach a later partition.
-		discarded = slices.DeleteFunc(slices.Clone(running), func(table *catalog.Table) bool { return table.Partitioning == nil })
-	}
-	for _, table := range discarded {
+	for _, table := range l.epoch.State().Catalog.ListRecopiedTables(catalog.RecopyRunning) {
+		if isDiscarded, err := conn.HasDiscardedTablespace(ctx, table); err != nil {
+			return err
+		} else if !isDiscarded {
+			continue
+		}
 		if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", cause, remedy))); err != nil {
 			return err
 		}
