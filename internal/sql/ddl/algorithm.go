@@ -137,7 +137,8 @@ func (b *tableBuilder) requiresCopy(position int) bool {
 	to, from := &column.Type, &old.Type
 	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(position) })
 	switch {
-	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && !isBinaryCounterpart(to, from), column.AutoIncrement != old.AutoIncrement,
+	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && (IsMySQL57(b.session.ServerVersion) || !isBinaryCounterpart(to, from)),
+		column.AutoIncrement != old.AutoIncrement,
 		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from),
 		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable):
 		return true
