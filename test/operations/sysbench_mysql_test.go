@@ -34,7 +34,8 @@ func TestTakeoverFromMySQLUnderSysbench(t *testing.T) {
 	}
 	preparedSet, writerOutput := readExecutedSet(sourcePool), make(chan string, 1)
 	go func() {
-		output, _ := runSysbench(t.Context(), source.Endpoint, "--time=0", "--rate=500", "oltp_write_only", "run")
+		// The fence interrupts row lock waits with error 1317. sysbench retries that like its default errors, and then meets the fence.
+		output, _ := runSysbench(t.Context(), source.Endpoint, "--time=0", "--rate=500", "--mysql-ignore-errors=1213,1020,1205,1317", "oltp_write_only", "run")
 		writerOutput <- output
 	}()
 	clustertest.WaitUntil(t, func() error {
