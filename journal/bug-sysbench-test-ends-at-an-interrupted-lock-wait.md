@@ -4,4 +4,4 @@ Found by a run of CI on a busy host. `TestTakeoverFromMySQLUnderSysbench` requir
 
 **Cause.** The test was wrong. The fence [interrupts row lock waits](../docs/migration.md) with 1317, as it did in 443ddc7, and sysbench exits at its first unexpected error.
 
-**Fix.** sysbench now retries 1317, as it does deadlocks. The test still requires 1290 and equal rows. The product is unchanged, so there is no cost.
+**Fix.** sysbench now retries 1317, as it does deadlocks. The test still requires 1290 and equal rows. A reviewer noted that an interruption before the cutover would then pass, so the test also requires that MySQL has counted none by then. The product is unchanged, so there is no cost.

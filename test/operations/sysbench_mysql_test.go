@@ -51,6 +51,11 @@ func TestTakeoverFromMySQLUnderSysbench(t *testing.T) {
 	cluster.RunCLI("migrate", "wait")
 	cluster.StartNodes()
 	cluster.RunCLI("migrate", "verify")
+	interruptionCount, err := sqlclient.QueryColumn(t.Context(), sourcePool, `SELECT SUM(SUM_ERROR_RAISED)
+		FROM performance_schema.events_errors_summary_by_thread_by_error WHERE ERROR_NUMBER = 1317 AND THREAD_ID IN
+		(SELECT OWNER_THREAD_ID FROM performance_schema.prepared_statements_instances WHERE SQL_TEXT LIKE 'UPDATE sbtest%')`)
+	require.NoError(t, err)
+	require.Equal(t, []string{"0"}, interruptionCount, "only the fence may interrupt sysbench")
 	cluster.RunCLI("migrate", "cutover")
 	require.Contains(t, <-writerOutput, "1290", "sysbench must write until the fence stops it")
 
