@@ -94,7 +94,11 @@ func (r *replica) monitorUnexpectedPeers() error {
 	for lastQueryTime := (time.Time{}); poll.Sleep(r.ctx, r.node.config.ElectionTimeout/2) == nil; {
 		addresses := r.node.listUnexpectedPeers(lastQueryTime)
 		if lastQueryTime = time.Now(); len(addresses) > 0 {
-			if _, err := r.adoptPeerStatus(r.node.queryAddresses(r.ctx, r.id, addresses)); err != nil {
+			result := r.node.queryAddresses(r.ctx, r.id, addresses)
+			if result.hasRestoredNode() {
+				result = r.node.queryPeers(r.ctx, r.id, r.node.views.load().configuration)
+			}
+			if _, err := r.adoptPeerStatus(result); err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,8 @@ type Node struct {
 	logger    *slog.Logger
 	startTime time.Time
 	*store
+	// restoredStartTime is the published value of identity.RestoredStartTime.
+	restoredStartTime time.Time
 
 	machine StateMachine
 	// installMutex excludes Install from checkpoints that peers request.
@@ -99,6 +101,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 		node.cancel(err)
 		return nil, errors.Join(err, node.closeResources())
 	}
+	node.restoredStartTime = node.identity.RestoredStartTime
 
 	node.transport.Handle(controlService, node.storeIncarnationBefore(node.serveLink))
 	node.transport.Handle(appendService, node.serveLink)

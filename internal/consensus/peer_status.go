@@ -38,11 +38,16 @@ type description struct {
 	HasPendingChange bool `json:"has_pending_change"`
 	// AskerIncarnation is the highest known incarnation of the asker's member id.
 	AskerIncarnation uint64 `json:"asker_incarnation,omitempty"`
+	// Uptime is zero from a release that does not report it.
+	Uptime time.Duration `json:"uptime,omitempty"`
+	// RestoreAge is, from a restored node that is the only voter, the time since its first start. Otherwise it is zero.
+	RestoreAge time.Duration `json:"restore_age,omitempty"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
 	current := n.views.load()
 	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.findPeerIncarnation(askerID)}
+	described.Uptime, described.RestoreAge = time.Since(n.startTime), n.getRestoreAge()
 	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
@@ -78,6 +83,8 @@ type peerStatusSet struct {
 	// descriptions is keyed by the peer address that was asked.
 	descriptions map[string]description
 	failures     []string
+	// asker has this node's id, peer address, Uptime and RestoreAge at the start of the query.
+	asker description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
 	isDiscoveryComplete bool
 }
@@ -101,6 +108,7 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string) peerStatusSet {
 	slices.Sort(addresses)
 	result := peerStatusSet{descriptions: map[string]description{}}
+	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
 	// While a silent peer delays the result, the others are dialed again. One that starts meanwhile must hear of
@@ -203,9 +211,14 @@ func (s peerStatusSet) findLeader(clusterID string) (leader description, found b
 	return leader, found
 }
 
-// checkNotForeign returns an error if own's cluster was replaced by a recovery, or
+// checkNotForeign returns an error if own's cluster was replaced by a recovery or restore, if it is a restore that replaces nothing, or
 // if the addresses of a quorum of its voters belong to one other cluster, by their own answers or by that of its leader.
 func (s peerStatusSet) checkNotForeign(own *membership.Configuration) error {
+	if s.asker.RestoreAge > 0 {
+		if err := s.checkOriginalStopped(own); err != nil {
+			return err
+		}
+	}
 	voterCounts := map[string]int{}
 	for address, described := range s.descriptions {
 		other := described.Configuration
@@ -215,7 +228,8 @@ func (s peerStatusSet) checkNotForeign(own *membership.Configuration) error {
 		isForeign := described.Role == RoleLeader && own.HasQuorum(func(voter Member) bool { return hasVoterAt(other, voter.PeerAddress) })
 		if hasVoterAt(own, address) {
 			voterCounts[other.ClusterID]++
-			isForeign = isForeign || voterCounts[other.ClusterID] >= own.Quorum() || slices.Contains(other.Predecessors, own.ClusterID)
+			isReplaced := slices.Contains(other.Predecessors, own.ClusterID) && (described.RestoreAge == 0 || !s.hasRunFor(own, described.RestoreAge))
+			isForeign = isForeign || voterCounts[other.ClusterID] >= own.Quorum() || isReplaced
 		}
 		if isForeign {
 			return fmt.Errorf("%w: it is from cluster %s, and the peer %s is in cluster %s; move it away and start this node with an empty one",

@@ -104,34 +104,6 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	return recovery, opened.activateWitness()
 }
 
-// checkRestoredDirectory refuses the first start of a restored backup at a voter's address while a quorum of the original cluster runs.
-// It must precede any answer to a peer, because the members of that cluster stop when they meet its successor.
-func (n *Node) checkRestoredDirectory() error {
-	if !n.identity.IsRestoreUnchecked {
-		return nil
-	}
-	_, _, encoded := n.machine.Applied()
-	applied, err := membership.Decode(encoded)
-	if err != nil {
-		return err
-	}
-	known := n.identity.Configuration
-	if applied != nil && hasVoterAt(applied, n.config.PeerAddress) {
-		known = applied
-	}
-	result := n.queryPeers(n.ctx, n.identity.ID, known)
-	original := result.findNewestConfiguration(result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
-		return slices.Contains(n.identity.Configuration.Predecessors, candidate.ClusterID)
-	}))
-	isRunning := func(voter Member) bool { return result.descriptions[voter.PeerAddress].Member.ID == voter.ID }
-	if original != nil && hasVoterAt(original, n.config.PeerAddress) && original.HasQuorum(isRunning) {
-		return fmt.Errorf("%w: it was restored from a backup of cluster %s, of which a majority still runs with %s as a member; "+
-			"to rejoin that cluster, start this node with an empty directory; to replace it, stop its nodes first", ErrForeignDirectory, original.ClusterID, n.config.PeerAddress)
-	}
-	n.identity.IsRestoreUnchecked = false
-	return n.writeIdentity()
-}
-
 // FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.
 func (n *Node) FindLastRecoverableEntry() (index, term uint64) {
 	for _, annotation := range n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/consensus/logstore"
@@ -51,6 +52,8 @@ type identity struct {
 	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
 	// IsRestoreUnchecked is true from the restore of a backup until checkRestoredDirectory accepts it.
 	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
+	// RestoredStartTime is when checkRestoredDirectory accepted the directory, or zero.
+	RestoredStartTime time.Time `json:"restored_start_time,omitzero"`
 }
 
 // newMemberID returns a random id that a JSON number holds exactly.
