@@ -1,9 +1,11 @@
-# A converted MEMORY table is not refilled (open)
+# A converted MEMORY table was not refilled
 
 Found by an independent model's test.
 
-**Cause.** The refill covers the tables that are in MEMORY on either side when the leader notices the restart. The applier may have converted the emptied table before that. The comparison then refuses the rollback until the table is replaced on the cluster.
+**Cause.** The refill covered the tables that were in MEMORY on either side when the leader noticed the restart. The applier may have converted the emptied table before that. The comparison then refused the rollback.
 
-**Why it stays.** The leader would have to record each such table until the source has applied its conversion. That was not tried.
+**Fix.** MySQL logs a `TRUNCATE` when it first opens such a table. The leader already read those, and now refills the cluster's table of that name. It skips a table that a foreign key references, whose `TRUNCATE` would stop the applier.
 
-**Test.** `test/repro/open/progress/converted_memory_table_is_not_refilled.py`.
+**Not covered.** A table that was also renamed, and versions of MySQL that do not mark that statement with a comment.
+
+**Test.** `test/repro/regression/converted_memory_table_is_not_refilled.py`. **Cost.** A table that has replaced a MEMORY table is refilled too.

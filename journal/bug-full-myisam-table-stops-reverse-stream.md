@@ -10,4 +10,4 @@ Found by an independent model's test (`full_myisam_table_stops_reverse_stream.py
 
 **Test.** `TestRollbackEnlargesAFullMyISAMTable`.
 
-**Cost.** `super_read_only` is off during that `ALTER TABLE`.
+**Cost.** It first turned `super_read_only` off, which [lost writes](bug-maintenance-lifts-source-fence.md).

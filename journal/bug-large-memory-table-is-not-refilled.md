@@ -10,6 +10,8 @@ Found by a model's test of the refill.
 
 **Test.** `TestRefillRaisesTheHeapLimitForALargeTable`, `TestRollbackRefillsCrashedMyISAMTables` and `test/repro/regression/refill_follows_rolling_upgrade.py`.
 
-**Still open.** A read-only database refuses `REPAIR TABLE`, and lifting that fence ends client sessions: `test/repro/open/progress/crashed_myisam_table_in_read_only_database.py`. Tables above 64 MiB are not checked, nor is one that the backlog renames (`renamed_crashed_myisam_blocks_rollback.py`).
+**Later fixes.** [An applier](bug-maintenance-lifts-source-fence.md) runs the repair, so a read-only database no longer refuses it (`test/repro/regression/crashed_myisam_table_in_read_only_database.py`). The check uses the source's names, and the refill includes each MyISAM table whose name the source lacks (`renamed_crashed_myisam_blocks_rollback.py`).
 
-**Cost.** `super_read_only` is off during a repair, once for each restart and leader.
+**Still open.** Tables above 64 MiB are not checked, and none is repaired after `--external-fence`: `test/repro/open/progress/crashed_myisam_table_after_external_fence.py`.
+
+**Cost.** One repair for each restart and leader.

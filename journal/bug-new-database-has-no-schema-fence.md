@@ -10,4 +10,4 @@
 
 **Test.** `test/repro/regression/new_database_has_no_schema_fence.py`.
 
-**Cost.** `super_read_only` is off for a few milliseconds for each new database. `read_only` and the other databases' fences stay.
+**Cost.** It first turned `super_read_only` off, which [could lose writes](bug-maintenance-lifts-source-fence.md).

@@ -12,4 +12,4 @@ Found by a model's review of the fence for events.
 
 **Test.** `test/repro/regression/upgrade_disables_events_of_old_source.py`.
 
-**Cost.** `super_read_only` is off once, for those statements, and a privileged client could write then; `source_only_gtid_set` would show that. The leader waits until the source has refused no write for 2 s.
+**Cost.** It first turned `super_read_only` off, which [could lose writes](bug-maintenance-lifts-source-fence.md).

@@ -110,10 +110,9 @@ func (t *term) extendSchemaFence(ctx context.Context, session controlSession) er
 	if err != nil {
 		return err
 	}
-	// The end of this task must not leave super_read_only off.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reverseStepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	return session.completeSchemaFence(ctx, current)
+	return session.addToSchemaFence(ctx, current)
 }
 
 func (t *term) restoreSchemaFence(ctx context.Context, session controlSession, expected record) error {

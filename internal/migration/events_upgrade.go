@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -23,29 +24,65 @@ func (t *term) completeEventFence(ctx context.Context, session controlSession, e
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	current, err := readRecord(t.machine.State())
-	if err != nil || current.Fence.Schemas != nil {
+	if err != nil {
+		return false, err
+	} else if current.Fence.Schemas != nil {
+		err = t.extendSchemaFence(ctx, session) // An earlier call may have ended after it recorded that fence.
 		return err == nil, err
 	}
 	enabled, err := listRunnableEvents(ctx, session.Conn)
 	if err != nil || len(enabled) == 0 {
 		return err == nil, err
 	}
-	if hasWriter, err := hasRecentRefusal(ctx, session.Conn); err != nil || hasWriter {
+	access, err := session.ReadOwnAccess(ctx)
+	if err != nil {
 		return false, err
 	}
-	if err := t.disableEventsUnderFence(ctx, session, expected, slices.DeleteFunc(enabled, func(event source.EventState) bool {
-		_, wasTried := current.Fence.DisabledEvents[event.QualifiedName()]
-		return wasTried || !current.IncludesDatabase(event.Database) || !event.HasPresentDatabaseCollation
-	})); err != nil {
+	if !access.HasGlobal(accounts.Super, "REPLICATION_SLAVE_ADMIN") || !access.HasGlobal(accounts.Reload) {
+		t.warnAboutEnabledEvent(enabled[0], errors.New("the source account lacks REPLICATION_SLAVE_ADMIN or RELOAD"))
+		return true, nil
+	}
+	restorable, err := listRestorableEvents(ctx, session.Conn, access, slices.DeleteFunc(enabled, func(event source.EventState) bool {
+		return !current.IncludesDatabase(event.Database) || !event.HasPresentDatabaseCollation
+	}))
+	if err == nil {
+		err = t.disableEventsUnderFence(ctx, session, expected, restorable)
+	}
+	if err != nil {
 		return false, err
 	}
 	err = t.fenceRemainingEvents(ctx, session, expected)
 	return err == nil, err
 }
 
+func (t *term) warnAboutEnabledEvent(event source.EventState, cause error) {
+	t.logger.Warn("a restart of the old source may run an event; set event_scheduler = OFF in its option file", "event", event.QualifiedName(), "error", cause)
+}
+
+// listRestorableEvents returns those of states whose definer the account may name at a rollback. The fence refuses the statement of mayAlterEvent.
+func listRestorableEvents(ctx context.Context, conn *source.Conn, access *source.OwnAccess, states []source.EventState) ([]source.EventState, error) {
+	ownName, err := conn.QueryRow(ctx, "SELECT CURRENT_USER()", 1)
+	if err != nil {
+		return nil, err
+	}
+	maySetDefiner := access.HasGlobal(accounts.Super, "SET_USER_ID", "SET_ANY_DEFINER")
+	var rows [][]string
+	if !access.HasGlobal(0, "SYSTEM_USER") {
+		if rows, err = conn.Query(ctx, "SELECT CONCAT(USER, '@', HOST) FROM mysql.global_grants WHERE PRIV = 'SYSTEM_USER'"); source.IsAccessDenied(err) {
+			maySetDefiner = false
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	systemUsers := slices.Concat(rows...)
+	return slices.DeleteFunc(states, func(event source.EventState) bool {
+		return event.Definer != ownName[0] && (!maySetDefiner || slices.Contains(systemUsers, event.Definer))
+	}), nil
+}
+
 // disableEventsUnderFence leaves enabled each of states that the source refuses to alter.
 func (t *term) disableEventsUnderFence(ctx context.Context, session controlSession, current record, states []source.EventState) error {
-	// Without super_read_only, a scheduler that is on would run events.
+	// A scheduler that is on would run events as soon as a rollback lifts the fence.
 	isSchedulerOn, err := isEventSchedulerOn(ctx, session.Conn)
 	if err != nil || (len(states) == 0 && !isSchedulerOn) {
 		return err
@@ -62,18 +99,11 @@ func (t *term) disableEventsUnderFence(ctx context.Context, session controlSessi
 	if err != nil || len(states) == 0 {
 		return err
 	}
-	err = t.runWithoutSuperReadOnly(ctx, session, current, func(ctx context.Context) error {
-		for _, event := range states {
-			if err := session.executeWithSettings(ctx, session.listUnloggedStatusStatements(event, catalog.EventDisabledOnReplica)...); err != nil && !isRefusal(err) {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil || current.Reverse == nil {
-		return err
+	var statements []string
+	for _, event := range states {
+		statements = append(statements, listStatusStatements(session.Conn, event, catalog.EventDisabledOnReplica)...)
 	}
-	return channel{session.Conn, reverseChannel}.execute(ctx, "START REPLICA SQL_THREAD")
+	return session.executeUnderFence(ctx, statements...)
 }
 
 // fenceRemainingEvents adds a schemaFence if an event is still enabled.
@@ -83,7 +113,7 @@ func (t *term) fenceRemainingEvents(ctx context.Context, session controlSession,
 		return err
 	}
 	if current.Fence.Schemas, err = prepareSchemaFence(ctx, session.Conn, current); errors.Is(err, errNoSchemaFence) {
-		t.logger.Warn("a restart of the old source may run an event; set event_scheduler = OFF in its option file", "event", enabled[0].QualifiedName(), "error", err)
+		t.warnAboutEnabledEvent(enabled[0], err)
 		return nil
 	} else if err != nil {
 		return err

@@ -42,6 +42,9 @@ func (t *term) openControlSession(ctx context.Context, expected record) (control
 	if err == nil {
 		err = t.takeControlLock(ctx, conn, expected)
 	}
+	if err == nil && conn.Capabilities().HasReplication {
+		err = controlSession{conn}.endMaintenance(ctx)
+	}
 	if err != nil {
 		conn.Close()
 		return controlSession{}, err

@@ -1,42 +1,70 @@
 package migration
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-// super_read_only also refuses the leader's own maintenance of the old source. While it is off, read_only still refuses
-// every account without CONNECTION_ADMIN or SUPER.
+// super_read_only also refuses the leader's own maintenance of the old source. It must stay on, because a privileged client
+// could otherwise commit a write that the cluster lacks. A replication applier is exempt from it, and executes a global variable
+// when it starts. The leader therefore puts its statements there, and starts the applier of a channel that has no source.
 
-// hasRecentRefusal reports whether the fence has just refused a write. That client may be privileged and retrying, so
-// runWithoutSuperReadOnly must wait. MySQL 5.7 does not count errors.
-func hasRecentRefusal(ctx context.Context, conn *source.Conn) (bool, error) {
-	const quietSeconds = 2
-	rows, err := conn.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.events_errors_summary_global_by_error "+
-		"WHERE ERROR_NUMBER = %d AND LAST_SEEN >= NOW() - INTERVAL %d SECOND", sqlerror.OptionPrevents, quietSeconds))
-	if isRefusal(err) {
-		return false, nil
+const applierInitVariable = "init_slave" // MySQL has init_replica only from 8.0.26.
+
+// maintenancePattern matches applierInitVariable until endMaintenance. Its group is the source's own value, in hexadecimal.
+var maintenancePattern = regexp.MustCompile(`^/\* transload ([0-9a-f]*) \*/`)
+
+// executeUnderFence runs statements without a binlog event. The first that fails ends them, and MySQL does not report that.
+func (s controlSession) executeUnderFence(ctx context.Context, statements ...string) error {
+	// Only a failure leaves endMaintenance to the next session.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reverseStepTimeout)
+	defer cancel()
+	original, err := s.ReadVariable(ctx, applierInitVariable)
+	if err != nil {
+		return err
 	}
-	return len(rows) > 0, err
+	script := fmt.Sprintf("/* transload %x */ SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
+		"lock_wait_timeout = 1; %s", original, strings.Join(statements, "; "))
+	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
+		return err
+	}
+	err = s.executeOnProbeChannel(ctx, "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1", "START REPLICA SQL_THREAD")
+	failpoint.Trigger("during-maintenance")
+	return cmp.Or(err, s.endMaintenance(ctx))
 }
 
-// runWithoutSuperReadOnly stops the applier, whose statements would delay the return of super_read_only, and runs step.
-// The caller must start the reverse stream again.
-func (t *term) runWithoutSuperReadOnly(ctx context.Context, session controlSession, current record, step func(context.Context) error) error {
-	if current.Reverse != nil {
-		if err := ignoreMissingChannel(t.stopApplier(ctx, channel{session.Conn, reverseChannel})); err != nil {
+// endMaintenance waits for the statements of executeUnderFence, also those of an earlier session, and undoes its settings.
+func (s controlSession) endMaintenance(ctx context.Context) error {
+	row, err := s.QueryRow(ctx, "SELECT @@global."+applierInitVariable, 1)
+	if err != nil {
+		return err
+	}
+	match := maintenancePattern.FindStringSubmatch(row[0])
+	if match == nil {
+		return nil
+	}
+	if err := ignoreMissingChannel(s.executeOnProbeChannel(ctx, "STOP REPLICA", "RESET REPLICA ALL")); err != nil && !source.IsAccessDenied(err) {
+		return err
+	}
+	return s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%s'", applierInitVariable, match[1]))
+}
+
+// executeOnProbeChannel also supports the versions of MySQL 8 that have no reverse stream.
+func (s controlSession) executeOnProbeChannel(ctx context.Context, statements ...string) error {
+	const firstVersionWithSourceKeywords = 80023
+	for _, statement := range statements {
+		if s.VersionNumber() < firstVersionWithSourceKeywords {
+			statement = source.MySQL57.Translate(statement)
+		}
+		if err := (channel{s.Conn, probeChannel}).execute(ctx, statement); err != nil {
 			return err
 		}
 	}
-	// The end of this task must not leave super_read_only off.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reverseStepTimeout)
-	defer cancel()
-	if err := session.Execute(ctx, "SET GLOBAL super_read_only = OFF"); err != nil {
-		return err
-	}
-	return errors.Join(step(ctx), session.ensureSuperReadOnly(ctx, current.Source))
+	return nil
 }

@@ -135,12 +135,13 @@ func (t *term) cleanUpSource(ctx context.Context, current record) error {
 	if err := session.endReverseStream(ctx, current.Cleanup.OriginalValues); err != nil || current.IsDetached {
 		return err
 	}
-	if current.Phase == PhaseCompleted {
-		if _, err := t.completeEventFence(ctx, session, current); err != nil {
-			return err
-		}
+	if current.Phase != PhaseCompleted {
+		return nil
 	}
-	return session.completeSchemaFence(ctx, current)
+	if _, err := t.completeEventFence(ctx, session, current); err != nil {
+		return err
+	}
+	return session.addToSchemaFence(ctx, current)
 }
 
 func readChannelState(ctx context.Context, config source.Config) (channelState, error) {

@@ -153,7 +153,7 @@ type reverseStream struct {
 	NeedsRefill bool `json:"needs_refill,omitempty"`
 	// IsRefillDeferred becomes NeedsRefill once no member runs an earlier release.
 	IsRefillDeferred bool `json:"is_refill_deferred,omitempty"`
-	// CrashedTableIDs are the source's MyISAM tables that the refill includes.
+	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
 	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
 	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`

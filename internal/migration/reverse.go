@@ -22,7 +22,7 @@ import (
 
 const (
 	reverseChannel = "transload"
-	// probeChannel and probeUser exist only while a cutover checks that the source can reach the cluster.
+	// probeChannel and probeUser exist only while a cutover checks that the source can reach the cluster. executeUnderFence uses that channel too.
 	probeChannel = "transload_probe"
 	reverseUser  = "transload_reverse"
 	probeUser    = "transload_probe"

@@ -35,9 +35,9 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 		return err
 	}
 	onSource, inCluster, err := t.listMemoryTables(ctx, session.Conn, last)
-	var crashed []*catalog.Table
+	var crashedIDs []uint32
 	if err == nil {
-		crashed, err = t.listCrashedTables(ctx, session.Conn, last)
+		crashedIDs, err = t.listCrashedTableIDs(ctx, session.Conn, last)
 	}
 	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
 	if err == nil && last.getOriginalValues()[workerCountVariable] != "" {
@@ -61,9 +61,7 @@ func (t *term) detectSourceRestart(ctx context.Context, session controlSession) 
 				tuning.OriginalValues, tuning.ServerStart = nil, ""
 			}
 		}
-		for _, table := range crashed {
-			reverse.addCrashedTable(table.ID)
-		}
+		reverse.addCrashedTables(crashedIDs)
 		hasLostRows, canRefill := len(onSource)+len(inCluster)+len(reverse.CrashedTableIDs) > 0, t.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion)
 		reverse.ServerStart, reverse.OriginalHeapLimit = start, 0
 		reverse.NeedsRefill, reverse.IsRefillDeferred = hasLostRows && canRefill, hasLostRows && !canRefill

@@ -8,70 +8,93 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
 const myISAMEngine = "MyISAM"
 
-// listCrashedTables returns the MyISAM tables that are corrupt on the source. It omits large ones, whose check would delay the reverse stream.
-func (t *term) listCrashedTables(ctx context.Context, conn *source.Conn, current record) (crashed []*catalog.Table, err error) {
-	const maxTableBytes = 64 << 20
-	for _, table := range t.machine.State().Catalog.AllTables() {
-		if table.Engine != myISAMEngine || !current.IncludesDatabase(table.Database) {
-			continue
+// listMyISAMTables returns the migrated MyISAM tables by their names on the source, which may lag.
+func listMyISAMTables(ctx context.Context, conn *source.Conn, current record) (source.TableNames, error) {
+	engines, err := readUnversionedEngines(ctx, conn, current)
+	var names []ddl.Name
+	for name, engine := range engines {
+		if engine == myISAMEngine {
+			names = append(names, name)
 		}
+	}
+	return source.TableNames{}.Union(names...), err
+}
+
+// listCounterpartIDs returns the cluster's MyISAM tables that the source's table name may be. Since the backlog may rename it,
+// they include each whose name onSource lacks.
+func (t *term) listCounterpartIDs(current record, name ddl.Name, onSource source.TableNames) (ids []uint32) {
+	for _, table := range t.machine.State().Catalog.AllTables() {
+		if own := ddl.GetTableName(table); table.Engine == myISAMEngine && current.IncludesDatabase(table.Database) && (own == name || !onSource.Contains(own)) {
+			ids = append(ids, table.ID)
+		}
+	}
+	return ids
+}
+
+// listCrashedTableIDs returns the MyISAM tables that may be corrupt on the source. It omits large ones, whose check would delay the reverse stream.
+func (t *term) listCrashedTableIDs(ctx context.Context, conn *source.Conn, current record) (ids []uint32, err error) {
+	const maxTableBytes = 64 << 20
+	onSource, err := listMyISAMTables(ctx, conn, current)
+	for _, name := range onSource {
+		// A table that the applier has just renamed counts as corrupt.
 		rows, err := conn.Query(ctx, fmt.Sprintf("SELECT 1 FROM information_schema.TABLES WHERE TABLE_SCHEMA = %s AND TABLE_NAME = %s AND "+
-			"IFNULL(DATA_LENGTH + INDEX_LENGTH, 0) <= %d", catalog.QuoteString(table.Database), catalog.QuoteString(table.Name), maxTableBytes))
-		if err == nil && len(rows) > 0 {
-			rows, err = conn.Query(ctx, "CHECK TABLE "+table.QualifiedName()+" FAST")
-		} else {
-			rows = nil
+			"DATA_LENGTH + INDEX_LENGTH > %d", catalog.QuoteString(name.Database), catalog.QuoteString(name.Name), maxTableBytes))
+		if len(rows) > 0 {
+			continue
+		} else if err == nil {
+			rows, err = conn.Query(ctx, "CHECK TABLE "+catalog.QuoteQualifiedName(name.Database, name.Name)+" FAST")
 		}
 		if err != nil && !isRefusal(err) {
 			return nil, err
 		}
 		if slices.ContainsFunc(rows, func(row []string) bool { return strings.EqualFold(row[2], "error") }) {
-			crashed = append(crashed, table)
+			ids = append(ids, t.listCounterpartIDs(current, name, onSource)...)
 		}
 	}
-	return crashed, nil
+	return ids, err
 }
 
 // tableRepair lets the applier pass a MyISAM table that is crashed or full. The refill then restores its rows.
 type tableRepair struct {
-	tableID   uint32
 	statement string
 	// serverStart is reverseStream.ServerStart. A term tries each repair once.
 	serverStart string
 }
 
-// planRepair returns nil unless a repair is possible now, and may end the applier's error.
-func (r *memoryRefill) planRepair(ctx context.Context, current record) (*tableRepair, error) {
-	if current.Fence.IsExternal || current.Fence.Schemas != nil || !r.term.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
-		return nil, nil // Those fences refuse the statement, and an earlier release the refill.
+// planRepair returns a repair and the tables to refill after it, or nil unless one is possible now, and may end the applier's error.
+func (r *memoryRefill) planRepair(ctx context.Context, current record) (*tableRepair, []uint32, error) {
+	if current.Fence.IsExternal || !r.term.epoch.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		return nil, nil, nil // The account may lack the privileges, and an earlier release the refill.
 	}
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	state, err := r.term.readReverseChannel(ctx, channel{r.session.Conn, reverseChannel})
 	if err != nil || state.applierError == "" {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, table := range r.term.machine.State().Catalog.AllTables() {
-		repair := tableRepair{tableID: table.ID, serverStart: current.Reverse.ServerStart}
-		if table.Engine == myISAMEngine && strings.Contains(state.applierError, " table "+table.Database+"."+table.Name+";") &&
-			strings.Contains(state.applierError, "HA_ERR_RECORD_FILE_FULL") {
-			repair.statement = "ALTER TABLE " + table.QualifiedName() + " MAX_ROWS = 0"
-		} else if slices.Contains(current.Reverse.CrashedTableIDs, table.ID) {
-			repair.statement = "REPAIR TABLE " + table.QualifiedName()
+	isFull := strings.Contains(state.applierError, "HA_ERR_RECORD_FILE_FULL")
+	if !isFull && len(current.Reverse.CrashedTableIDs) == 0 {
+		return nil, nil, nil
+	}
+	onSource, err := listMyISAMTables(ctx, r.session.Conn, current)
+	for _, name := range onSource {
+		repair, ids := tableRepair{serverStart: current.Reverse.ServerStart}, r.term.listCounterpartIDs(current, name, onSource)
+		if quoted := catalog.QuoteQualifiedName(name.Database, name.Name); isFull && strings.Contains(state.applierError, " table "+name.Database+"."+name.Name+";") {
+			repair.statement = "ALTER TABLE " + quoted + " MAX_ROWS = 0"
+		} else if len(ids) > 0 && !slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(current.Reverse.CrashedTableIDs, id) }) {
+			repair.statement = "REPAIR TABLE " + quoted
 		}
 		if repair.statement != "" && !slices.Contains(r.term.reverseSource.attemptedRepairs, repair) {
-			if hasWriter, err := hasRecentRefusal(ctx, r.session.Conn); err != nil || hasWriter {
-				return nil, err
-			}
-			return &repair, nil
+			return &repair, ids, nil
 		}
 	}
-	return nil, nil
+	return nil, nil, err
 }
 
 // repairTables runs each repair that is due, and returns the record afterward.
@@ -81,30 +104,32 @@ func (r *memoryRefill) repairTables(ctx context.Context, expected record) (recor
 		if err != nil || current.Reverse == nil {
 			return current, err
 		}
-		repair, err := r.planRepair(ctx, current)
+		repair, tableIDs, err := r.planRepair(ctx, current)
 		if repair == nil {
 			return current, err
 		}
 		err = r.term.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
 			reverse.NeedsRefill = true
-			reverse.addCrashedTable(repair.tableID)
+			reverse.addCrashedTables(tableIDs)
 		})
 		if err != nil {
 			return current, err
 		}
 		r.term.reverseSource.attemptedRepairs = append(r.term.reverseSource.attemptedRepairs, *repair)
 		r.term.logger.Warn("a MyISAM table has stopped the old source's applier", "remedy", repair.statement)
-		err = r.term.runWithoutSuperReadOnly(ctx, r.session, current, func(ctx context.Context) error {
-			return r.session.executeWithSettings(ctx, disableBinlog, repair.statement)
-		})
+		if err = r.term.stopApplier(ctx, channel{r.session.Conn, reverseChannel}); err == nil {
+			err = r.session.executeUnderFence(ctx, repair.statement)
+		}
 		if err != nil {
 			return current, err
 		}
 	}
 }
 
-func (r *reverseStream) addCrashedTable(id uint32) {
-	if !slices.Contains(r.CrashedTableIDs, id) {
-		r.CrashedTableIDs = append(r.CrashedTableIDs, id)
+func (r *reverseStream) addCrashedTables(ids []uint32) {
+	for _, id := range ids {
+		if !slices.Contains(r.CrashedTableIDs, id) {
+			r.CrashedTableIDs = append(r.CrashedTableIDs, id)
+		}
 	}
 }

@@ -74,11 +74,73 @@ func listReadOnlyDatabases(ctx context.Context, conn *source.Conn) (names []stri
 }
 
 // completeSchemaFence makes each migrated database of a fenced source read-only, if the fence includes that.
+// A privileged client can write meanwhile, so it must precede the reading of the final GTID set.
 func (s controlSession) completeSchemaFence(ctx context.Context, current record) error {
 	if current.Fence.Schemas == nil {
 		return nil
 	}
 	return errors.Join(s.setSchemaFence(ctx, current, true), s.ensureSuperReadOnly(ctx, current.Source))
+}
+
+// addToSchemaFence is completeSchemaFence for the time after the cutover. It keeps super_read_only on.
+func (s controlSession) addToSchemaFence(ctx context.Context, current record) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	if err := s.ensureSuperReadOnly(ctx, current.Source); err != nil {
+		return err
+	}
+	databases, err := s.listDatabasesToAlter(ctx, current, true)
+	if err != nil || len(databases) == 0 {
+		return err
+	}
+	stop, err := s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
+	if err != nil {
+		return err
+	}
+	defer stop()
+	var statements []string
+	for _, database := range databases {
+		statements = append(statements, formatSchemaAlteration(database, true))
+	}
+	if err := s.executeUnderFence(ctx, statements...); err != nil {
+		return err
+	}
+	remaining, err := s.listDatabasesToAlter(ctx, current, true)
+	if index := slices.IndexFunc(remaining, func(name string) bool { return slices.Contains(databases, name) }); index >= 0 {
+		return fmt.Errorf("database %s of the old source is not read-only yet: %w", catalog.QuoteIdentifier(remaining[index]), source.ErrRetry)
+	}
+	return err
+}
+
+// listDatabasesToAlter returns the databases of the schema fence whose READ ONLY option differs from isReadOnly.
+func (s controlSession) listDatabasesToAlter(ctx context.Context, current record, isReadOnly bool) ([]string, error) {
+	databases, err := listMigratedDatabases(ctx, s.Conn, current)
+	if err != nil {
+		return nil, err
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, s.Conn)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(databases, func(name string) bool {
+		return slices.Contains(readOnly, name) == isReadOnly || slices.Contains(current.Fence.Schemas.AlreadyReadOnly, name)
+	}), nil
+}
+
+func formatSchemaAlteration(database string, isReadOnly bool) string {
+	value := 0
+	if isReadOnly {
+		value = 1
+	}
+	return fmt.Sprintf("ALTER SCHEMA %s READ ONLY = %d", catalog.QuoteIdentifier(database), value)
+}
+
+// startEndingLockHolders repeats endLockHolders until stop is called.
+func (s controlSession) startEndingLockHolders(ctx context.Context, config source.Config, databases []string, waiterCondition string) (stop func(), err error) {
+	return runInBackground(ctx, config, func(ctx context.Context, conn *source.Conn) error {
+		return endLockHolders(ctx, conn, databases, s.ConnectionID(), waiterCondition)
+	})
 }
 
 // setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and
@@ -87,24 +149,12 @@ func (s controlSession) setSchemaFence(ctx context.Context, current record, isRe
 	if current.Fence.Schemas == nil {
 		return nil
 	}
-	databases, err := listMigratedDatabases(ctx, s.Conn, current)
-	if err != nil {
+	databases, err := s.listDatabasesToAlter(ctx, current, isReadOnly)
+	if err != nil || len(databases) == 0 {
 		return err
-	}
-	readOnly, err := listReadOnlyDatabases(ctx, s.Conn)
-	if err != nil {
-		return err
-	}
-	databases = slices.DeleteFunc(databases, func(name string) bool {
-		return slices.Contains(readOnly, name) == isReadOnly || slices.Contains(current.Fence.Schemas.AlreadyReadOnly, name)
-	})
-	if len(databases) == 0 {
-		return nil
 	}
 	// Sessions that take a lock between here and the request for the exclusive one are ended meanwhile.
-	stop, err := runInBackground(ctx, current.Source, func(ctx context.Context, conn *source.Conn) error {
-		return endLockHolders(ctx, conn, databases, s.ConnectionID())
-	})
+	stop, err := s.startEndingLockHolders(ctx, current.Source, databases, fmt.Sprint("t.PROCESSLIST_ID = ", s.ConnectionID()))
 	if err != nil {
 		return err
 	}
@@ -114,18 +164,14 @@ func (s controlSession) setSchemaFence(ctx context.Context, current record, isRe
 		return err
 	}
 	// This keeps the time without super_read_only short.
-	if err := endLockHolders(ctx, s.Conn, databases, 0); err != nil {
+	if err := endLockHolders(ctx, s.Conn, databases, s.ConnectionID(), ""); err != nil {
 		return err
 	}
 	if err := s.Execute(ctx, "SET GLOBAL super_read_only = OFF"); err != nil {
 		return err
 	}
-	value := 0
-	if isReadOnly {
-		value = 1
-	}
 	for _, database := range databases {
-		if err := s.Execute(ctx, fmt.Sprintf("ALTER SCHEMA %s READ ONLY = %d", catalog.QuoteIdentifier(database), value)); err != nil {
+		if err := s.Execute(ctx, formatSchemaAlteration(database, isReadOnly)); err != nil {
 			return err
 		}
 		failpoint.Trigger("after-alter-schema")
@@ -135,16 +181,17 @@ func (s controlSession) setSchemaFence(ctx context.Context, current record, isRe
 
 // endLockHolders gives the client sessions that hold a metadata lock in databases a grace period to
 // release it, and kills those that keep it. A commit is never interrupted, because its client would not
-// learn the outcome. If waiterID is not zero, sessions are killed only while that one waits for a lock.
-func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, waiterID uint32) error {
+// learn the outcome. Nor is the session controlID. If waiterCondition is not empty, sessions are killed only while a thread t
+// that meets it waits for a lock.
+func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) error {
 	const gracePeriod, pollInterval = 50 * time.Millisecond, 2 * time.Millisecond
 	const locksOfThreads = "performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID"
 	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
 		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
 		"AND t.THREAD_ID NOT IN (SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'COMMIT')",
-		locksOfThreads, source.FormatStringList(databases), waiterID)
-	if waiterID != 0 {
-		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND t.PROCESSLIST_ID = %d)", locksOfThreads, waiterID)
+		locksOfThreads, source.FormatStringList(databases), controlID)
+	if waiterCondition != "" {
+		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND %s)", locksOfThreads, waiterCondition)
 	}
 	// A lock is its session, its address and the statement that took it. The value is the session.
 	listLocks := func() (map[[3]string]string, error) {

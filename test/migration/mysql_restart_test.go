@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,6 +58,74 @@ func (k *takeover) requireNoWriteDuringRestart(server *mysqltest.Server) {
 	})
 	require.Zero(k.t, acceptedCount.Load(), "writes that the restarted source accepted")
 	k.source = server.Connect(k.t, database)
+}
+
+// startPrivilegedWriters has root retry statement on the fenced source without a pause. The result stops that, and requires that no try succeeded.
+func (k *takeover) startPrivilegedWriters(statement string) (requireNoWrite func()) {
+	ctx, stop := context.WithCancel(k.t.Context())
+	var writers sync.WaitGroup
+	var acceptedCount atomic.Int64
+	for range 4 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				// A client that looks for the writable server causes no refusal.
+				var isFenced bool
+				if k.source.QueryRowContext(ctx, "SELECT @@super_read_only").Scan(&isFenced) != nil || isFenced {
+					continue
+				}
+				if _, err := k.source.ExecContext(k.t.Context(), statement); err == nil {
+					acceptedCount.Add(1)
+				}
+			}
+		})
+	}
+	return func() {
+		stop()
+		writers.Wait()
+		require.Zero(k.t, acceptedCount.Load(), "writes that the old source accepted")
+	}
+}
+
+func TestRepairOfTheOldSourceAdmitsNoPrivilegedWrite(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE pages (id INT AUTO_INCREMENT PRIMARY KEY, body VARCHAR(2000)) ENGINE = MyISAM MAX_ROWS = 10 AVG_ROW_LENGTH = 10",
+			"CREATE TABLE visits (id SERIAL)", "SET GLOBAL init_slave = 'DO \"é\"'")
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		requireNoWrite := k.startPrivilegedWriters("INSERT INTO visits VALUES ()")
+		cluster := k.connect(k.Leader())
+		clustertest.Execute(t, cluster, "INSERT INTO pages (body) VALUES ('')"+strings.Repeat(", (REPEAT('a', 1000))", 200), "DELETE FROM pages WHERE id = 1")
+		k.waitForCondition(k.source, "GTID_SUBSET('"+readExecutedSet(t, cluster).String()+"', @@global.gtid_executed)")
+		requireNoWrite()
+		require.Equal(t, `DO "é" transload`, queryValue(t, k.source,
+			"SELECT CONCAT(@@init_slave, ' ', GROUP_CONCAT(CHANNEL_NAME)) FROM performance_schema.replication_applier_status"))
+	})
+}
+
+func TestFenceOfANewDatabaseAdmitsNoPrivilegedWrite(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1, mysqltest.NoDefaults)
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	requireNoWrite := k.startPrivilegedWriters("CREATE USER IF NOT EXISTS late")
+	clustertest.Execute(t, k.connect(k.Leader()), "CREATE DATABASE `tenant é;'`")
+	k.waitForCondition(k.source, "COUNT(*) = 2 AND @@super_read_only FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS <> ''")
+	requireNoWrite()
+	k.RunCLI("migrate", "rollback")
+	k.requireReadOnlyDatabases()
+}
+
+func TestInterruptedMaintenanceIsUndone(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1, mysqltest.NoDefaults)
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.armFailpoint("during-maintenance", "")
+	clustertest.Execute(t, k.connect(k.Leader()), "CREATE DATABASE tenant")
+	k.waitForFailpoint("during-maintenance")
+	require.Equal(t, "1", queryValue(t, k.source, "SELECT @@super_read_only AND @@init_slave <> ''"))
+	k.StartNodes()
+	k.RunCLI("migrate", "rollback")
+	k.requireReadOnlyDatabases()
+	require.Equal(t, "0", queryValue(t, k.source, "SELECT CONCAT(@@init_slave, COUNT(*)) FROM performance_schema.replication_applier_status"))
 }
 
 func (k *takeover) listReadOnlyDatabases() []string {

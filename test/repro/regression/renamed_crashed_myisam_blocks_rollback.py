@@ -1,8 +1,4 @@
-"""CUT-8: a MyISAM table that a crash of the old source has corrupted is never repaired if the backlog renames it, so the rollback is impossible.
-
-listCrashedTables (reverse_repair.go) checks once per restart, under the cluster's present names, which
-the lagging source does not have yet. planRepair repairs only the tables of that list.
-"""
+"""CUT-8: the leader repairs a crashed MyISAM table of the old source although the backlog renames it."""
 import time
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until

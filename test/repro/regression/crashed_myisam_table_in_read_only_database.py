@@ -1,7 +1,6 @@
-"""CUT-8: a crashed MyISAM table stops the old source, and so the rollback, if the cutover has made its database read-only.
+"""CUT-8: the leader repairs a crashed MyISAM table of the old source although the cutover has made its database read-only.
 
 Trigger: an event of an unmigrated database causes that fence, and the old source is killed with unwritten keys. Control: no event.
-Cause: a read-only database refuses REPAIR TABLE.
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 

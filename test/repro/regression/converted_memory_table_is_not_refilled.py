@@ -1,4 +1,4 @@
-"""CUT-8: a MEMORY table that is converted to InnoDB while the old source is down stays empty there, so the rollback is refused.
+"""CUT-8: a MEMORY table that is converted to InnoDB while the old source is down is refilled there, so the rollback succeeds.
 
 The leader's link is cut so that the applier converts the table before the leader lists the MEMORY tables. Control: no conversion.
 """
