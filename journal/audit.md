@@ -64,7 +64,7 @@ realistic schema showed that at once; the test had no INSERT.
 |---|---|---|
 | Wrong answer | A lock is released when its holder is ordered, and the next holder waited only for pending rows that it read. If the first holder locked a row without changing it and wrote others, the second missed those in its next snapshot. That breaks `SELECT ... FOR UPDATE` on a parent followed by a count of its children, the usual guard against double booking | Locks remember the commit that released them; see `row-locks.md`. `TestSnapshotAfterALockHasTheCommitOfItsEarlierHolder` |
 | Wrong answer | A snapshot that a trigger or function took inside a statement could lack a pending transaction whose rows the statement had already read | The snapshot waits for them. `TestSnapshotInsideAStatementHasThePendingRowsThatItRead` |
-| Unbounded memory | Gap locks of scans did not count toward the table lock, so each probe of a join that found nothing kept a range | They count. `TestGapLocksEscalateToATableLock` |
+| Unbounded memory | Gap locks of scans did not count toward the table lock, so each probe of a join that found nothing kept a range | They counted, until 3144bd35 moved such locks to disk instead. |
 | Wrong error | An idempotent admin call was not repeated when its entry was replaced, was undecided, or its node stopped | `TestEveryErrorOfALeaderChangeAllowsARetry` |
 | Hang (read) | `GetStatus` waited forever for an answer that its sender had dropped, if the CLI was suspended for two seconds | The sender waits until the call returns |
 

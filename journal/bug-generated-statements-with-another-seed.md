@@ -11,15 +11,19 @@ one of the equivalent statements. The generators now produce NULL keys and a pla
 
 **Test.** `go test -tags mysql,gms_pure_go ./test/enginetest -seed 8281`.
 
-## Three unused seeds
+## Unused seeds
 
-Each has 30,000 statements. The causes are model-labelled.
+Each has 30,000 statements. The seeds 9301 to 9303 and 9401 to 9403 fail with 15 differences. Each was traced by sending MySQL another form of the statement. The causes are model-labelled.
 
-| Seed | Invalid but accepted | Differences |
+| Count | Form | MySQL gives Transload's answer |
 |---|---|---|
-| 9301 | 12 | Two joins of a derived `DATE` with a value that has a time; in the one that was repeated, MySQL agrees without its index lookup. One outer aggregate in the `WHERE` of a derived table, not traced. |
-| 9302 | 18 | `<= ALL` of JSON values, a listed fault of MySQL. `MAX(NULLIF(bit, n))`, whose digits MySQL takes from a temporary table. |
-| 9303 | 19 | MySQL loses the rows of a `LATERAL` union. MySQL ignores an `OFFSET`. A strict `DELETE` converts a string in another row, and fails only here. |
-
-The seeds 9401 to 9403 fail too: 7 of their 90,000 statements differ, and 53 are rejected only by MySQL. Four of the differences have an outer reference in an aggregate or `HAVING`;
-the others are `<= ALL` of dates and text, a join of a derived `DATE`, and `-0` in `INTERSECT`. None was traced.
+| 3 | A join of a derived `DATE` with a value that has a time | With `(condition) + 0`, which prevents its rounding index lookup |
+| 2 | `<= ALL` of JSON values, or of a date and text | If the subquery is correlated and the comparison is an operand |
+| 2 | `LATERAL (SELECT DISTINCT ...)` in a scalar subquery with `ORDER BY ... LIMIT 1` | Without the `DISTINCT`, in one case after a reduction to that branch of its `UNION` |
+| 2 | An outer aggregate in a derived table | If the value is a constant or a column |
+| 1 | `NOT EXISTS` with an outer column in `HAVING` | If the condition filters a derived table instead |
+| 1 | `NOT IN` with an outer group key in an aggregate, in `HAVING` | In the select list |
+| 1 | `-0` in `INTERSECT` | For `0 - f` instead of `-f` |
+| 1 | `LIMIT 1, 3` over two sorted rows | Without the `LIMIT` both give those rows; with it MySQL returns the first |
+| 1 | A strict `DELETE` converts a string of another row, and fails only here | Not shown; it depends on the plan |
+| 1 | `MAX(NULLIF(bit, n))` | No: this difference was ours |

@@ -8,7 +8,7 @@ about 60.
 
 | Fault | How it showed | Fix |
 |---|---|---|
-| Commits are acknowledged before their apply, but the trial of a hot-row statement took the applied row as the committed one. A row count could then agree only with an uncommitted version and an outdated one. | `TestTrialSeesAcknowledgedCommitsThatAreNotApplied` read 100 after 105 was acknowledged. | The trial waits for the apply of what was acknowledged before its statement began. |
+| Commits are acknowledged before their apply, but the trial of a hot-row statement took the applied row as the committed one. A row count could then agree only with an uncommitted version and an outdated one. | `TestDryRunSeesAcknowledgedCommitsThatAreNotApplied` read 100 after 105 was acknowledged. | The trial waits for the apply of what was acknowledged before its statement began. |
 | An upgraded leader wrote entry format 2 for a transaction above 1/64 of its memory. The first release accepted such a transaction, and stops at that entry. | The old binary exits on `format-2.tar.gz` with "format version 2, expected 1". | Reports carry the newest format. While one is old, a transaction is a plain entry, and gets 1197 above 63 MiB. |
 | Session state from an old node has no `sql_mode` for each `PREPARE`, so a new node parsed the statement with an empty one. | `TestRollingUpgrade`: `\|\|` became `OR`, and a wrong value was stored. | The session's mode is the fallback. |
 | The loop takes any text that starts with `SELECT` for a read. Each one that waited for a lock or for the leader stalled the loop until the monitor noticed, 1 to 2 ms later. | 300 blocked `SELECT FOR UPDATE` on four processors delayed another client's read by 210 to 305 ms. | Such a statement replaces its worker first: 25 to 48 ms. |

@@ -118,7 +118,7 @@ func bindFromUnixTime(b *binder) *Function {
 	return newOrdered(resultType, []step{asDecimal(0), asIs(1)}, func(c *Call) datum {
 		microseconds := c.getMicroseconds(0)
 		if b.types[0].Class() != sqlvalue.ClassInteger && (microseconds == math.MaxInt64 || microseconds == math.MinInt64) {
-			if _, isInRange := sqlvalue.RoundToInteger(c.getDecimal(0).Truncate(0), false); !isInRange {
+			if !c.getDecimal(0).FitsDigits(18) {
 				return c.WarnTruncated("DECIMAL", c.getUTF8(0))
 			}
 		}
