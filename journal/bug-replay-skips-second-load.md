@@ -8,7 +8,7 @@ Found by an independent model's test (`replay_skips_second_load.py`).
 
 **Fix.** A discard logs a [gap marker](bug-position-replica-skips-rollback-period.md) if the cluster has stopped following before or has own transactions, and a replay refuses to pass any marker.
 
-**Limits.** A replica that follows by GTID passes the marker, as the old source must, so it has to be loaded again too.
+**Siblings.** A replica that follows by GTID [passed the marker](bug-gtid-replica-passes-discard.md).
 
 **Test.** `test/repro/regression/replay_skips_second_load.py`.
 

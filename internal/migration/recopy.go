@@ -56,6 +56,7 @@ func (m *Manager) Recopy(ctx context.Context, request RecopyRequest) (Status, er
 			if err := invalid.AddToTransaction(transaction, state.Catalog, current.Selection); err != nil || transaction.Catalog == nil {
 				return err
 			}
+			t.epoch.MarkRecopy(transaction)
 			return removeVerifiedDifferences(transaction, state, listTableNames(transaction.Catalog.PutTables))
 		})
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -24,7 +25,7 @@ const (
 	reverseChannel = "transload"
 	// probeChannel and probeUser exist only while a cutover checks that the source can reach the cluster. executeUnderFence uses that channel too.
 	probeChannel = "transload_probe"
-	reverseUser  = "transload_reverse"
+	reverseUser  = binlogserver.ReverseUser
 	probeUser    = "transload_probe"
 
 	firstVersionWithOpenSSL = 50728

@@ -20,6 +20,8 @@ type replica struct {
 	convertEvent func([]byte) error
 }
 
+func (r replica) GetUser() string { return r.login.User }
+
 func (r replica) GetUserVariable(name string) (string, bool) {
 	value := r.session.engine.GetUserVariable(name)
 	return fmt.Sprint(value.Datum), !value.IsNull()

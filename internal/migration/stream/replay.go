@@ -52,6 +52,9 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
 	err = runWhileConnected(ctx, New(epoch, options), time.Minute)
+	if gapTime, isFound := findGapTime(err); isFound && !target.StopTime.IsZero() && !gapTime.Before(target.StopTime) {
+		err = errStopTimeReached
+	}
 	if errors.Is(err, ErrPurged) || isRefusal(err) {
 		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
@@ -60,6 +63,14 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	}
 	result := ReplayResult{epoch.State().UpstreamGTIDSet().Subtract(position), options.Progress.Measure().CommitTime}
 	return result, epoch.Commit(ctx, &logentry.Transaction{Gate: &backup.Gate})
+}
+
+// findGapTime returns the time until which the binlog is complete, if err is a refusal that tells it.
+func findGapTime(err error) (gapTime time.Time, isFound bool) {
+	if !isRefusal(err) {
+		return time.Time{}, false
+	}
+	return binlog.ParseGapTime(err.Error())
 }
 
 // runWhileConnected is follower.Run, which retries without end, until the source has been unreachable for reconnectTimeout.
@@ -125,7 +136,11 @@ func findSetBeforeCommit(ctx context.Context, config source.Config, executed gti
 		var omitted gtid.Set
 		omitted.AddInterval(stop.Source, gtid.Interval{First: stop.Number, Last: gtid.MaxNumber})
 		earlier := executed.Subtract(omitted)
-		if next, err := readNextGTIDEvent(ctx, config, earlier); err != nil || !next.ContinuesCommit {
+		next, err := readNextGTIDEvent(ctx, config, earlier)
+		if _, isAtGap := findGapTime(err); isAtGap { // A gap lies between commits.
+			return earlier, nil
+		}
+		if err != nil || !next.ContinuesCommit {
 			return earlier, err
 		}
 	}

@@ -17,8 +17,13 @@ import (
 
 const minHeartbeatPeriod = time.Millisecond
 
+// ReverseUser is the account with which the old source follows the cluster after a cutover.
+const ReverseUser = "transload_reverse"
+
 // Replica is the connection that asked for the binlog.
 type Replica interface {
+	// GetUser returns the user name of the login.
+	GetUser() string
 	// GetUserVariable returns the text of a user variable of the session, whose name is given in
 	// lowercase without "@". It reports false for NULL.
 	GetUserVariable(name string) (value string, found bool)

@@ -109,6 +109,8 @@ type replica struct {
 	onEvent func(event []byte)
 }
 
+func (*replica) GetUser() string { return "replica" }
+
 func (*replica) GetUserVariable(name string) (string, bool) {
 	value, found := map[string]string{"master_binlog_checksum": "NONE", "source_heartbeat_period": "1000000"}[name]
 	return value, found

@@ -223,13 +223,27 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 			s.position, s.fileName, s.position+int64(event.Length))
 	}
 	if s.request.GTIDSet == nil || !s.request.GTIDSet.Contains(event.GTID) {
-		return false, nil
+		return false, s.checkUnloggedChange(&event)
 	}
 	if _, err := s.input.Discard(int(event.Length) - int(header.Size)); err != nil {
 		return false, s.recordReadError(err)
 	}
 	s.position, s.hasSkipped = s.position+int64(event.Length), true
 	return true, nil
+}
+
+// checkUnloggedChange ends the stream at the marker of a discard or a recopy. The old source passes, because the new rows are its own.
+func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
+	if !event.FollowsUpstream || s.replica.GetUser() == ReverseUser {
+		return nil
+	}
+	if missing, mayLack := s.server.getState().MayLackUnloggedChange(s.knownSet, event.GTID.Number); !mayLack {
+		return nil
+	} else if !missing.IsEmpty() {
+		return newPurgedError(missing)
+	}
+	return newFatalError("Cannot replicate because the source purged required binary logs. %sThe cluster then discarded or recopied migrated tables. "+
+		"Copy the data again. If the data came from the cluster's own source, add '%s' to gtid_purged instead", binlog.FormatGapTime(event.CommitTime), event.GTID)
 }
 
 // reportSkippedPosition keeps the replica's position equal to the stream's.

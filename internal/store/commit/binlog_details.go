@@ -85,9 +85,34 @@ func (e *Epoch) markUpstreamEnd(t logentry.Transaction, state *statemachine.Stat
 		hasGap = !previous.Union(state.OwnGTIDSet()).ContainsSet(state.UpstreamGTIDSet())
 	}
 	// A discard drops tables without logging that, and the next load is not logged either.
-	hasGap = hasGap || t.ResetGTIDs != nil && (isRecorded || state.ClientTransactionCount > 0)
-	if hasGap && e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
-		t.Binlog = &logentry.BinlogDetails{GTIDCount: 1, FollowsUpstream: true}
+	isDiscard := t.ResetGTIDs != nil && (isRecorded || state.ClientTransactionCount > 0)
+	if isDiscard && state.Gate.Mode != logentry.GateLoading { // No client has read the rows of an unfinished load.
+		e.markUnloggedChange(&t, state)
+	} else if hasGap || isDiscard {
+		e.addGapMarker(&t)
 	}
 	return &t
+}
+
+// addGapMarker gives t an empty, flagged binlog transaction, unless a member cannot read that.
+func (e *Epoch) addGapMarker(t *logentry.Transaction) {
+	if e.SupportsEntryFormat(logentry.BinlogFormatVersion) {
+		t.Binlog = &logentry.BinlogDetails{GTIDCount: 1, FollowsUpstream: true}
+	}
+}
+
+// markUnloggedChange adds a gap marker that also stops replicas that follow by GTID, although they may lack no transaction of the source.
+func (e *Epoch) markUnloggedChange(t *logentry.Transaction, state *statemachine.State) {
+	if e.addGapMarker(t); t.Binlog != nil {
+		t.Records = append(t.Records, state.NewGapRecord(state.ClientTransactionCount+1))
+	}
+}
+
+// MarkRecopy stops the replicas at t, which starts a recopy that no transaction of the source has caused. Before the cluster has first
+// stopped following, its replicas are indistinguishable from the source's.
+func (e *Epoch) MarkRecopy(t *logentry.Transaction) {
+	state := e.State()
+	if _, isRecorded := state.GetLastUpstreamEnd(); isRecorded && state.Gate.Mode != logentry.GateLoading {
+		e.markUnloggedChange(t, state)
+	}
 }

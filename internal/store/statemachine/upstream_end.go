@@ -28,8 +28,8 @@ func (s *State) GetLastUpstreamEnd() (_ gtid.Set, isRecorded bool) {
 	return set, err == nil
 }
 
-// getRollbackRecordPrefix starts the name of a record for each rollback under the current identity. The name ends with the last own
-// GTID number, and the value is the upstream set at that time.
+// getRollbackRecordPrefix starts the name of a record for each rollback and each unlogged change under the current identity. The name
+// ends with the last own GTID number, and the value is the upstream set at that time.
 func (s *State) getRollbackRecordPrefix() string {
 	return fmt.Sprintf("binlog_rollback/%x/", s.ServerUUID)
 }
@@ -37,21 +37,57 @@ func (s *State) getRollbackRecordPrefix() string {
 // NewRollbackRecords returns the records for the transaction that starts to follow a source again. An earlier record for the same
 // GTID number stays, because its set is the one that preceded that transaction.
 func (s *State) NewRollbackRecords() []logentry.RecordWrite {
-	name := fmt.Sprintf("%s%020d", s.getRollbackRecordPrefix(), s.ClientTransactionCount)
-	if s.ClientTransactionCount == 0 || s.Record(name) != nil {
+	record := s.NewGapRecord(s.ClientTransactionCount)
+	if s.ClientTransactionCount == 0 || s.Record(record.Name) != nil {
 		return nil
 	}
-	return []logentry.RecordWrite{{Name: name, Value: s.upstream.AppendBinary(nil)}}
+	return []logentry.RecordWrite{record}
+}
+
+// NewGapRecord returns the record which says that the binlog may lack changes after the own GTID lastNumber.
+func (s *State) NewGapRecord(lastNumber uint64) logentry.RecordWrite {
+	return logentry.RecordWrite{Name: fmt.Sprintf("%s%020d", s.getRollbackRecordPrefix(), lastNumber), Value: s.upstream.AppendBinary(nil)}
+}
+
+// scanGapRecords yields the own GTID number and the encoded upstream set of each NewGapRecord, in ascending order.
+func (s *State) scanGapRecords(yield func(lastNumber uint64, encodedUpstream []byte) bool) {
+	prefix := s.getRollbackRecordPrefix()
+	for name, value := range s.ScanRecords(prefix) {
+		lastNumber, _ := strconv.ParseUint(name[len(prefix):], 10, 64) // NewGapRecord has formatted it.
+		if !yield(lastNumber, value) {
+			return
+		}
+	}
+}
+
+// MayLackUnloggedChange reports whether a reader that connected with knownSet may hold rows that the cluster replaced at the gap marker
+// markerNumber. A reader with a later upstream transaction has its rows from the source, and one with none never had migrated rows.
+// missing has the upstream transactions before the marker that the reader lacks too.
+func (s *State) MayLackUnloggedChange(knownSet gtid.Set, markerNumber uint64) (missing gtid.Set, mayLack bool) {
+	// A concurrent commit can give the marker a larger number than its record has.
+	var encoded []byte
+	for number, value := range s.scanGapRecords {
+		if number <= markerNumber && !knownSet.Contains(gtid.GTID{Source: gtid.Source{UUID: s.ServerUUID}, Number: number}) {
+			encoded = value
+		}
+	}
+	upstream, err := gtid.DecodeBinary(encoded)
+	if err != nil {
+		return missing, encoded != nil
+	}
+	own := s.OwnGTIDSet()
+	earlier, later := upstream.Subtract(own), s.upstream.Subtract(upstream).Subtract(own)
+	return earlier.Subtract(knownSet), (earlier.IsEmpty() || knownSet.Intersects(earlier)) && !knownSet.Intersects(later)
 }
 
 // FindLastNumberBeforeGap returns the own GTID number of the last rollback up to which knownSet has every upstream transaction, or 0.
 func (s *State) FindLastNumberBeforeGap(knownSet gtid.Set) (lastNumber uint64) {
-	prefix, knownOrOwn := s.getRollbackRecordPrefix(), knownSet.Union(s.OwnGTIDSet())
-	for name, value := range s.ScanRecords(prefix) {
+	knownOrOwn := knownSet.Union(s.OwnGTIDSet())
+	for number, value := range s.scanGapRecords {
 		if upstream, err := gtid.DecodeBinary(value); err != nil || !knownOrOwn.ContainsSet(upstream) {
 			break
 		}
-		lastNumber, _ = strconv.ParseUint(name[len(prefix):], 10, 64) // NewRollbackRecords has formatted it.
+		lastNumber = number
 	}
 	return lastNumber
 }

@@ -1,4 +1,4 @@
-"""BINLOG-2: a GTID replica passes `abort --discard` and a new load without an error, although the binlog has none of the loaded rows.
+"""BINLOG-2: a GTID replica gets error 1236 at `abort --discard` and a new load, because the binlog has none of the loaded rows.
 
 --control omits the rollback, the discard and the second load.
 """
