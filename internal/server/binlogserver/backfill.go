@@ -58,17 +58,23 @@ func (l *Log) GetExtent() Extent {
 }
 
 // Backfill restores the transactions before the first file, as far as a copy exists and the retention and the size limit
-// allow. Calls must not overlap.
+// allow.
 func (l *Log) Backfill(ctx context.Context) error {
-	for ctx.Err() == nil {
-		if isRestored, err := l.restorePredecessor(ctx); err != nil || !isRestored {
-			return errors.Join(err, l.options.FS.RemoveAll(l.getPath(backfillName)))
+	return l.backfillUntil(ctx, func() bool { return false })
+}
+
+// backfillUntil is Backfill, but ends early once isSufficient is true.
+func (l *Log) backfillUntil(ctx context.Context, isSufficient func() bool) (err error) {
+	for isRestored := true; isRestored && err == nil && ctx.Err() == nil && !isSufficient(); {
+		l.backfillMutex.Lock()
+		if isRestored, err = l.restorePredecessor(ctx); isRestored {
+			err = l.Sync()
+		} else {
+			err = errors.Join(err, l.options.FS.RemoveAll(l.getPath(backfillName)))
 		}
-		if err := l.Sync(); err != nil {
-			return err
-		}
+		l.backfillMutex.Unlock()
 	}
-	return nil
+	return err
 }
 
 func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/binlogserver"
 )
 
@@ -94,4 +95,30 @@ func TestBackfillRespectsRetentionAndSizeLimit(t *testing.T) {
 	names, err := disk.List(directory)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"manifest", "binlog.000030", "binlog.000040"}, names)
+}
+
+func TestDumpAfterSnapshotInstallationWaitsForBackfill(t *testing.T) {
+	peer := openNode(t, binlogserver.Options{}, 0)
+	peer.applyUpTo(45)
+	for _, request := range []binlog.DumpRequest{{GTIDSet: parseOwnSet(t, ":1-5")}, {FileName: "binlog.000010"}} {
+		n := openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges}, 0)
+		n.installSnapshot(45)
+		require.Equal(t, peer.requireEvents(request).listNumbers(t), n.requireEvents(request).listNumbers(t))
+	}
+}
+
+func TestSnapshotInstallationLetsAConnectedReplicaReconnect(t *testing.T) {
+	peer := openNode(t, binlogserver.Options{}, 0)
+	peer.applyUpTo(24)
+	n := openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges}, 0)
+	n.applyUpTo(5)
+	streamed := &replica{onEvent: func(event []byte) {
+		if binlog.ParseHeader(event).Type == binlog.EventHeartbeat {
+			n.installSnapshot(24)
+		}
+	}}
+	err := n.Dump(t.Context(), binlog.DumpRequest{GTIDSet: &gtid.Set{}}.AppendCommand(nil), streamed)
+	require.Error(t, err)
+	require.False(t, sqlerror.HasNumber(err, sqlerror.BinlogReadFailed), err)
+	require.Len(t, n.requireEvents(binlog.DumpRequest{GTIDSet: parseOwnSet(t, ":1-5")}).listNumbers(t), 19)
 }

@@ -1,6 +1,7 @@
 package binlogserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -58,8 +59,12 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err := s.readIndex(ctx); err != nil {
 		return err
 	}
-	if err := current.openFirstFile(s.getState()); err != nil {
-		return err
+	s.retryDuringBackfill(ctx, func() bool {
+		err = current.openFirstFile(s.getState())
+		return err == nil
+	})
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
 	}
 	defer func() { _ = current.handle.Close() }() // it was only read
 	if err := current.expandFirstPosition(); err != nil {
@@ -68,7 +73,21 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err = current.run(ctx); current.hasReadFailed {
 		return current.repairAfterFailure(ctx, err)
 	}
+	if current.hasLostFile && s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber }) {
+		return fmt.Errorf("%s was replaced with a complete copy", current.fileName)
+	}
 	return err
+}
+
+// retryDuringBackfill restores earlier files until attempt first succeeds, and reports whether it did. A replica does not retry after
+// error 1236, so it must not get that for transactions which this node is about to restore.
+func (s *Server) retryDuringBackfill(ctx context.Context, attempt func() bool) (hasSucceeded bool) {
+	// The periodic Backfill reports a failure.
+	_ = s.log.backfillUntil(ctx, func() bool {
+		hasSucceeded = attempt()
+		return hasSucceeded
+	})
+	return hasSucceeded || attempt()
 }
 
 // repairAfterFailure returns failure, unless a repair lets the replica continue on a new connection.
@@ -113,7 +132,7 @@ func (s *stream) openFirstFile(state *statemachine.State) error {
 	if err := log.checkReadable(); err != nil {
 		return err
 	}
-	s.source = gtid.Source{UUID: log.serverUUID}
+	s.source, s.gapSet = gtid.Source{UUID: log.serverUUID}, gtid.Set{}
 	position := int64(len(binlog.FileMagic))
 	var index int
 	var err error

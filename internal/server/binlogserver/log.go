@@ -84,6 +84,8 @@ type Log struct {
 	stopPurge        chan struct{}
 	purgeGroup       sync.WaitGroup
 
+	// backfillMutex serializes the users of backfillName, and is taken before syncMutex.
+	backfillMutex sync.Mutex
 	// syncMutex serializes Sync, and is taken before mutex.
 	syncMutex sync.Mutex
 

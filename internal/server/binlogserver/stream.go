@@ -45,6 +45,8 @@ type stream struct {
 	eventReader
 	// hasReadFailed says that the stream ended at bytes that are no valid event.
 	hasReadFailed bool
+	// hasLostFile says that the stream ended at a file that counts as purged.
+	hasLostFile bool
 	// hasSkipped says that the replica has not been told of the position after omitted transactions.
 	hasSkipped bool
 }
@@ -106,6 +108,7 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 	defer log.mutex.Unlock()
 	status := fileStatus{size: s.file.Size, hasEnded: s.file.successor != nil || s.file.isPurged}
 	if s.file.isPurged && s.file.successor == nil {
+		s.hasLostFile = true
 		return status, newFatalError("Cannot replicate because the source purged required binary logs: " +
 			"the binlog of this node has a gap, because it installed a snapshot. Follow another node")
 	}
@@ -155,6 +158,7 @@ func (s *stream) openSuccessor() error {
 	defer log.mutex.Unlock()
 	next := s.file.successor
 	if next.isPurged {
+		s.hasLostFile = true
 		missing := s.server.getPurgedGTIDSet(s.server.getState()).FilterByUUID(s.source.UUID)
 		return newPurgedError(missing.Subtract(buildOwnGTIDSet(s.source.UUID, next.FirstNumber-1)))
 	}
