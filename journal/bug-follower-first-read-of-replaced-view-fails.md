@@ -1,5 +1,13 @@
-# Through a follower, a first read of a replaced view gets error 1412
+# Through a follower, a first read of a replaced view got error 1412
 
-Open. Found by an independent model's test, and shown by `test/repro/open/answers/follower_first_read_of_replaced_view_fails.py`.
+Found by an independent model's test.
 
-The leader does not know which views and functions the follower has read, so it assumes all. It could ask for the follower's [metadata locks](bug-reads-take-no-metadata-lock.md). That was rejected without a trial: they end early at `CALL` and `ROLLBACK TO SAVEPOINT`, and earlier releases have none, so a repeated read could then silently return other rows. A fix needs the follower to report every name that the transaction has read.
+The leader did not know which views and functions the follower had read, so it assumed all.
+
+**Fix.** Each forwarded request names those that the follower has read since the last one. For a follower of an earlier release the leader still assumes all. A follower that meets a replaced object forwards the read, now also from inside a stored function, unless it has produced a row.
+
+Asking for the follower's [metadata locks](bug-reads-take-no-metadata-lock.md) instead was rejected without a trial: they end early at `CALL` and `ROLLBACK TO SAVEPOINT`, so a repeated read could silently return other rows.
+
+**Cost.** One byte in each forwarded request, and the names.
+
+**Test.** `TestPlainReadsTakeMetadataLocks/shared_snapshot/replaced_object`.

@@ -1,11 +1,13 @@
-# A READ ONLY transaction without locks fails at a leader change
+# A READ ONLY transaction without row locks failed at a leader change
 
 Found by an independent model's test.
 
-After `DO f()`, such a transaction on the leader gets error 1213, even if the function reads no table. It survived on afe241f.
+After `DO f()`, such a transaction on the leader got error 1213, even if the function read no table. It survived on afe241f.
 
-**Cause, inferred.** Since `DO` and `SET` lock current rows in `READ ONLY` transactions, they bind the transaction to the leader's epoch before any lock.
+**Cause.** Since `DO` and `SET` [lock current rows](bug-read-only-subquery-reads-snapshot.md), they hold the function's metadata lock in the leader's lock table, which ends with its term.
 
-**Open.** No fix was tried. The earlier fix stays, because it removed a wrong answer and this error can be retried.
+**Fix.** A READ ONLY transaction also takes the metadata lock of a plain read on that function or view. If it has locked no table when the statement ends, it keeps only that one.
 
-**Test.** `test/repro/open/progress/read_only_transaction_without_locks_fails_at_transfer.py`.
+**Cost.** DDL can pass that lock like any plain read's; a repeated call after the snapshot then gets 1412.
+
+**Test.** `TestReadOnlyTransactionWithoutRowLocksSurvivesALeaderChange`.

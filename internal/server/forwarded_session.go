@@ -100,6 +100,9 @@ func (f *forwardedSession) serveRequest() error {
 		f.stateVersion = engine.StateVersion()
 	}
 	engine.SetCounters(received.counters)
+	if received.reportsUsedObjects {
+		engine.ReportSharedReads(received.usedObjects)
+	}
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	reply, err := f.execute(&received)
 	if err != nil {

@@ -47,10 +47,14 @@ type request struct {
 	binding engine.Binding
 	// history is the result of engine.Statement.ExportHistory.
 	history []byte
+	// usedObjects is txn.SharedSnapshot.UsedObjects of the last response. reportsUsedObjects is false from a release without it.
+	usedObjects        []catalog.ObjectKey
+	reportsUsedObjects bool
 }
 
 func (r *request) append(buffer []byte) []byte {
-	buffer = wire.AppendString(wire.AppendString(appendFlags(buffer, r.isPrepared, r.preparation != nil, r.binding.Collation != 0, r.history != nil, r.beginsTransaction, r.isDescription), r.text), r.state)
+	buffer = appendFlags(buffer, r.isPrepared, r.preparation != nil, r.binding.Collation != 0, r.history != nil, r.beginsTransaction, r.isDescription, r.reportsUsedObjects)
+	buffer = wire.AppendString(wire.AppendString(buffer, r.text), r.state)
 	buffer = wire.AppendLength(appendCounters(buffer, r.counters), uint64(len(r.parameters)))
 	for _, value := range r.parameters {
 		buffer = wire.AppendString(wire.AppendLength(buffer, uint64(value.Type)), value.Text)
@@ -64,13 +68,19 @@ func (r *request) append(buffer []byte) []byte {
 	if r.history != nil {
 		buffer = wire.AppendString(buffer, r.history)
 	}
+	if r.reportsUsedObjects {
+		buffer = wire.AppendLength(buffer, uint64(len(r.usedObjects)))
+		for _, key := range r.usedObjects {
+			buffer = wire.AppendString(wire.AppendString(wire.AppendString(buffer, string(key.Kind)), key.Database), key.Name)
+		}
+	}
 	return buffer
 }
 
 func decodeRequest(body []byte) (r request, err error) {
 	decoder := wire.NewDecoder(body)
 	var hasPreparation, hasBinding, hasHistory bool
-	readFlags(&decoder, &r.isPrepared, &hasPreparation, &hasBinding, &hasHistory, &r.beginsTransaction, &r.isDescription)
+	readFlags(&decoder, &r.isPrepared, &hasPreparation, &hasBinding, &hasHistory, &r.beginsTransaction, &r.isDescription, &r.reportsUsedObjects)
 	r.text, r.state = string(decoder.ReadString()), decoder.ReadString()
 	r.counters = readCounters(&decoder)
 	r.parameters = make([]wire.Value, min(decoder.ReadLength(), uint64(len(body))))
@@ -85,6 +95,11 @@ func decodeRequest(body []byte) (r request, err error) {
 	}
 	if hasHistory {
 		r.history = decoder.ReadString()
+	}
+	if r.reportsUsedObjects {
+		for count := decoder.ReadLength(); count > 0 && decoder.Err() == nil; count-- {
+			r.usedObjects = append(r.usedObjects, catalog.NewObjectKey(catalog.ObjectKind(decoder.ReadString()), string(decoder.ReadString()), string(decoder.ReadString())))
+		}
 	}
 	return r, decoder.Err()
 }

@@ -107,6 +107,9 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 		return reply, errNotSent
 	}
 	sent := request{text: parsed.text, isPrepared: parsed.isPrepared, counters: engine.Counters(), beginsTransaction: c.isBeginDeferred, isDescription: parsed.describedFields != nil}
+	if sent.reportsUsedObjects = true; remote.snapshot != nil {
+		sent.usedObjects = remote.snapshot.UsedObjects
+	}
 	if parsed.isPrepared {
 		if sent.parameters = parsed.parameters; parsed.engine != nil {
 			sent.binding, sent.history = parsed.engine.GetBinding(), parsed.engine.ExportHistory()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,13 +29,21 @@ func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) er
 	if err := t.openScope(); err != nil {
 		return t.handleError(err)
 	}
-	granted, err := t.scope.acquire(ctx, NewObjectLock(object.Kind, object.Database, object.Name).getKey(), modeIntentShared, t.options.MetadataLockTimeout)
+	name := NewObjectLock(object.Kind, object.Database, object.Name)
+	granted, err := t.scope.acquire(ctx, name.getKey(), modeIntentShared, t.options.MetadataLockTimeout)
 	if err != nil {
 		return t.handleError(err)
 	}
 	epoch := t.scope.table.epoch
 	if current := epoch.State().Catalog.Object(object.Kind, object.Database, object.Name); current == object || reflect.DeepEqual(current, object) {
-		return nil
+		if !t.options.ReadOnly || t.options.Autocommit {
+			return nil
+		}
+		// discardEmptyScope may release the lock, after which the object is protected like that of a plain read.
+		if session := t.options.Session; !slices.Contains(session.readNames, name) {
+			session.addReadLocks([]TableLock{name})
+		}
+		return t.CheckSnapshotObject(ctx, object)
 	}
 	t.scope.revert(granted, 0)
 	return t.handleError(cmp.Or[error](epoch.Barrier(ctx), ErrSchemaChanged))
@@ -46,18 +55,26 @@ func (t *Transaction) CheckSnapshotObject(ctx context.Context, object *catalog.O
 		return nil
 	}
 	used := t.usedObjects[object.Key()]
-	if used == nil && t.hasSharedSnapshot {
+	if used == nil && t.hasSharedSnapshot && !t.hasSharedReadReport {
 		used = t.snapshot.Catalog.Object(object.Kind, object.Database, object.Name)
 	}
 	wasTable := object.Kind == catalog.ObjectView && t.snapshot.Catalog.Table(object.Database, object.Name) != nil
 	if wasTable && t.hasReadEarlierKind(ctx, object.Database, object.Name) || used != nil && used.SQL != object.SQL && !t.statement.hasFreshSnapshot {
 		return ErrSnapshotTooOld
 	}
+	t.addUsedObject(object)
+	return nil
+}
+
+func (t *Transaction) addUsedObject(object *catalog.Object) {
 	if t.usedObjects == nil {
 		t.usedObjects = map[catalog.ObjectKey]*catalog.Object{}
 	}
-	t.usedObjects[object.Key()] = object
-	return nil
+	key := object.Key()
+	t.usedObjects[key] = object
+	if session := t.options.Session; session != nil && session.shared != nil && !slices.Contains(session.shared.UsedObjects, key) {
+		session.shared.UsedObjects = append(session.shared.UsedObjects, key)
+	}
 }
 
 // AddTableLock adds an exclusive lock to those of LockTables, which must be in effect.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -18,6 +19,8 @@ type SharedSnapshot struct {
 	View *statemachine.View
 	// Lifetime ends with the reading node's link to the transaction, and so do the locks of its reads. It may be nil.
 	Lifetime context.Context
+	// UsedObjects collects the views and stored functions of the reading node's reads, for ReportSharedReads.
+	UsedObjects []catalog.ObjectKey
 }
 
 // ShareSnapshot returns what the transaction's next plain read depends on, or nil if that read must run here.
@@ -40,6 +43,19 @@ func (t *Transaction) ShareSnapshot() *SharedSnapshot {
 		}
 	}
 	return shared
+}
+
+// ReportSharedReads adds the UsedObjects of the last ShareSnapshot. A reading node that calls it at all must do so before each statement;
+// otherwise every object counts as used.
+func (t *Transaction) ReportSharedReads(usedObjects []catalog.ObjectKey) {
+	if t.hasSharedReadReport = true; t.snapshot == nil {
+		return
+	}
+	for _, key := range usedObjects {
+		if object := t.snapshot.Catalog.Object(key.Kind, key.Database, key.Name); object != nil && t.usedObjects[key] == nil {
+			t.addUsedObject(object)
+		}
+	}
 }
 
 // UseSnapshot makes the session's transactions read shared, until a call with nil. Meanwhile a lock, or a read of

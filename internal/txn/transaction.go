@@ -65,7 +65,9 @@ type Transaction struct {
 	// usedObjects are those of the plain reads on this node. hasSharedSnapshot is true if another node may have run some.
 	usedObjects       map[catalog.ObjectKey]*catalog.Object
 	hasSharedSnapshot bool
-	hasUsedTable      bool
+	// hasSharedReadReport is true if usedObjects includes those of the other node.
+	hasSharedReadReport bool
+	hasUsedTable        bool
 	// laterKindNames were first read after DDL had turned them from a table into a view, or the reverse.
 	laterKindNames []TableLock
 	// hasReadLaterNames is true once a plain read has used a table whose column names or partitions differ in the snapshot.
@@ -214,9 +216,10 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	return cmp.Or(t.handleError(cmp.Or(t.changes.getError(), err)), statementErr)
 }
 
-// discardEmptyScope lets a READ ONLY transaction that has locked nothing survive a leader change.
+// discardEmptyScope lets a READ ONLY transaction that has locked no table survive a leader change.
 func (t *Transaction) discardEmptyScope() {
-	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.scope.held)+len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedAnswer {
+	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedAnswer {
+		t.scope.release()
 		t.scope = nil
 		t.publishedScope.Store(nil)
 	}

@@ -49,6 +49,7 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 		for name, check := range map[string]func(*testing.T, readLockFixture){
 			"ddl": checkDDLWaitsForReader, "release": checkReadLockRelease, "lock_tables": checkReaderWaitsForTableLock,
 			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork, "first_read": checkFirstReadAfterRename,
+			"replaced_object": checkReadOfReplacedObject,
 		} {
 			t.Run(placement.name+"/"+name, func(t *testing.T) {
 				endpoint := placement.endpoint
@@ -180,8 +181,10 @@ func TestSubqueriesOfAReadOnlyTransactionLockCurrentRows(t *testing.T) {
 	writer.execute("CREATE PROCEDURE report(value INT) SELECT * FROM t", "CREATE FUNCTION read_n() RETURNS INT READS SQL DATA BEGIN SELECT n INTO @n FROM t; RETURN @n; END",
 		"CREATE VIEW v AS SELECT read_n() FROM t")
 	connect(t, follower, database).execute("START TRANSACTION READ ONLY", "SELECT * FROM t", "CALL report((SELECT n FROM t))", "SET @n = (SELECT * FROM v)", "COMMIT")
-	statements := []string{"SET @n = (SELECT n FROM t)", "SET @n = (SELECT SUM(n) FROM t)", "DO @n := (SELECT n FROM t)", "CALL assign((SELECT n FROM t))", "CALL assign_subquery()"}
-	for reader, statements := range map[client][]string{connect(t, leader, database): statements, connect(t, follower, database): statements[:3]} {
+	statements := []string{"SET @n = (SELECT n FROM t)", "SET @n = (SELECT SUM(n) FROM t)", "DO @n := (SELECT n FROM t)", "CALL assign((SELECT n FROM t))", "CALL assign_subquery()",
+		"SET @other = 0, @n = (SELECT n FROM t)", "SET @n = lock_n()", "SET @n = (SELECT * FROM locking_view)"}
+	writer.execute("CREATE FUNCTION lock_n() RETURNS INT READS SQL DATA RETURN (SELECT n FROM t)", "CREATE VIEW locking_view AS SELECT lock_n()")
+	for _, reader := range []client{connect(t, leader, database), connect(t, follower, database)} {
 		for _, statement := range statements {
 			reader.execute("START TRANSACTION READ ONLY")
 			snapshotValue := reader.query("SELECT n FROM t")
@@ -198,4 +201,30 @@ func TestSubqueriesOfAReadOnlyTransactionLockCurrentRows(t *testing.T) {
 	reader.execute("START TRANSACTION READ ONLY", "SELECT * FROM t", "SET @n = (SELECT COUNT(*) FROM information_schema.SCHEMATA)")
 	cluster.RunCLI("member", "transfer-leader", follower.Address)
 	reader.execute("SELECT * FROM t", "COMMIT")
+}
+
+func checkReadOfReplacedObject(_ *testing.T, f readLockFixture) {
+	f.other.execute("CREATE VIEW repeated AS SELECT 1", "CREATE FUNCTION inner_value() RETURNS INT DETERMINISTIC RETURN 1",
+		"CREATE FUNCTION outer_value() RETURNS INT DETERMINISTIC RETURN inner_value()")
+	f.reader.execute(f.beginStatements...)
+	f.reader.execute("SELECT * FROM unrelated", "SAVEPOINT start", "SELECT * FROM repeated", "ROLLBACK TO start")
+	f.other.execute("ALTER VIEW repeated AS SELECT 2", "ALTER VIEW v AS SELECT * FROM t WHERE id = 1",
+		"DROP FUNCTION inner_value", "CREATE FUNCTION inner_value() RETURNS INT DETERMINISTIC RETURN 2", "SELECT * FROM v")
+	f.reader.requireRows("2", "SELECT outer_value() FROM t WHERE id = 1")
+	f.reader.requireRows("10", "SELECT SUM(n) FROM v")
+	f.reader.requireError(1412, "SELECT * FROM repeated")
+}
+
+func TestReadOnlyTransactionWithoutRowLocksSurvivesALeaderChange(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3)
+	leader := cluster.Leader().Endpoint
+	database := createDatabase(t, leader, "CREATE TABLE t (n INT)", "CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN 1")
+	reader, other := connect(t, leader, database), connect(t, leader, database)
+	reader.execute("START TRANSACTION READ ONLY", "SELECT * FROM t", "DO f()")
+	other.execute("SET lock_wait_timeout = 1")
+	other.requireError(sqlerror.LockWaitTimeout, "DROP FUNCTION f")
+	cluster.RunCLI("member", "transfer-leader")
+	reader.execute("SELECT * FROM t", "DO f()", "COMMIT")
+	other.execute("DROP FUNCTION f")
 }

@@ -62,9 +62,6 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err != nil {
 			return err
 		}
-		if s.needsLeaderForSubquery(f, planned) {
-			return commit.ErrNotLeader
-		}
 		if planned.functionEffects.hasWrite || query.Writes { // As in MySQL, max_execution_time applies only to a SELECT that changes nothing.
 			s.stopExecutionTimer()
 		}
@@ -102,7 +99,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 // do in InnoDB at every isolation level. Outside a write or a transaction, nothing could depend on these locks.
 func (s *Session) locksSubqueries(query *ast.Query) bool {
 	switch {
-	case query.IsCursor || !query.IsExpression && !query.DiscardsRows:
+	case !isLockingExpression(query):
 		return false
 	case s.statement.isRunning:
 		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
@@ -112,16 +109,13 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	return s.InTransaction() && (!s.current.ReadOnly || s.canLockWhileReadOnly())
 }
 
+func isLockingExpression(query *ast.Query) bool {
+	return !query.IsCursor && (query.IsExpression || query.DiscardsRows)
+}
+
 func (s *Session) canLockWhileReadOnly() bool {
 	_, err := s.engine.config.Pipeline.Epoch()
 	return !s.settings.readsLocally && err == nil
-}
-
-// needsLeaderForSubquery reports whether a READ ONLY transaction on a follower must take the locks of locksSubqueries on the leader.
-// A statement with a stored program stays here, because the program's plain reads need the snapshot.
-func (s *Session) needsLeaderForSubquery(f *frame, planned *queryPlan) bool {
-	return f.isSingleExpression && len(planned.tables) > 0 && s.isReadOnlyHere() && !s.settings.readsLocally && !s.canLockWhileReadOnly() &&
-		!slices.ContainsFunc(planned.objects, func(object *catalog.Object) bool { return object.Kind == catalog.ObjectFunction })
 }
 
 // runAssignment runs body, which evaluates and assigns values, as one statement if one of them calls a stored function. A failed

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/store/commit"
@@ -26,6 +27,13 @@ func (s *Session) ShareSnapshot() *txn.SharedSnapshot {
 		return nil
 	}
 	return s.transaction.ShareSnapshot()
+}
+
+// ReportSharedReads is txn.Transaction.ReportSharedReads, and does nothing outside a transaction.
+func (s *Session) ReportSharedReads(usedObjects []catalog.ObjectKey) {
+	if s.InTransaction() {
+		s.transaction.ReportSharedReads(usedObjects)
+	}
 }
 
 // RunOnSnapshot calls execute for a plain read of a transaction that is open on the leader. If execute returns

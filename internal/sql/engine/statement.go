@@ -171,8 +171,6 @@ type frame struct {
 	reusesPlans bool
 	// isStrict is set by evaluateStrictly. isCondition is set for the expressions of IF, CASE and loops.
 	isStrict, isCondition bool
-	// isSingleExpression is set for a client's DO, or its SET with one assignment.
-	isSingleExpression bool
 	// isExplained requests row estimates in the plan.
 	isExplained bool
 	writer      ResultWriter
@@ -211,7 +209,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 				statement.ParameterCount, len(parameters))
 		}
 		top := frame{parameters: make([]sqlvalue.Value, len(parameters)), history: statement.history, columnNames: statement.columnNames,
-			reusesPlans: statement.history != nil || statement.literals != nil, writer: writer, isSingleExpression: isSingleExpression(statement.command)}
+			reusesPlans: statement.history != nil || statement.literals != nil, writer: writer}
 		if top.hasLiteralParameters = statement.literals != nil; top.hasLiteralParameters {
 			top.parameters, top.text = statement.literals, statement.text
 		}
@@ -227,12 +225,6 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		return Result{}, s.reportError(ctx, err)
 	}
 	return result, nil
-}
-
-func isSingleExpression(command ast.Command) bool {
-	set, isSet := command.(*ast.Set)
-	query, isQuery := command.(*ast.Query)
-	return isSet && len(set.Assignments) == 1 || isQuery && query.DiscardsRows
 }
 
 // getExecutionTimeout returns the limit of max_execution_time, which applies only to SELECT, or 0.

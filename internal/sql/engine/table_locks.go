@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -12,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -217,6 +219,9 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 		} else {
 			err = s.transaction.CheckSnapshotObject(ctx, planned.objects[i])
 		}
+	}
+	if errors.Is(err, txn.ErrSnapshotTooOld) && s.locks.IsUsingSnapshot() && !s.statement.hasOutput {
+		return commit.ErrNotLeader // Only the leader knows of all earlier reads.
 	}
 	return err
 }
