@@ -11,3 +11,5 @@ Its first version made the leader panic after a statement whose classification t
 **Test.** `test/repro/regression/encrypted_table_still_stored_without_consent.py`.
 
 **Cost.** One query for each rename.
+
+A rename of encrypted tables during a load was suspected to lose rows. A test with swapped names, a cascade and inherited encryption, with and without `--store-unencrypted`, showed no difference.

@@ -12,4 +12,14 @@ Found by an independent model's test.
 
 **What failed.** Waiting for the end of the connection refused the promotion of an idle cluster whose source was silent.
 
-**Still open.** The stream cannot pass DDL for which it must query the lost source, so later transactions are among the last writes that a promotion may lose: `test/repro/open/limits/promote_drops_writes_behind_rename.py`. Passing it would skip the check for encryption.
+## Behind a statement that needs the source
+
+**Cause.** A failed query ended the stream's connection, and with it the transactions that it had received. Besides `RENAME TABLE`, that affected each `CREATE TABLE`, some index DDL and grants, DDL with a time zone, and the periodic check of an initially empty binlog.
+
+**Fix.** The connection keeps its transactions until the source answers (`stream/lost_source.go`). `promote --accept-differences` omits the queries that only check a statement. If the statement cannot be applied without an answer, the promotion is refused until `pause` discards it.
+
+**Rejected.** Omitting the checks without that flag: a promotion that is then refused would leave an encrypted table unnoticed. Invalidating the table would lose all of its rows.
+
+**Tests.** `TestPromotionKeepsTransactionsBehindDDLThatQueriesTheSource` replaces the script. `TestPromotionIsRefusedIfAReceivedStatementNeedsTheSource`.
+
+**Limit.** Received transactions are in the leader's memory, so a leader change still loses them. So does a failed query within a transaction of several parts.

@@ -10,3 +10,7 @@ Reading the last applied transaction again was rejected, because the source scan
 **What failed.** A tester showed that a purge between two of those reads looked like a reset. The record now has a lower bound of the file number.
 
 **Test.** `TestBinlogResetIsNotInferredFromConcurrentPurge`, `TestBinlogResetStopsStreamOnlyIfGTIDsAreReused`, `TestBinlogResetStopsLoad`. **Cost.** Two short connections for each start of the stream.
+
+## A load that began at an empty binlog
+
+Suspected by an independent model, and reproduced by `TestBinlogResetStopsLoadThatBeganAtEmptyBinlog`. The record had no first transaction, and the load's short connections never completed it. They now do, and so does the first snapshot.

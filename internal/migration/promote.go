@@ -67,8 +67,11 @@ func (request PromoteRequest) checkConfirmation(guarantee fenceGuarantee, mayHav
 }
 
 // waitForReceivedTransactions returns once the stream of a lost source has stopped advancing. A promotion discards the rest.
-func (t *term) waitForReceivedTransactions(ctx context.Context) error {
+func (t *term) waitForReceivedTransactions(ctx context.Context, acceptsDifferences bool) error {
 	const idleTime, applyTimeout = 250 * time.Millisecond, 15 * time.Second
+	if acceptsDifferences {
+		defer t.streamProgress.BeginPromotion()()
+	}
 	for isAdvancing := t.machine.State().Gate.Mode.AcceptsUpstream(); isAdvancing; {
 		before := t.machine.State().UpstreamGTIDSet()
 		if err := cmp.Or(poll.Sleep(ctx, idleTime), t.epoch.Barrier(ctx)); err != nil {
@@ -79,10 +82,16 @@ func (t *term) waitForReceivedTransactions(ctx context.Context) error {
 	if ids := t.manager.config.Transactions.ListStreamBlockers(); len(ids) > 0 {
 		return fmt.Errorf("received transactions of the source wait for the table locks of connection %d; end it with KILL, and repeat the command", ids[0])
 	}
+	if t.streamProgress.IsWaitingForSource() && !acceptsDifferences {
+		return errors.New("received transactions follow a statement that the stream must check on the source. Pass --accept-differences to apply them without that check")
+	}
 	// DDL or a large transaction can take longer than idleTime.
 	ctx, cancel := context.WithTimeoutCause(ctx, applyTimeout, fmt.Errorf("timeout of %s expired", applyTimeout))
 	defer cancel()
 	return poll.WaitUntil(ctx, func() error {
+		if t.streamProgress.IsWaitingForSource() && acceptsDifferences {
+			return errors.New("a received statement cannot be applied without the source; discard it and the later transactions with `transload migrate pause` first")
+		}
 		if t.streamProgress.IsApplying(t.machine.State().UpstreamGTIDSet()) {
 			return errors.New("the stream is still applying received transactions; repeat the command, or discard them with `transload migrate pause` first")
 		}
@@ -109,7 +118,11 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 				return fmt.Errorf("cannot promote: %w", err)
 			}
 		}
-		if err := t.waitForReceivedTransactions(ctx); err != nil {
+		// A request that is refused must not have made the stream omit its checks.
+		if err := request.checkConfirmation(checked.getFenceGuarantee(), checked.Proxy != nil); err != nil {
+			return err
+		}
+		if err := t.waitForReceivedTransactions(ctx, request.AcceptsDifferences); err != nil {
 			return fmt.Errorf("cannot promote: %w", err)
 		}
 		mayHaveProxiedSessions := t.mayHaveProxiedSessions(ctx, checked)

@@ -50,6 +50,18 @@ func TestStatementsWhoseTextIsNotEnough(t *testing.T) {
 	requireRefused(t, cluster, "SELECT * FROM part")
 }
 
+func TestRowsThatACopyingAlterNumbersAreCopiedAgain(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE t (k INT PRIMARY KEY, id INT, next_id INT)", "INSERT INTO t (k, id) VALUES (5, 1), (6, 2)")
+	k.follow()
+	k.execute("ALTER TABLE t MODIFY id INT AUTO_INCREMENT UNIQUE", "ALTER TABLE t DROP id")
+	k.requireRecopied()
+	require.Zero(t, k.Status().Migration.RecopyCount, "no row needed a value")
+	k.execute("SET insert_id = 100", "ALTER TABLE t MODIFY next_id INT AUTO_INCREMENT UNIQUE")
+	k.requireRecopied()
+	require.Equal(t, "100,101", queryValue(t, k.connect(k.Leader()), "SELECT GROUP_CONCAT(next_id ORDER BY k) FROM t"))
+}
+
 func TestProgramsKeepTheCollationOfTheirCreation(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	createFunction := func(name string) {

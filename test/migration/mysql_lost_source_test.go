@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func (k *takeover) requireSQLCannotLiftFence() {
@@ -117,4 +118,40 @@ func TestRollbackEndsWhenTheSourceReturns(t *testing.T) {
 	k.RunCLI("migrate", "rollback")
 	k.requireOnlySourceWritable()
 	k.requireNoReplicationChannel()
+}
+
+// killSourceBeforeApplying kills server when the only node has received statements and applied none of them.
+func (k *takeover) killSourceBeforeApplying(server *mysqltest.Server, statements ...string) {
+	k.t.Helper()
+	k.RunCLI("migrate", "pause")
+	k.writeEntries(k.source, 1)
+	name := "follow-committed-" + getLastGTID(k.t, k.source).String()
+	k.execute(statements...)
+	k.armFailpoint(name, failpoint.WaitAction)
+	k.RunCLI("migrate", "resume")
+	k.waitForFailpoint(name)
+	server.Kill()
+	k.releaseFailpoint(name)
+	k.waitForStatus(func(status migration.Status) bool { return status.RetryError != "" })
+}
+
+func TestPromotionKeepsTransactionsBehindDDLThatQueriesTheSource(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.follow()
+	k.killSourceBeforeApplying(server, "RENAME TABLE entries TO renamed", "CREATE TABLE created (id INT PRIMARY KEY)",
+		"CREATE USER reader", "GRANT SELECT ON a_b.* TO reader", "INSERT INTO created VALUES (7)", "INSERT INTO renamed (note) VALUES ('received')")
+	k.requireRefusal("--external-fence", "migrate", "promote", "--accept-differences")
+	k.requireRefusal("must check on the source", "migrate", "promote", "--external-fence")
+	k.RunCLI("migrate", "promote", "--external-fence", "--accept-differences")
+	require.Equal(t, "7", queryValue(t, k.connect(k.Nodes[0]), "SELECT created.id FROM created, renamed WHERE note = 'received'"))
+}
+
+func TestPromotionIsRefusedIfAReceivedStatementNeedsTheSource(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.follow()
+	k.killSourceBeforeApplying(server, "SET time_zone = SYSTEM", "ALTER TABLE entries ADD added_at DATETIME DEFAULT CURRENT_TIMESTAMP")
+	k.requireRefusal("cannot be applied without the source", "migrate", "promote", "--external-fence", "--accept-differences")
+	require.NoError(t, server.Restart(t.Context()))
+	k.source = server.Connect(t, database)
+	k.requireCaughtUp()
 }

@@ -3,6 +3,7 @@
 package migration_test
 
 import (
+	"os"
 	"slices"
 	"testing"
 
@@ -48,6 +49,34 @@ func TestBinlogResetStopsLoad(t *testing.T) {
 	k.waitForFailure("its binlog was reset")
 }
 
+func TestBinlogResetStopsLoadThatBeganAtEmptyBinlog(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("RESET BINARY LOGS AND GTIDS")
+	k.armFailpoint("load-block-chunks", "")
+	k.startMigration()
+	k.waitForStatus(func(status migration.Status) bool { return status.Load != nil && len(status.Load.Tables) > 0 })
+	k.RunCLI("migrate", "pause")
+	// The first transactions follow the check at the start of the attempt.
+	k.armFailpoint("follow-after-first-transaction", failpoint.WaitAction)
+	k.RunCLI("migrate", "resume")
+	k.waitForFailpoint("follow-after-first-transaction")
+	k.writeEntries(k.source, 2)
+	k.armFailpoint("load-after-renewal", failpoint.WaitAction)
+	k.releaseFailpoint("follow-after-first-transaction")
+	k.waitForFailpoint("load-after-renewal")
+	k.releaseFailpoint("load-after-renewal")
+	k.RunCLI("migrate", "pause")
+	k.execute("RESET BINARY LOGS AND GTIDS")
+	k.writeEntries(k.source, 10)
+	k.disarmFailpoint("load-block-chunks")
+	k.RunCLI("migrate", "resume")
+	status := k.waitForStatus(func(status migration.Status) bool {
+		return status.Failure != "" || status.Phase == migration.PhaseFollowing
+	})
+	require.Contains(t, status.Failure, "its binlog was reset")
+}
+
 func TestBinlogResetIsNotInferredFromConcurrentPurge(t *testing.T) {
 	const name = "follow-after-first-transaction"
 	k := newMySQLTakeover(t, 1)
@@ -80,4 +109,31 @@ func TestBinlogResetStopsConnectedStream(t *testing.T) {
 	k.requireCaughtUp()
 	k.execute(append([]string{"RESET BINARY LOGS AND GTIDS"}, slices.Repeat([]string{"INSERT INTO notes VALUES ('')"}, 10)...)...)
 	require.Contains(t, k.waitForStatus(func(status migration.Status) bool { return status.Failure != "" }).Failure, "has diverged")
+}
+
+func TestSourceThatReturnsFromACopyOfItsDiskStopsStream(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	restartSource := func() {
+		require.NoError(t, server.Restart(t.Context()))
+		k.source = server.Connect(t, database)
+	}
+	k.follow()
+	k.writeEntries(k.source, 1)
+	k.requireCaughtUp()
+	server.Shutdown()
+	copyDirectory := server.DataDirectory() + "-copy"
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(server.DataDirectory())))
+	restartSource()
+	k.writeEntries(k.source, 2)
+	k.requireCaughtUp()
+
+	server.Kill()
+	k.waitForStatus(func(status migration.Status) bool { return status.RetryError != "" && !status.Stream.Connected })
+	k.RunCLI("migrate", "pause")
+	require.NoError(t, os.RemoveAll(server.DataDirectory()))
+	require.NoError(t, os.Rename(copyDirectory, server.DataDirectory()))
+	restartSource()
+	k.writeEntries(k.source, 2)
+	k.RunCLI("migrate", "resume")
+	k.waitForFailure("restarted without the end of its binlog")
 }

@@ -106,6 +106,9 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) error {
 		options.ConnectionCount = scan.GetDefaultConnectionCount()
 	}
 	options.ReadCounts = cmp.Or(options.ReadCounts, &ReadCounts{})
+	if options.CheckSource == nil {
+		options.CheckSource = func(context.Context) error { return nil }
+	}
 	if options.ReportRetry == nil {
 		options.ReportRetry = func(error) {}
 	}
@@ -166,10 +169,8 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	if tables := listTables(l.epoch.State()); currentStage == stageNone && len(tables) > 0 {
 		return fmt.Errorf("the cluster is not empty: it has table %s and no recorded position", tables[0].QualifiedName())
 	}
-	if l.options.CheckSource != nil {
-		if err := l.options.CheckSource(ctx); err != nil {
-			return err
-		}
+	if err := l.options.CheckSource(ctx); err != nil {
+		return err
 	}
 	conn, err := source.Connect(ctx, l.getSnapshotServer())
 	if err != nil {
@@ -218,6 +219,10 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		}
 	}
 	if currentStage != stageCopy {
+		// The snapshot may have the first transactions of a binlog that was empty at the previous check.
+		if err := l.options.CheckSource(ctx); err != nil {
+			return err
+		}
 		if err := l.createSchema(ctx, conn, sourceConn, snapshot, currentStage); err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ type batch struct {
 	transactionCount int
 	// firstCommitTime and commitTime are those of the first and the last transaction.
 	firstCommitTime, commitTime time.Time
+	lastGTID                    gtid.GTID
 	changes                     []logentry.RowChange
 	records                     []logentry.RecordWrite
 	// size counts the memory of changes and records, and binlogSize the bytes read from the source.
@@ -50,6 +51,7 @@ type batch struct {
 // addTransaction completes a transaction whose row changes are already in b.
 func (b *batch) addTransaction(transaction *binlog.Transaction, records []logentry.RecordWrite) {
 	b.gtids.Add(transaction.GTID)
+	b.lastGTID = transaction.GTID
 	b.transactionCount++
 	b.firstCommitTime, b.commitTime = cmp.Or(b.firstCommitTime, transaction.CommitTime), transaction.CommitTime
 	b.binlogSize += max(int(transaction.Length), transaction.Size)
@@ -147,8 +149,13 @@ func (r *resolver) retireOldestBatch() error {
 	}
 	r.inFlight = slices.Delete(r.inFlight, 0, 1)
 	r.prefetchVersion.appliedSequence.Store(oldest.sequence)
-	r.options.Progress.addCommitted(oldest)
+	r.reportCommitted(oldest)
 	return nil
+}
+
+func (r *resolver) reportCommitted(committed *batch) {
+	r.lastCommittedGTID, r.lastCommitTime = committed.lastGTID, committed.commitTime
+	r.options.Progress.addCommitted(committed)
 }
 
 // drain returns when every resolved transaction is applied.
@@ -169,6 +176,6 @@ func (r *resolver) commitAlone(ctx context.Context, transaction *binlog.Transact
 		return err
 	}
 	r.submitted = r.submitted.Union(committed.gtids)
-	r.options.Progress.addCommitted(&committed)
+	r.reportCommitted(&committed)
 	return r.resetPending(ctx)
 }

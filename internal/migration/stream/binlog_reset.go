@@ -7,12 +7,12 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 // binlogStartRecordName has the binlogStart of the last connection.
@@ -46,17 +46,15 @@ func (f *Follower) CheckSource(ctx context.Context) error {
 // checkBinlogReset fails if the source has reused GTIDs of position, and otherwise updates the record. It precedes the connection's first transaction.
 func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, position gtid.Set) (err error) {
 	var previous binlogStart
-	recorded, current := f.epoch.State().Record(binlogStartRecordName), binlogStart{ServerUUID: serverUUID}
-	if recorded != nil {
-		if err := json.Unmarshal(recorded, &previous); err != nil {
-			return fmt.Errorf("decode record %s: %w", binlogStartRecordName, err)
-		}
+	if err := f.decodeRecord(binlogStartRecordName, &previous); err != nil {
+		return err
 	}
+	current := binlogStart{ServerUUID: serverUUID}
 	if current.Purged, err = conn.ReadPurgedGTIDSet(ctx); err != nil {
 		return err
 	}
-	// The many short connections of a copy leave the rest to CheckSource.
-	if f.options.Until != nil && (recorded == nil || current.Purged.Equal(previous.Purged)) {
+	// The many short connections of a copy leave the rest to CheckSource, once the record has a transaction that a reset would change.
+	if f.options.Until != nil && (previous.ServerUUID == "" || current.Purged.Equal(previous.Purged) && previous.FirstTransaction != "") {
 		return nil
 	}
 	// A purge may be concurrent, so the check takes an upper bound of the file number, and the record a lower one.
@@ -80,11 +78,7 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 		}
 	}
 	current.FileNumber = lowerFileNumber
-	encoded, err := json.Marshal(current)
-	if err != nil || string(encoded) == string(recorded) {
-		return err
-	}
-	return f.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: binlogStartRecordName, Value: encoded}}})
+	return f.updateRecord(ctx, binlogStartRecordName, current)
 }
 
 func readOldestFileNumber(ctx context.Context, conn *source.Conn) (int, error) {
@@ -103,8 +97,11 @@ func (r *resolver) completeBinlogStart(ctx context.Context) error {
 	r.isBinlogStartComplete = true
 	var recorded binlogStart
 	if json.Unmarshal(r.epoch.State().Record(binlogStartRecordName), &recorded) == nil && recorded.FirstTransaction == "" {
-		_, err := r.inspectServer(ctx, r.initialPosition)
-		return err
+		if _, err := r.inspectServer(ctx, r.initialPosition); !source.IsTransient(err) {
+			return err
+		}
+		// The end of the connection would discard received transactions, which a lost source cannot send again.
+		r.isBinlogStartComplete = false
 	}
 	return nil
 }
@@ -114,22 +111,32 @@ func (f *Follower) describeFirstTransaction(ctx context.Context, conn *source.Co
 	if executed, err := conn.ReadExecutedGTIDSet(ctx); err != nil || purged.ContainsSet(executed) {
 		return "", err
 	}
-	stream, err := source.OpenBinlogStream(ctx, f.options.Source, purged)
-	if err != nil {
-		return "", err
-	}
-	defer stream.Close()
 	// Files that were deleted by hand can leave a source with nothing to send.
 	const maxHeartbeatCount = 4
+	transaction, err := f.readFirstTransaction(ctx, purged, maxHeartbeatCount)
+	if transaction == nil {
+		return "", err
+	}
+	return describeTransaction(transaction.GTID, transaction.CommitTime), nil
+}
+
+func describeTransaction(id gtid.GTID, commitTime time.Time) string {
+	return fmt.Sprint(id, " ", commitTime.UnixMicro())
+}
+
+// readFirstTransaction returns the oldest transaction that position lacks, or nil if the source refuses or sends none.
+func (f *Follower) readFirstTransaction(ctx context.Context, position gtid.Set, maxHeartbeatCount int) (*binlog.Transaction, error) {
+	stream, err := source.OpenBinlogStream(ctx, f.options.Source, position)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
 	for range maxHeartbeatCount {
-		switch transaction, err := stream.Next(); {
-		case source.IsTransient(err):
-			return "", err
-		case transaction == nil:
-			return "", nil
-		case transaction.Kind != binlog.KindHeartbeat:
-			return fmt.Sprint(transaction.GTID, " ", transaction.CommitTime.UnixMicro()), nil
+		if transaction, err := stream.Next(); source.IsTransient(err) {
+			return nil, err
+		} else if transaction == nil || transaction.Kind != binlog.KindHeartbeat {
+			return transaction, context.Cause(ctx)
 		}
 	}
-	return "", nil
+	return nil, nil
 }

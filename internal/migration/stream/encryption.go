@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
 )
@@ -17,6 +18,13 @@ import (
 // commits before the statement's GTID, or with it.
 
 const encryptionCause = "the source encrypts the table"
+
+func (r *resolver) refuseEncryption(isEncrypted bool) error {
+	if isEncrypted && !r.options.StoresUnencrypted {
+		return sqlerror.NewUnsupported("an encrypted table")
+	}
+	return nil
+}
 
 // invalidateEncryptedTablespace returns an Invalidation if statement encrypts a tablespace, until its tables are invalid.
 func (r *resolver) invalidateEncryptedTablespace(ctx context.Context, statement *classifiedStatement) error {
@@ -41,7 +49,7 @@ func (r *resolver) listEncryptedRenameTargets(ctx context.Context, classificatio
 
 // listEncryptedTables is source.Conn.ListEncryptedTables, but returns nothing if encryption needs no check.
 func (r *resolver) listEncryptedTables(ctx context.Context, candidates []ddl.Name) ([]ddl.Name, error) {
-	if r.options.replay != nil || r.options.StoresUnencrypted || ddl.IsMySQL57(r.serverVersion) {
+	if r.options.replay != nil || r.options.StoresUnencrypted || ddl.IsMySQL57(r.serverVersion) || r.options.Progress.skipsSourceChecks() {
 		return nil, nil
 	}
 	conn, err := r.connectToSource(ctx)

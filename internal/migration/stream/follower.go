@@ -143,6 +143,8 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 type serverProcess struct {
 	uuid      string
 	startTime int64
+	// hasCheckedBinlog is false for a source that cannot reuse GTIDs.
+	hasCheckedBinlog bool
 }
 
 // inspectServer fails if the server that the source's address leads to has reused GTIDs of position.
@@ -160,7 +162,11 @@ func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server
 		return server, err
 	}
 	server.startTime, _ = strconv.ParseInt(start, 10, 64)
-	return server, f.checkBinlogReset(ctx, conn, server.uuid, position)
+	server.hasCheckedBinlog = true
+	if err := f.checkBinlogReset(ctx, conn, server.uuid, position); err != nil {
+		return server, err
+	}
+	return server, f.checkBinlogTruncation(ctx, conn, server, position)
 }
 
 func (f *Follower) runConnection(ctx context.Context) error {
@@ -188,7 +194,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 
 	resolver := newResolver(f, position)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
-	resolver.serverUUID, resolver.monitoredUUID = server.uuid, monitoredUUID
+	resolver.server, resolver.monitoredUUID = server, monitoredUUID
 	resolver.rows.cascadeChecks = newCascadeChecks(server.startTime)
 	defer resolver.rows.cascadeChecks.closeConnection()
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)

@@ -17,7 +17,7 @@ import (
 func (r *resolver) inferImplicitIndexes(ctx context.Context, statement *classifiedStatement) error {
 	schema := r.epoch.State().Catalog
 	session, sql, classification := statement.session, statement.SQL, statement.classification
-	if len(classification.Targets) == 0 || r.options.replay != nil {
+	if len(classification.Targets) == 0 || r.options.replay != nil || r.options.Progress.skipsSourceChecks() {
 		return nil
 	}
 	table := schema.Table(classification.Targets[0].Database, classification.Targets[0].Name)

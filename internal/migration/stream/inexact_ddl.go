@@ -96,14 +96,18 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 	if classification.Action != ddl.ActionCreate && !maySubstitute && !containsAny(words, []string{"encryption", "tablespace"}) {
 		return nil
 	}
+	if r.options.Progress.skipsSourceChecks() {
+		return r.refuseEncryption(source.DeclaresEncryption(statement.SQL))
+	}
 	conn, err := r.connectToSource(ctx)
 	if err != nil || !conn.Capabilities().HasStorageEngines {
 		return err
 	}
 	engine, isEncrypted, err := conn.ReadStorageOptions(ctx, classification.Targets[len(classification.Targets)-1])
+	if refusal := r.refuseEncryption(isEncrypted || source.DeclaresEncryption(statement.SQL)); refusal != nil {
+		return refusal
+	}
 	switch {
-	case !r.options.StoresUnencrypted && (isEncrypted || source.DeclaresEncryption(statement.SQL)):
-		return sqlerror.NewUnsupported("an encrypted table")
 	case strings.EqualFold(engine, "InnoDB") && !plan.Change.PutTables[0].HasTransactionalEngine():
 		return sqlerror.NewUnsupported("a table for whose engine the source has substituted InnoDB")
 	case engine != "" && !strings.EqualFold(engine, "InnoDB") && !classification.IsLike && !slices.Contains(words, "engine") &&
@@ -121,7 +125,7 @@ func (r *resolver) invalidateSubstitutedParents(ctx context.Context, id gtid.GTI
 	schema := r.rows.catalog
 	for _, table := range schema.AllTables() {
 		if r.options.replay != nil || table.HasTransactionalEngine() || table.Recopy != nil || len(schema.ReferencingForeignKeys(table)) == 0 ||
-			!r.options.IncludesTable(ddl.GetTableName(table)) {
+			!r.options.IncludesTable(ddl.GetTableName(table)) || r.options.Progress.skipsSourceChecks() {
 			continue
 		}
 		conn, err := r.connectToSource(ctx)

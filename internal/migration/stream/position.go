@@ -82,7 +82,7 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 
 // checkServerChange ends the connection if a later one has reached another server.
 func (r *resolver) checkServerChange() error {
-	if latest := r.options.Progress.sourceUUID.Load(); latest != r.monitoredUUID && *latest != r.serverUUID {
+	if latest := r.options.Progress.sourceUUID.Load(); latest != r.monitoredUUID && *latest != r.server.uuid {
 		return fmt.Errorf("the source's address now leads to server %s: %w", *latest, source.ErrRetry)
 	}
 	return nil

@@ -20,6 +20,8 @@ type Progress struct {
 	// streamUUID is the server_uuid of the latest connection of the stream.
 	streamUUID          atomic.Pointer[string]
 	cutoverRequestCount atomic.Int32
+	promotionCount      atomic.Int32
+	isWaitingForSource  atomic.Bool
 }
 
 // Measurement is a reading of Progress. The counts cover committed transactions only.
@@ -37,7 +39,7 @@ type Measurement struct {
 // Measure returns the current values.
 func (p *Progress) Measure() Measurement {
 	measurement := Measurement{
-		IsConnected:      p.isConnected.Load(),
+		IsConnected:      p.isConnected.Load() && !p.IsWaitingForSource(),
 		TransactionCount: p.transactionCount.Load(),
 		ByteCount:        p.byteCount.Load(),
 		CommitTime:       time.UnixMicro(p.commitTimeMicros.Load()),
@@ -62,6 +64,17 @@ func (p *Progress) BeginCutover() (end func()) {
 	p.cutoverRequestCount.Add(1)
 	return func() { p.cutoverRequestCount.Add(-1) }
 }
+
+// IsWaitingForSource reports whether a received transaction needs a query that the source does not answer.
+func (p *Progress) IsWaitingForSource() bool { return p.isWaitingForSource.Load() }
+
+// BeginPromotion tells the Followers to apply DDL as it was logged, without asking the source for what the binlog omits, until end is called.
+func (p *Progress) BeginPromotion() (end func()) {
+	p.promotionCount.Add(1)
+	return func() { p.promotionCount.Add(-1) }
+}
+
+func (p *Progress) skipsSourceChecks() bool { return p.promotionCount.Load() > 0 }
 
 func (p *Progress) setRetryError(err error) { p.retryError.Store(new(err.Error())) }
 

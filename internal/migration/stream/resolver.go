@@ -49,8 +49,12 @@ type resolver struct {
 	// These are the state of completeBinlogStart.
 	initialPosition       gtid.Set
 	isBinlogStartComplete bool
-	// serverUUID is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
-	serverUUID    string
+	// These are the state of recordBinlogEnd and recordLoadedBinlogEnd.
+	lastCommittedGTID    gtid.GTID
+	lastCommitTime       time.Time
+	hasSearchedBinlogEnd bool
+	// server is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
+	server        serverProcess
 	monitoredUUID *string
 	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
 	awaited        gtid.Set
@@ -97,7 +101,10 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	for _, abandoned := range r.inFlight {
 		<-abandoned.done
 	}
-	return err
+	if ctx.Err() != nil {
+		return err
+	}
+	return cmp.Or(err, r.recordBinlogEnd(ctx))
 }
 
 func (r *resolver) hasReachedUntil() bool { return r.options.Until != nil && r.remainingCount == 0 }
@@ -130,7 +137,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
 			r.rows.cascadeChecks.closeConnection()
-			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
+			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader), r.recordBinlogEnd(ctx), r.recordLoadedBinlogEnd(ctx))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:
@@ -165,7 +172,7 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 			r.triggerFailpoint(ctx, reader, transaction.GTID)
 		}
 		if transaction.Statement != nil {
-			if err := r.checkUnloggedState(ctx, transaction.GTID); err != nil {
+			if err := r.checkStateAfterStatement(ctx, transaction.GTID); err != nil {
 				return err
 			}
 		}
@@ -187,6 +194,19 @@ func (r *resolver) checkUnloggedState(ctx context.Context, id gtid.GTID) error {
 		return err
 	}
 	return r.invalidateSubstitutedParents(ctx, id)
+}
+
+func (r *resolver) checkStateAfterStatement(ctx context.Context, id gtid.GTID) error {
+	for {
+		hasSkippedChecks := r.options.Progress.skipsSourceChecks()
+		cause := r.checkUnloggedState(ctx, id)
+		if !source.IsTransient(cause) {
+			return cause
+		}
+		if err := r.waitForSourceOrPromotion(ctx, cause, hasSkippedChecks); err != nil {
+			return err
+		}
+	}
 }
 
 // decodeAgain replaces what a decoder produced from an outdated catalog or view.
@@ -224,9 +244,17 @@ func (r *resolver) getBatchSize() int {
 // resolveTransaction adds a transaction to the open batch or commits it, or else changes nothing but the validity of tables.
 func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedTransaction) error {
 	for original, previousCause := transaction.Transaction, ""; ; r.decodeAgain(transaction) {
+		hasSkippedChecks := r.options.Progress.skipsSourceChecks()
 		cause := r.dispatchTransaction(ctx, transaction)
 		if cause == nil {
 			return nil
+		}
+		if source.IsTransient(cause) && !original.IsContinuation {
+			if err := r.waitForSourceOrPromotion(ctx, cause, hasSkippedChecks); err != nil {
+				return err
+			}
+			transaction.Transaction = original
+			continue
 		}
 		if cause.Error() == previousCause {
 			return fmt.Errorf("%w; %s", cause, restartRemedy) // The table is not a migrated one.

@@ -67,6 +67,8 @@ func (b *tableBuilder) planNumbering() {
 	case !session.isClient() && !session.IsFromCluster && (b.old.Partitioning != nil || b.old.Engine != innoDB):
 		// Row IDs follow the order of commits, and InnoDB's that of inserts. The comparison before the cutover detects a difference.
 		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s in the physical order of the source", name)
+	case !session.isClient() && !session.IsFromCluster && b.isCopied:
+		work.NumberingError = sqlerror.NewUnsupported("numbering the rows of %s from the session's insert_id, which the binlog omits", name)
 	case b.old.Partitioning != nil:
 		b.planNumberingByPartition()
 	case b.old.Engine != innoDB && !b.old.HasRowID() && session.isClient():
