@@ -5,12 +5,12 @@ Found in earlier runs of the suite, without output. The consensus tests were the
 | Test | Cause | Change |
 |---|---|---|
 | `TestFollowerFetchesMissedFilesAndSkipsACorruptCopy` (seen), `TestMembersAreAddedAndRemoved` | **The system.** Reports expired by wall time, so after a pause of its own a node held healthy peers to be unreachable. It then ordered a snapshot, or refused a leadership transfer. | A report expires only when its timeout has also passed in ticks, like an election timeout. `TestPauseOfANodeExpiresNoReport` |
-| `TestRemovalThatLeavesNoQuorumIsRefused` (seen), `TestLeadershipEndsUpOnANodeThatCanApply` (seen) | A peer call or the request timed out during a stall. The refusal is documented and right. | `retryAfterTimeout` repeats a membership change only if it failed after that timeout, and a timer measured a stall of the process meanwhile. It repeats once, after a stall of half the timeout. Only such a stall makes these tests weaker on liveness than they were. |
-| `TestFileThatFailsValidationIsDownloadedAgain`, `TestProposalHasAnOutcomeWhenNothingIsApplied` | They assumed that the leader they had found still led. Threads without CPU time for 100 ms cause an election. | `callLeader` repeats the step after `ErrNotLeader`, and only once that node has really lost the term. The assertions are unchanged. Two siblings use it too. |
+| `TestRemovalThatLeavesNoQuorumIsRefused` (seen), `TestLeadershipEndsUpOnANodeThatCanApply` (seen) | A peer call or the request timed out during a stall. The refusal is documented and right. | None; see below. |
+| `TestFileThatFailsValidationIsDownloadedAgain`, `TestProposalHasAnOutcomeWhenNothingIsApplied` | They assumed that the leader they had found still led. Threads without CPU time for 100 ms cause an election. | None; see below. |
 | `TestCorruptTemporaryFileRollsTheTransactionBack` | It polled for a file that exists for milliseconds. If it missed it, the statement rightly succeeded. | A failpoint holds the statement between the file's last write and its first read. |
 
 No timeout, workload or seed has changed.
 
 **Cost.** After a pause, a node may show a dead peer as reachable for one more second.
 
-The six consensus tests then passed 25 of 25 times on two shared cores with the same pauses.
+**Tried and undone.** The consensus tests repeated a step after a measured stall or a lost term, and then passed 25 of 25 times on two shared cores with the same pauses. A review found that weaker on liveness, so they are again those of 443ddc7. Each passed at least 119 runs without a failure, on 32 cores with a load average of about 80. A stall of the whole process for over 100 ms at the wrong moment can still fail them.

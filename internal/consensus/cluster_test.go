@@ -263,23 +263,6 @@ func (c *testCluster) waitForLeader(nodes ...*testNode) (leader *testNode, term 
 	return leader, term
 }
 
-// callLeader returns the first result of call other than ErrNotLeader. It allows that error only from a node that has
-// lost the leadership of term, as it may whenever threads get no CPU time for an election timeout.
-func (c *testCluster) callLeader(call func(leader *testNode, term uint64) error) error {
-	c.t.Helper()
-	for {
-		require.NoError(c.t, c.ctx.Err())
-		leader, term := c.waitForLeader(c.nodes...)
-		if err := call(leader, term); !errors.Is(err, ErrNotLeader) {
-			return err
-		}
-		c.waitUntil("the node that returned ErrNotLeader does not lead", func() bool {
-			current := leader.node().views.load()
-			return current.term != term || current.role != RoleLeader
-		})
-	}
-}
-
 func (c *testCluster) newValue() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -18,7 +18,7 @@ func withLoneFounder(node *testNode) {
 
 func (c *testCluster) addOthers(founder *testNode) {
 	for _, node := range c.listOthers(founder) {
-		require.NoError(c.t, founder.retryAfterTimeout((*Node).AddMember, node.config.PeerAddress))
+		require.NoError(c.t, founder.node().AddMember(c.ctx, node.config.PeerAddress))
 	}
 	c.requireConverged(c.nodes...)
 }
@@ -151,7 +151,7 @@ func TestAdditionToAnotherClusterDoesNotStopANode(t *testing.T) {
 	for _, node := range cluster.nodes {
 		node.waitForRole(RoleLeader)
 	}
-	require.NoError(t, cluster.nodes[0].retryAfterTimeout((*Node).AddMember, cluster.nodes[1].config.PeerAddress))
+	require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, cluster.nodes[1].config.PeerAddress))
 	cluster.requireStable("both clusters run", func() bool {
 		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.node().Status().Role != RoleLeader })
 	})
@@ -166,11 +166,11 @@ func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
 			cluster.startNodes(voters...)
 			cluster.requireConverged(voters...)
 			if isRemoval {
-				require.NoError(t, voters[0].retryAfterTimeout((*Node).RemoveMember, voters[1].config.PeerAddress))
+				require.NoError(t, voters[0].node().RemoveMember(cluster.ctx, voters[1].config.PeerAddress))
 				voters = voters[:1]
 			} else {
 				for _, added := range cluster.nodes[2:] {
-					require.NoError(t, voters[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
+					require.NoError(t, voters[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
 				}
 			}
 			for _, node := range cluster.nodes {
@@ -292,13 +292,13 @@ func TestRemovedFounderWithAnEmptyDiskIsAddedAgain(t *testing.T) {
 	for name, isStartedFirst := range map[string]bool{"started first": true, "added first, on a new machine": false} {
 		t.Run(name, func(t *testing.T) {
 			cluster, founder, _ := startGrownCluster(t)
-			require.NoError(t, cluster.nodes[1].retryAfterTimeout((*Node).RemoveMember, founder.config.PeerAddress))
+			require.NoError(t, cluster.nodes[1].node().RemoveMember(cluster.ctx, founder.config.PeerAddress))
 			cluster.requireConverged(cluster.listOthers(founder)...)
 			if founder.wipe(); isStartedFirst {
 				cluster.startNodes(founder)
 				founder.waitForReason("as a member")
 			}
-			require.NoError(t, cluster.nodes[1].retryAfterTimeout((*Node).AddMember, founder.config.PeerAddress))
+			require.NoError(t, cluster.nodes[1].node().AddMember(cluster.ctx, founder.config.PeerAddress))
 			if !isStartedFirst {
 				founder.replaceMachine()
 				cluster.startNodes(founder)
@@ -312,7 +312,7 @@ func TestOldDiskOfAShrunkClusterWaitsInAPartition(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	survivor, others := cluster.nodes[0], cluster.nodes[1:]
 	for _, node := range others {
-		require.NoError(t, survivor.retryAfterTimeout((*Node).RemoveMember, node.config.PeerAddress))
+		require.NoError(t, survivor.node().RemoveMember(cluster.ctx, node.config.PeerAddress))
 		node.wipe()
 	}
 	cluster.requireConverged(survivor)

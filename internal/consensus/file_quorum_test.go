@@ -38,7 +38,7 @@ func TestRemovalWaitsForTheFilesOfCommittedEntries(t *testing.T) {
 	defer release()
 	require.ErrorContains(t, leader.node().RemoveMember(cluster.ctx, removed.config.PeerAddress), errVotersBehind.Error())
 	release()
-	require.NoError(t, leader.retryAfterTimeout((*Node).RemoveMember, removed.config.PeerAddress))
+	require.NoError(t, leader.node().RemoveMember(cluster.ctx, removed.config.PeerAddress))
 	require.NotEmpty(t, lagging.listFileIDs())
 }
 
@@ -51,7 +51,7 @@ func TestProposalCountsTheCopiesOfItsFilesAmongTheCurrentVoters(t *testing.T) {
 	require.NoError(t, err)
 	release := lagging.startWithBlockedFiles()
 	defer release()
-	require.NoError(t, leader.retryAfterTimeout((*Node).RemoveMember, removed.config.PeerAddress))
+	require.NoError(t, leader.node().RemoveMember(cluster.ctx, removed.config.PeerAddress))
 	ctx, cancel := context.WithTimeout(cluster.ctx, 3*testElectionTimeout)
 	defer cancel()
 	_, err = leader.node().Propose(ctx, term, nil, []logentry.FileReference{file})

@@ -106,7 +106,7 @@ func TestUnneededFilesAreDeleted(t *testing.T) {
 	waitForFileCount("a discarded file is deleted", 0)
 
 	leader, _ := replicateOrphan()
-	require.NoError(t, leader.retryAfterTimeout((*Node).TransferLeadership, ""))
+	require.NoError(t, leader.node().TransferLeadership(cluster.ctx, ""))
 	waitForFileCount("an unproposed file of an earlier term is deleted", 0)
 
 	cluster.writeFiles(1, 100)

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,47 +46,6 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
-// measureLongestStall calls action, and returns the longest time for which this process did not run a timer meanwhile.
-func measureLongestStall(action func() error) (time.Duration, error) {
-	result, previousTime := make(chan error, 1), time.Now()
-	go func() { result <- action() }()
-	for longest := time.Duration(0); ; previousTime = time.Now() {
-		select {
-		case err := <-result:
-			return max(longest, time.Since(previousTime)), err
-		case <-time.After(time.Millisecond):
-			longest = max(longest, time.Since(previousTime))
-		}
-	}
-}
-
-// retryAfterTimeout repeats a change once if it has failed after peerCallTimeout, and the host stalled this process for half of that time.
-// The repetition may show that an attempt with an unknown outcome has succeeded.
-func (n *testNode) retryAfterTimeout(change func(*Node, context.Context, string) error, address string) error {
-	attempt := func() error { return change(n.node().Node, n.cluster.ctx, address) }
-	startTime, timeout := time.Now(), peerCallTimeout.scale(n.config.ElectionTimeout)
-	stall, firstError := measureLongestStall(attempt)
-	if firstError == nil || time.Since(startTime) < timeout || stall < timeout/2 {
-		return firstError
-	}
-	n.cluster.t.Logf("repeating the change of %s after a stall of %s: %v", address, stall, firstError)
-	err := attempt()
-	if err != nil && errors.Is(firstError, ErrOutcomeUnknown) && (strings.Contains(err.Error(), "already a member") || strings.Contains(err.Error(), "no member has")) {
-		return nil
-	}
-	return err
-}
-
-func (n *testNode) waitForPromotion() {
-	n.cluster.t.Helper()
-	n.cluster.waitUntil("every running node knows the voter", func() bool {
-		return !slices.ContainsFunc(n.cluster.nodes, func(other *testNode) bool {
-			configuration := other.node().views.load().configuration
-			return configuration == nil || !configuration.IsVoter(n.node().Self().ID)
-		})
-	})
-}
-
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	cluster := newTestCluster(t, 4, withShortRetention, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:3] })
 	initialNodes, added := cluster.nodes[:3], cluster.nodes[3]
@@ -96,23 +54,23 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	added.waitForReason("add " + added.config.PeerAddress + " as a member")
 
 	stopWriters := cluster.startWriters(2, 100)
-	require.NoError(t, initialNodes[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
-	added.waitForPromotion()
-	require.ErrorContains(t, initialNodes[1].retryAfterTimeout((*Node).AddMember, initialNodes[0].config.PeerAddress), "already a member")
+	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
+	added.waitForRole(RoleFollower)
+	require.ErrorContains(t, initialNodes[1].node().AddMember(cluster.ctx, initialNodes[0].config.PeerAddress), "already a member")
 
-	require.NoError(t, initialNodes[1].retryAfterTimeout((*Node).TransferLeadership, added.config.SQLAddress))
-	require.NoError(t, initialNodes[2].retryAfterTimeout((*Node).RemoveMember, added.config.PeerAddress))
+	require.NoError(t, initialNodes[1].node().TransferLeadership(cluster.ctx, added.config.SQLAddress))
+	require.NoError(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress))
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
 	require.Len(t, initialNodes[2].node().Members(), 3)
 	added.kill()
 	cluster.startNodes(added)
 	require.ErrorIs(t, added.waitForFault(), ErrRemoved)
-	require.ErrorContains(t, initialNodes[2].retryAfterTimeout((*Node).RemoveMember, added.config.PeerAddress), "no member has the address")
+	require.ErrorContains(t, initialNodes[2].node().RemoveMember(cluster.ctx, added.config.PeerAddress), "no member has the address")
 
 	added.kill()
-	require.NoError(t, initialNodes[0].retryAfterTimeout((*Node).AddMember, added.config.PeerAddress))
+	require.NoError(t, initialNodes[0].node().AddMember(cluster.ctx, added.config.PeerAddress))
 	cluster.startNodes(added)
-	added.waitForPromotion()
+	added.waitForRole(RoleFollower)
 	stopWriters()
 	cluster.requireConverged(cluster.nodes...)
 }
@@ -122,7 +80,7 @@ func TestLoneMemberGrowsIntoACluster(t *testing.T) {
 	cluster.startNodes(cluster.nodes...)
 	cluster.writeValues(5, 0)
 	for _, node := range cluster.nodes[1:] {
-		require.NoError(t, cluster.nodes[0].retryAfterTimeout((*Node).AddMember, node.config.PeerAddress))
+		require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, node.config.PeerAddress))
 	}
 	cluster.requireConverged(cluster.nodes...)
 	cluster.nodes[0].kill()
@@ -141,9 +99,9 @@ func TestRemovalThatLeavesNoQuorumIsRefused(t *testing.T) {
 			})
 		})
 	}
-	require.ErrorContains(t, leader.retryAfterTimeout((*Node).RemoveMember, alive.config.PeerAddress), "no quorum")
-	require.ErrorContains(t, leader.retryAfterTimeout((*Node).TransferLeadership, dead.config.PeerAddress), "not a reachable voter")
-	require.NoError(t, leader.retryAfterTimeout((*Node).RemoveMember, dead.config.PeerAddress))
+	require.ErrorContains(t, leader.node().RemoveMember(cluster.ctx, alive.config.PeerAddress), "no quorum")
+	require.ErrorContains(t, leader.node().TransferLeadership(cluster.ctx, dead.config.PeerAddress), "not a reachable voter")
+	require.NoError(t, leader.node().RemoveMember(cluster.ctx, dead.config.PeerAddress))
 	cluster.requireConverged(leader, alive)
 }
 

@@ -10,22 +10,19 @@ import (
 
 func TestReadAfterACommitWaitsForItsApply(t *testing.T) {
 	cluster := startTestCluster(t, 3)
-	require.NoError(t, cluster.callLeader(func(leader *testNode, term uint64) error {
-		running, release := leader.node(), leader.blockApply()
-		defer release()
-		proposal, err := running.Propose(t.Context(), term, []byte(cluster.newValue()), nil)
-		if err != nil {
-			return err
-		}
-		if !proposal.WaitForCommit(t.Context()) {
-			return ErrNotLeader
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		require.Error(t, running.ReadIndex(ctx))
-		release()
-		return proposal.Wait(t.Context())
-	}))
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	running := leader.node()
+	running.list.applyGate.Lock()
+	proposal, err := running.Propose(t.Context(), term, []byte(cluster.newValue()), nil)
+	require.NoError(t, err)
+	isCommitted := proposal.WaitForCommit(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	readError := running.ReadIndex(ctx)
+	running.list.applyGate.Unlock()
+	require.True(t, isCommitted)
+	require.Error(t, readError)
+	require.NoError(t, proposal.Wait(t.Context()))
 }
 
 func TestEntryWithoutAQuorumIsStoredButNotCommitted(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,46 +42,37 @@ func TestFileCorruptedBeforeApplyIsDownloadedAgain(t *testing.T) {
 
 func TestFileCorruptedAfterItsImportIsNotReplicated(t *testing.T) {
 	cluster := startTestCluster(t, 3, func(node *testNode) { node.config.ElectionTimeout *= 3 })
-	err := cluster.callLeader(func(leader *testNode, term uint64) error {
-		var corruption sync.Once
-		defer leader.injector.Store(nil)
-		leader.setInjector(func(operation errorfs.Op) (err error) {
-			if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "/files/") && !strings.Contains(operation.Path, "scratch") {
-				corruption.Do(func() { err = overwriteFirstByte(leader.disk, operation.Path) })
-			}
-			return err
-		})
-		_, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	var corruption sync.Once
+	leader.setInjector(func(operation errorfs.Op) (err error) {
+		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "/files/") && !strings.Contains(operation.Path, "scratch") {
+			corruption.Do(func() { err = overwriteFirstByte(leader.disk, operation.Path) })
+		}
 		return err
 	})
+	_, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
 	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 }
 
 func TestFileThatFailsValidationIsDownloadedAgain(t *testing.T) {
 	cluster := startTestCluster(t, 3, func(node *testNode) {
-		var failedPaths sync.Map
+		var hasFailed atomic.Bool
 		node.config.ValidateBulkFile = func(filesystem vfs.FS, path string) error {
-			if _, hasFailed := failedPaths.LoadOrStore(path, true); hasFailed {
+			if hasFailed.Swap(true) {
 				return nil
 			}
 			return errors.Join(diskfile.ErrCorrupt, overwriteFirstByte(filesystem, path))
 		}
 	})
-	var intactCount int
-	require.NoError(t, cluster.callLeader(func(leader *testNode, term uint64) error {
-		file, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
-		if intactCount = 0; err != nil {
-			return err
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	file, err := leader.node().replicateValue(cluster.ctx, term, "value", 100)
+	require.NoError(t, err)
+	intactCount := 0
+	for _, node := range cluster.nodes {
+		if node.node().files.Verify(file, diskfile.SkipThrottling) == nil {
+			intactCount++
 		}
-		for _, node := range cluster.nodes {
-			if node.node().files.Verify(file, diskfile.SkipThrottling) == nil {
-				intactCount++
-			}
-		}
-		// A later leader deletes the file, so the count is valid only if term continues.
-		_, err = leader.node().Propose(cluster.ctx, term, nil, nil)
-		return err
-	}))
+	}
 	require.GreaterOrEqual(t, intactCount, 2)
 }
 

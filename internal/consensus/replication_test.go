@@ -188,7 +188,7 @@ func TestLeadershipEndsUpOnANodeThatCanApply(t *testing.T) {
 	stuck := cluster.listOthers(leader)[0]
 	release := stuck.blockApply()
 	cluster.writeTo(cluster.listOthers(stuck), 3, 0, false)
-	require.NoError(t, leader.retryAfterTimeout((*Node).TransferLeadership, stuck.config.PeerAddress))
+	require.NoError(t, leader.node().TransferLeadership(cluster.ctx, stuck.config.PeerAddress))
 	cluster.writeTo(cluster.listOthers(stuck), 1, 0, false)
 	release()
 	cluster.requireConverged(cluster.nodes...)
@@ -229,23 +229,21 @@ func TestProposalHasAnOutcomeWhenNothingIsApplied(t *testing.T) {
 	}{"apply": {3, blockApply}, "sync": {3, blockLogSyncs}, "apply on a lone member": {1, blockApply}} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startTestCluster(t, test.nodeCount, func(node *testNode) { node.config.ElectionTimeout *= 2 })
-			require.NoError(t, cluster.callLeader(func(leader *testNode, term uint64) error {
-				for _, node := range cluster.nodes {
-					defer test.block(node)()
-				}
-				proposal, err := leader.node().Propose(cluster.ctx, term, []byte("stuck"), nil)
-				if err == nil {
-					err = proposal.Wait(cluster.ctx)
-				}
-				if errors.Is(err, ErrNotLeader) {
-					return err // The leadership ended before the append.
-				}
-				require.ErrorIs(t, err, ErrOutcomeUnknown)
-				require.NoError(t, cluster.ctx.Err())
-				_, err = leader.node().Propose(cluster.ctx, term, nil, nil)
-				require.ErrorIs(t, err, ErrNotLeader)
-				return nil
-			}))
+			leader, term := cluster.waitForLeader(cluster.nodes...)
+			var releases []func()
+			for _, node := range cluster.nodes {
+				releases = append(releases, test.block(node))
+				defer releases[len(releases)-1]()
+			}
+			proposal, err := leader.node().Propose(cluster.ctx, term, []byte("stuck"), nil)
+			require.NoError(t, err)
+			require.ErrorIs(t, proposal.Wait(cluster.ctx), ErrOutcomeUnknown)
+			require.NoError(t, cluster.ctx.Err())
+			_, err = leader.node().Propose(cluster.ctx, term, nil, nil)
+			require.ErrorIs(t, err, ErrNotLeader)
+			for _, release := range releases {
+				release()
+			}
 			cluster.requireConverged(cluster.nodes...)
 		})
 	}
