@@ -9,8 +9,7 @@ Found by an independent model's review.
 | Backups | `TestBackupsUnderFaults` restores each full and incremental backup that succeeded, and compares it with the clients' record. |
 | Membership changes | The [extended runs](bug-t5-fault-suite-was-loosened.md) remove and add a member while another crashes. |
 | Three and seven nodes | Their seeds take three, five and seven in turn. |
+| `migrate promote` | `TestPromotionUnderFaultsLosesNoWrite` |
 | Recopy | Their MySQL source writes a table in statement format just before the faults of the stream. |
 
 The first two fail without the code that they check. None found a new bug.
-
-**Open.** `migrate promote` has tests only with faults at fixed steps.
