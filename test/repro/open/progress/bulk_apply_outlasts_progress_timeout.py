@@ -1,6 +1,6 @@
 """CORE-4: a leader steps down when proposals have waited for 16 election timeouts, 8 s by default, while nothing is applied.
 
-Trigger: a DELETE with 600 MB of old rows, which is committed as bulk files, beside small writes. The election timeout is 20 ms.
+Trigger: a DELETE with 1.6 GB of old rows, which is committed as bulk files, beside small writes. The election timeout is 50 ms.
 Control: the rows are deleted in small transactions.
 Actual: a small write has no outcome until the apply ends.
 Cause: see journal/bug-bulk-apply-outlasts-progress-timeout.md.
@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario
 
-BATCH_COUNT = 150
-PROGRESS_TIMEOUT = 16 * 0.02
+BATCH_COUNT = 400
+PROGRESS_TIMEOUT = 16 * 0.05
 
 
 def scenario() -> None:
-    node = Cluster(1, flags=["--memory=256MiB", "--election-timeout=20ms"]).get_leader()
+    node = Cluster(1, flags=["--memory=256MiB", "--election-timeout=50ms"]).get_leader()
     node.query("CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)", "CREATE TABLE other LIKE t",
                *["INSERT INTO t VALUES " + ",".join(["()"] * 1000)] * BATCH_COUNT, f"ALTER TABLE t ADD note VARCHAR(4000) CHARSET latin1 DEFAULT '{'x' * 4000}'")
     longest_wait = 0.0
