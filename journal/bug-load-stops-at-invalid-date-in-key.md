@@ -8,4 +8,6 @@ The source refused it as the bound of a range. The readers now have ALLOW_INVALI
 
 **A side effect,** found by an independent model's test: MySQL keeps that mode for `STR_TO_DATE` in each table that a reader opens, so the source's application then got `2020-02-30` instead of NULL. Definitions, and tables with any generated column (`load_changes_virtual_date_column.py` showed the same for `CAST`) and no stored date in their key, are now read without that mode, the tables only if the global mode lacks it too (`TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache` in test/migration). As with `mysqldump`, that mode still allows zero dates there.
 
-**Remaining.** Sessions that alone have that mode (`test/repro/open/answers/load_zeroes_virtual_date_with_session_mode.py`). Both fixed modes were tried, and each changes the virtual dates of some application.
+**A regression of that,** found by an independent model's test: if only the application's sessions had the mode, an indexed `DATE(input)` of a stored invalid date loaded as zero. Only such a session can have stored that input, so the table is read with the mode again unless it also converts text to a date (`source/sql_mode.go`, `TestLoadKeepsVirtualDateOfAStoredInvalidDate`).
+
+**Remaining.** Tables that convert text, if only sessions have the mode (`test/repro/open/answers/load_converts_text_to_date_in_global_mode.py`). Both fixed modes were tried, and each changes the virtual dates of some application. Only the source's secondary index shows each writer's mode, and the load reads in the order of the primary key.

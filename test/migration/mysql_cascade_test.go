@@ -268,3 +268,19 @@ func TestParentWithSubstitutedEngineCascades(t *testing.T) {
 		k.requireRecopied()
 	}
 }
+
+// MySQL 9.6 logs both the cascade and the statement's own delete of a child.
+func TestJoinedDeleteOfCascadedChildren(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (0), (1), (2)",
+		"CREATE TABLE deleted (id INT PRIMARY KEY, order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
+		"CREATE TABLE updated (id INT PRIMARY KEY, order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE SET NULL)",
+		"CREATE TABLE keyless (id INT, order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)")
+	k.follow()
+	for id, child := range []string{"deleted", "updated", "keyless"} {
+		k.execute(fmt.Sprintf("INSERT INTO %s VALUES (1, %d), (2, %[2]d)", child, id),
+			"DELETE o, c FROM orders o JOIN "+child+" c ON c.order_id = o.id WHERE c.id = 1")
+	}
+	k.RunCLI("migrate", "wait")
+	k.requireCaughtUp()
+}

@@ -78,6 +78,26 @@ func TestLoadLeavesNoInvalidDateModeInTheSourcesTableCache(t *testing.T) {
 	require.Zero(t, dateCount)
 }
 
+func TestLoadKeepsVirtualDateOfAStoredInvalidDate(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("SET sql_mode = ALLOW_INVALID_DATES", "CREATE TABLE t (id INT PRIMARY KEY, input DATETIME, day DATE AS (DATE(input)), next_id INT AS (id + 1), KEY (day, next_id))",
+		"INSERT INTO t (id, input) VALUES (1, '2020-02-30')")
+	k.follow()
+	k.execute("SET sql_mode = ALLOW_INVALID_DATES", "INSERT INTO t (id, input) VALUES (2, '2020-02-31')")
+	k.RunCLI("migrate", "verify")
+	require.Equal(t, "2020-02-30,2020-02-31", queryValue(t, k.connect(k.Leader()), "SELECT GROUP_CONCAT(day ORDER BY id) FROM t"))
+}
+
+func TestMigrationLeavesTheGlobalModeInTheSourcesTableCache(t *testing.T) {
+	k := newMySQLTakeover(t, 1, "--sql-mode=NO_UNSIGNED_SUBTRACTION,NO_ZERO_DATE,NO_ZERO_IN_DATE", "--table-open-cache-instances=1")
+	k.execute("CREATE TABLE parsed (input CHAR(10) PRIMARY KEY, day DATE AS (STR_TO_DATE(input, '%Y-%m-%d')) STORED)",
+		"CREATE TABLE stock (amount INT UNSIGNED PRIMARY KEY, surplus INT AS (amount - 5) STORED)", "FLUSH TABLES")
+	k.follow()
+	k.RunCLI("migrate", "verify")
+	k.execute("SET sql_mode = DEFAULT", "INSERT INTO parsed (input) VALUES ('0000-00-00')", "INSERT INTO stock (amount) VALUES (1)")
+	require.Equal(t, "-4", queryValue(t, k.source, "SELECT surplus FROM stock, parsed WHERE COALESCE(day, 'none') = 'none'"))
+}
+
 func TestLoadKeepsInvalidDatesThatTheGlobalModeAllows(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--sql-mode=ALLOW_INVALID_DATES")
 	k.execute("CREATE TABLE parsed (input VARCHAR(10) PRIMARY KEY, day DATE AS (CAST(input AS DATE)), KEY (day))", "INSERT INTO parsed (input) VALUES ('2020-02-30')", "FLUSH TABLES")

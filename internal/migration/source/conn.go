@@ -34,7 +34,7 @@ const (
 // leave a connection unread or idle for long; a watchdog ends those that hold locks for an unresponsive process.
 // init_connect or a server option may have overridden the character set of the handshake.
 const sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@session.collation_connection), " +
-	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = '', autocommit = 1, " +
+	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', " + sessionSQLMode + ", autocommit = 1, " +
 	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, sql_big_selects = 1, " +
 	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
 

@@ -103,7 +103,7 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 	for _, table := range l.tables {
 		locks = append(locks, catalog.QuoteQualifiedName(table.Database, table.Name)+" READ")
 	}
-	statements := []string{lockSessionSetup + ", max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20), sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES'", "LOCK TABLES " + strings.Join(locks, ", ")}
+	statements := []string{lockSessionSetup + ", max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20), " + lockedCopySQLMode, "LOCK TABLES " + strings.Join(locks, ", ")}
 	if l.conn.Dialect() == MySQL57 {
 		// It would log the removal of the temporary tables.
 		statements[0] += ", sql_log_bin = 0"
@@ -120,7 +120,7 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 		}
 	}
 	// The session never reconnects, so success proves that the lock was held throughout.
-	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+readerSQLMode)
+	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+ReaderSQLMode)
 }
 
 var (

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
@@ -88,32 +87,6 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+IgnoreSecondaryIndexes+" LIMIT 2")
 	}
 	return time.Since(startTime), err
-}
-
-// setReaderSQLMode sets readerSQLMode, except for a table with a generated column and no stored date in its key. That mode changes the column's
-// value, and stays in the source's table cache for the application's later statements, so such a table follows the global mode.
-func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error {
-	var hasExpression, hasDateKey bool
-	keys := []*catalog.Index{table.Primary}
-	if table.HasRowID() {
-		keys = table.ListStoredIndexes()
-	}
-	for position, column := range table.Columns {
-		hasExpression = hasExpression || column.Generated != nil
-		hasDateKey = hasDateKey || column.Type.Kind.IsTemporal() && column.Type.Kind != catalog.KindTimestamp && !column.IsVirtual() &&
-			slices.ContainsFunc(keys, func(index *catalog.Index) bool { return index.HasColumn(position) })
-	}
-	assignment := readerSQLMode
-	if hasExpression && !hasDateKey {
-		assignment = "sql_mode = IF(@@global.sql_mode LIKE '%ALLOW_INVALID_DATES%', 'ALLOW_INVALID_DATES', '')"
-	}
-	if assignment != c.modeAssignment {
-		if err := c.Execute(ctx, "SET SESSION "+assignment); err != nil {
-			return err
-		}
-		c.modeAssignment = assignment
-	}
-	return nil
 }
 
 // receiveRows runs query and adds its result to rows.

@@ -125,9 +125,6 @@ func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasTwins bo
 	return nil
 }
 
-// readerSQLMode makes every stored date valid as the bound of a key range.
-const readerSQLMode = "sql_mode = 'ALLOW_INVALID_DATES'"
-
 // prepareReader sets the isolation level, and makes the source send results in fewer system calls. A session cannot
 // set net_buffer_length, but the buffer grows to its longest command, and MySQL ignores trailing spaces.
 func (c *Conn) prepareReader(ctx context.Context) error {

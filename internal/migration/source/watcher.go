@@ -70,6 +70,10 @@ func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Se
 		defer stream.Close()
 		for w.observe(stream.Next()) {
 		}
+		// Queries on control ignore their callers' contexts, and only the stream notices a source that has stopped answering.
+		if GetErrorNumber(w.err) == 0 {
+			control.Close()
+		}
 	}()
 	return w, nil
 }

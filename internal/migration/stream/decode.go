@@ -29,6 +29,8 @@ type decodedRow struct {
 	table *catalog.Table
 	// If the table is the parent of referential actions, either the follower executes them or the source has logged them.
 	needsCascade, hasLoggedCascade bool
+	// mayBeCascade means that the change may itself be a logged referential action.
+	mayBeCascade bool
 	// event is set in the first row of each.
 	event *binlog.RowsEvent
 	// before is absent for an insert, and after for a delete.
@@ -179,11 +181,12 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 	if err := d.rows.Reset(event, table); err != nil {
 		return rows, err
 	}
+	mayBeCascade := event.HasLoggedCascades() && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
 	for rowIndex := uint64(0); ; rowIndex++ {
 		if hasRow, err := d.rows.Next(); !hasRow {
 			return rows, err
 		}
-		row := decodedRow{table: table, needsCascade: isParent && event.NeedsCascade(), hasLoggedCascade: isParent && !event.NeedsCascade()}
+		row := decodedRow{table: table, needsCascade: isParent && event.NeedsCascade(), hasLoggedCascade: isParent && !event.NeedsCascade(), mayBeCascade: mayBeCascade}
 		if event.Operation != binlog.OperationInsert {
 			if !identifiesRow(table, &d.rows.Before) {
 				return rows, fmt.Errorf("%w: the before image lacks a column of the table's key", binlog.ErrUnsupported)

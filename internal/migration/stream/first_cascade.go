@@ -99,7 +99,7 @@ func (c *cascadeChecks) selectValues(ctx context.Context, config source.Config, 
 		if c.conn, err = source.Connect(ctx, config); err != nil {
 			return nil, err
 		}
-		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1"); err != nil {
+		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1, "+source.ReaderSQLMode); err != nil {
 			return nil, err
 		}
 	}

@@ -293,6 +293,9 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 		return r.resolveCascadedRow(row, err)
 	}
 	after := row.after
+	if row.mayBeCascade {
+		r.cascadedTables[row.table.ID] = r.cascadedTables[row.table.ID] || after.exists()
+	}
 	if row.before.partial != nil || after.partial != nil {
 		r.unloggedSize += len(stored)
 	}

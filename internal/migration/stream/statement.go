@@ -96,7 +96,8 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
+	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.blockDiscardedPartitions(statement),
+		r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)

@@ -49,6 +49,9 @@ func (e *RowsEvent) NeedsCascade() bool {
 	return e.flags&(rowsFlagNoForeignKeyChecks|rowsFlagSQLForeignKeys) == 0
 }
 
+// HasLoggedCascades reports whether the source logs cascaded changes as rows.
+func (e *RowsEvent) HasLoggedCascades() bool { return e.flags&rowsFlagSQLForeignKeys != 0 }
+
 // Size returns the number of bytes that the event holds.
 func (e *RowsEvent) Size() int { return len(e.body) }
 

@@ -1,7 +1,7 @@
-"""MIG-3, MIG-18: if the application sets ALLOW_INVALID_DATES in its sessions, the load stores zero for an indexed virtual date, and verify passes.
+"""MIG-3, MIG-18: if the application sets ALLOW_INVALID_DATES in its sessions, the load stores NULL for an indexed virtual date from text, and verify passes.
 
 The source's index has 2020-02-30, and a search by it finds no row on the cluster.
-Cause: setReaderSQLMode in source/read.go knows only the global mode. --control uses a valid date.
+Cause: chooseReaderSQLMode in source/sql_mode.go knows only the global mode. --control uses a valid date.
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
@@ -11,7 +11,7 @@ SET_MODE = "SET sql_mode = 'ALLOW_INVALID_DATES'"
 def scenario() -> None:
     source, cluster = MySQL(), Cluster(1)
     day = "2020-02-20" if IS_CONTROL else "2020-02-30"
-    source.query(SET_MODE, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, input DATETIME, day DATE AS (DATE(input)), KEY (day))",
+    source.query(SET_MODE, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, input CHAR(10), day DATE AS (DATE(input)), KEY (day))",
                  f"INSERT INTO d.t (id, input) VALUES (1, '{day}')")
     cluster.follow(source)
     exit_code = cluster.run("migrate", "verify", check=False).returncode
