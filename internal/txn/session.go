@@ -30,6 +30,8 @@ type Session struct {
 	id      uint64
 	// named, tables and global are nil until they are first used in an epoch.
 	named, tables, global *lockScope
+	// namedPeriod is the period in which named got its first lock.
+	namedPeriod *commit.GatePeriod
 	// lockedTables are the arguments of LockTables.
 	lockedTables []TableLock
 	// followingTables is the result of listFollowingTables at that time. The catalog of checkedCatalogVersion has the same rows for them.
@@ -90,7 +92,8 @@ func (s *Session) HasLocks() bool {
 }
 
 // Err returns ErrSessionLocksLost if the session held locks when the leader changed, or table locks when the writes of
-// their database moved, or if a migration has written despite its locks. The session is unusable from then on.
+// their database moved, or named locks through a rollback and the next cutover, or if a migration has written despite its locks.
+// The session is unusable from then on.
 func (s *Session) Err() error {
 	if s.hasLostLocks {
 		return ErrSessionLocksLost
@@ -99,7 +102,8 @@ func (s *Session) Err() error {
 		s.named = nil
 	}
 	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
-		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable() || s.hasLostLocksToMigration()) {
+		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable() ||
+			scope == s.named && s.namedPeriod.HasAuthorityReturned() || s.hasLostLocksToMigration()) {
 			s.Close()
 			s.hasLostLocks = true
 			return ErrSessionLocksLost
@@ -159,8 +163,8 @@ func (s *Session) AcquireNamedLock(ctx context.Context, name string, timeout tim
 		return false, ConvertError(err)
 	}
 	if held == nil {
-		if s.namedLocks == nil {
-			s.namedLocks = map[string]*namedLock{}
+		if len(s.namedLocks) == 0 {
+			s.namedLocks, s.namedPeriod = map[string]*namedLock{}, s.named.table.epoch.GatePeriod()
 		}
 		held = &namedLock{grant: granted}
 		s.namedLocks[key] = held

@@ -45,6 +45,10 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	if t.statement.hasFreshSnapshot = err == nil; t.options.Session.hasLostLocksToMigration() {
 		return nil, t.handleError(ErrSessionLocksLost)
 	}
+	// After a cutover or rollback, the snapshot may have writes that the transaction's locks did not exclude.
+	if len(t.tables) > 0 && t.checkAuthority() != nil {
+		return nil, t.handleError(commit.ErrAuthorityChanged)
+	}
 	return t.snapshot, ConvertError(err)
 }
 

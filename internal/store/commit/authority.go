@@ -38,15 +38,31 @@ func (p *GatePeriod) AcceptsUpstream(database string) bool {
 
 // CheckAuthority returns ErrAuthorityChanged if AcceptsUpstream of any later period differs for database.
 func (p *GatePeriod) CheckAuthority(database string) error {
-	for ; ; p = p.next {
-		select {
-		case <-p.ended:
-		default:
-			return nil
-		}
+	for ; p.hasEnded(); p = p.next {
 		if p.AcceptsUpstream(database) != p.next.AcceptsUpstream(database) {
 			return ErrAuthorityChanged
 		}
+	}
+	return nil
+}
+
+// HasAuthorityReturned reports whether, since p, a rollback has moved writes to the source, and they have moved back.
+func (p *GatePeriod) HasAuthorityReturned() bool {
+	for hasRolledBack := false; p.hasEnded(); p = p.next {
+		if hasRolledBack && p.next.gate.Mode == logentry.GateOpen {
+			return true
+		}
+		hasRolledBack = hasRolledBack || !p.gate.Mode.AcceptsUpstream() && p.next.gate.Mode == logentry.GateFollowing
+	}
+	return false
+}
+
+func (p *GatePeriod) hasEnded() bool {
+	select {
+	case <-p.ended:
+		return true
+	default:
+		return false
 	}
 }
 
