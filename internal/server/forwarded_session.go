@@ -150,7 +150,7 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 	}
 	if received.isDescription && parsed.engine != nil {
 		fields, err := f.session.engine.Describe(ctx, parsed.engine)
-		return response{description: &description{fields: fields, binding: parsed.engine.GetBinding()}}, err
+		return response{description: &description{fields: fields, binding: parsed.engine.GetBinding(), parameterTypes: parsed.engine.ParameterTypes}}, err
 	}
 	if parsed.isPrepared {
 		parsed.parameters = received.parameters

@@ -115,6 +115,8 @@ type remoteState struct {
 type description struct {
 	fields  []*wire.Field
 	binding engine.Binding
+	// parameterTypes ends the message. It is empty from a release without it.
+	parameterTypes []wire.Type
 }
 
 type response struct {
@@ -155,6 +157,9 @@ func (r *response) append(buffer []byte) []byte {
 	}
 	if buffer = appendFlags(buffer, r.hasTemporaryTables, r.description != nil, r.hasKeptReadOnlyTransaction); r.description != nil {
 		buffer = appendFields(appendBinding(buffer, r.description.binding), r.description.fields)
+		for _, parameterType := range r.description.parameterTypes {
+			buffer = wire.AppendLength(buffer, uint64(parameterType))
+		}
 	}
 	return buffer
 }
@@ -183,6 +188,13 @@ func decodeResponse(body []byte) (r response, err error) {
 	decoder = wire.NewDecoder(extension)
 	if readFlags(&decoder, &r.hasTemporaryTables, &hasDescription, &r.hasKeptReadOnlyTransaction); hasDescription {
 		r.description = &description{binding: readBinding(&decoder), fields: readFields(&decoder)}
+		for types := wire.NewDecoder(decoder.ReadRemaining()); ; {
+			parameterType := wire.Type(types.ReadLength())
+			if types.Err() != nil {
+				break
+			}
+			r.description.parameterTypes = append(r.description.parameterTypes, parameterType)
+		}
 	}
 	return r, decoder.Err()
 }

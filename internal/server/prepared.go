@@ -44,6 +44,7 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 	}
 	prepared.statement.digestText = prepared.statement.getDigestText()
 	var fields []*wire.Field
+	var parameterTypes []wire.Type
 	if parsed := prepared.statement.engine; parsed != nil {
 		if prepared.parameters.Count = parsed.ParameterCount; parsed.ParameterCount > math.MaxUint16 {
 			return sqlerror.New(1390, "Prepared statement contains too many placeholders")
@@ -51,12 +52,13 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 		if fields, err = c.describeStatement(ctx, prepared.statement); err != nil {
 			return err
 		}
+		parameterTypes = parsed.ParameterTypes
 		if err := server.config.Engine.RetainHandle(parsed); err != nil {
 			return err
 		}
 	}
 	id := c.prepared.add(prepared)
-	return wire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, fields, c.getStatusFlags())
+	return wire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, parameterTypes, fields, c.getStatusFlags())
 }
 
 // describeStatement returns the result columns of a statement of the engine. Only the leader knows the session's temporary tables.

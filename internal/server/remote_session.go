@@ -139,7 +139,7 @@ func (c *connection) exchangeRequest(ctx context.Context, parsed *statement) (re
 		return reply, errLinkClosed
 	}
 	if parsed.describedFields != nil && reply.description != nil {
-		*parsed.describedFields = reply.description.fields
+		*parsed.describedFields, parsed.engine.ParameterTypes = reply.description.fields, reply.description.parameterTypes
 		parsed.engine.SetBinding(reply.description.binding)
 	}
 	engine.SetCounters(reply.counters)

@@ -27,6 +27,7 @@ const (
 	protocolVersion  = 10
 	nonceSize        = 20
 	defaultCollation = 255 // utf8mb4_0900_ai_ci
+	binaryCollation  = 63
 	tlsRequestSize   = 32
 	// maxAttributesSize bounds the connection attributes that a Login keeps.
 	maxAttributesSize = 1024

@@ -60,8 +60,8 @@ func WriteLocalFileRequest(packets PacketWriter, name string) error {
 	return packets.EndPacket(append(append(packets.BeginPacket(), mysql.LocalInFile_HEADER), name...))
 }
 
-// WritePrepared writes the response to COM_STMT_PREPARE.
-func WritePrepared(packets PacketWriter, capabilities Capabilities, statementID uint32, parameterCount int, fields []*Field, status uint16) error {
+// WritePrepared writes the response to COM_STMT_PREPARE. A parameter beyond parameterTypes is a string.
+func WritePrepared(packets PacketWriter, capabilities Capabilities, statementID uint32, parameterCount int, parameterTypes []Type, fields []*Field, status uint16) error {
 	payload := binary.LittleEndian.AppendUint32(append(packets.BeginPacket(), mysql.OK_HEADER), statementID)
 	payload = binary.LittleEndian.AppendUint16(payload, uint16(len(fields)))
 	payload = binary.LittleEndian.AppendUint16(payload, uint16(parameterCount))
@@ -71,7 +71,9 @@ func WritePrepared(packets PacketWriter, capabilities Capabilities, statementID 
 	parameter := &Field{Name: "?", Type: TypeVarChar, Charset: defaultCollation}
 	parameters := make([]*Field, parameterCount)
 	for index := range parameters {
-		parameters[index] = parameter
+		if parameters[index] = parameter; index < len(parameterTypes) && parameterTypes[index] != TypeVarChar {
+			parameters[index] = &Field{Name: "?", Type: parameterTypes[index], Charset: binaryCollation}
+		}
 	}
 	if err := writeDefinitions(packets, capabilities, parameters, status); err != nil {
 		return err

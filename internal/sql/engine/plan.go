@@ -190,11 +190,15 @@ func listLockedTables(query plan.Node) (tables []*catalog.Table) {
 
 // describeQuery binds a query whose parameters have no values yet. The result has Columns only if the query sends rows to the client.
 func (s *Session) describeQuery(ctx *expression.Context, query *ast.Query) (*binder.Statement, error) {
+	return s.bindWithParameterType(ctx, query, sqlvalue.TypeNull)
+}
+
+func (s *Session) bindWithParameterType(ctx *expression.Context, query *ast.Query, parameterType *sqlvalue.Type) (*binder.Statement, error) {
 	tree, err := s.getTree(ctx, query)
 	if _, isLoad := tree.(*ast.Load); err != nil || isLoad {
 		return &binder.Statement{}, err
 	}
-	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]*sqlvalue.Type{sqlvalue.TypeNull}, query.ParameterCount)}
+	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]*sqlvalue.Type{parameterType}, query.ParameterCount)}
 	bound, err := s.bindQuery(ctx, nil, described, tree)
 	if err != nil {
 		return &binder.Statement{}, err

@@ -68,6 +68,9 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 		if columns = bound.Columns; statement.history != nil {
 			statement.viewNames = listViewNames(bound.References)
 			s.recordPreparedTypes(query, statement)
+			if err == nil && query.ParameterCount > 0 && statement.command == query {
+				statement.ParameterTypes = s.deriveParameterTypes(ctx, query, bound)
+			}
 		}
 		if isReadOnly && slices.ContainsFunc(bound.References, locksStoredRows) {
 			return cmp.Or(err, error(txn.ErrReadOnly))

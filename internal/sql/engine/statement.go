@@ -27,6 +27,8 @@ var errExecutionTimeout = sqlerror.New(sqlerror.QueryTimeout, "Query execution w
 // Statement is one parsed statement. It belongs to the session that parsed it.
 type Statement struct {
 	ParameterCount int
+	// ParameterTypes is nil unless Describe has derived them for a handle.
+	ParameterTypes []wire.Type
 	command        ast.Command
 	// literals is not nil if command comes from the node's cache. It has the values of that tree's parameters, whose types do not
 	// derive from their context. columnNames is plancache.Instance.ColumnNames.

@@ -21,6 +21,12 @@ const (
 	useAnyType
 )
 
+// textOperandFunctions read their operands as text, although their result is a number.
+var textOperandFunctions = []string{
+	"like", "find_in_set", "instr", "locate", "position", "strcmp", "char_length", "character_length", "length", "octet_length", "bit_length",
+	"ascii", "ord", "crc32", "inet_aton", "regexp_instr", "regexp_like",
+}
+
 func (f *Facts) recordParameterUses(c *Call) {
 	hasOperand := func(predicate func(*sqlvalue.Type) bool) bool {
 		for i, argument := range c.Function.Arguments() {
@@ -35,7 +41,7 @@ func (f *Facts) recordParameterUses(c *Call) {
 	}
 	use := useAnyType
 	switch {
-	case strings.HasPrefix(c.Name, "cast as"), c.Name == "like", c.Function.Type.Class() == sqlvalue.ClassString,
+	case strings.HasPrefix(c.Name, "cast as"), slices.Contains(textOperandFunctions, c.Name), c.Function.Type.Class() == sqlvalue.ClassString,
 		hasOperand(func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() }):
 		return
 	case hasOperand((*sqlvalue.Type).IsNumber), c.Function.Type.IsNumber() && !c.Function.Type.IsBoolean:

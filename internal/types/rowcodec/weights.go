@@ -3,6 +3,7 @@ package rowcodec
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"vitess.io/vitess/go/mysql/collations/colldata"
@@ -48,10 +49,15 @@ func getWeightEncoder(collation catalog.Collation) *weightEncoder {
 	return encoder
 }
 
+// ComparesMalformedBytes reports whether MySQL compares UTF-8 text in collation by its bytes from the first malformed one on.
+func ComparesMalformedBytes(collation catalog.Collation) bool {
+	_, isUCA := collation.Implementation().(*colldata.Collation_uca_legacy)
+	return !isUCA && collation.PadsSpace() && strings.HasPrefix(collation.CharsetName(), "utf8")
+}
+
 func newWeightEncoder(collation catalog.Collation) *weightEncoder {
 	e := &weightEncoder{collation: collation.Implementation(), padsSpace: collation.PadsSpace()}
-	_, isUCA := e.collation.(*colldata.Collation_uca_legacy)
-	e.comparesInvalidBytes = collation.CharsetName() == "utf8mb3" && !isUCA
+	e.comparesInvalidBytes = collation.CharsetName() == "utf8mb3" && ComparesMalformedBytes(collation)
 	var characterWeights [128][]byte
 	for character := byte(' '); character <= '~'; character++ {
 		if text, isExact := Transcode(nil, collation, catalog.CollationDefault, []byte{character}); isExact {

@@ -98,7 +98,12 @@ func CompareStrings(a, b string, collation catalog.Collation) int {
 	}
 	// Index keys implement PAD SPACE, so comparing them keeps scans and index lookups in agreement.
 	var bufferA, bufferB [64]byte
-	return bytes.Compare(appendStringKey(bufferA[:0], a, collation), appendStringKey(bufferB[:0], b, collation))
+	order := bytes.Compare(appendStringKey(bufferA[:0], a, collation), appendStringKey(bufferB[:0], b, collation))
+	if order != 0 || !rowcodec.ComparesMalformedBytes(collation) {
+		return order
+	}
+	// A key ends at the first malformed byte, which binary data in a string parameter can have.
+	return strings.Compare(strings.TrimRight(a[GetValidLength(a, collation):], " "), strings.TrimRight(b[GetValidLength(b, collation):], " "))
 }
 
 func appendStringKey(dst []byte, text string, collation catalog.Collation) []byte {

@@ -22,6 +22,8 @@ async function main() {
     const [[totals]] = await pool[method]('SELECT COUNT(*) AS count, SUM(price) AS total, 1 + 1 AS two, NULL AS absent FROM item');
     assert.deepEqual(totals, { count: 1, total: '1.50', two: 2, absent: null });
   }
+  const [[exact]] = await pool.execute('SELECT big + ? + ? AS total, IFNULL(big, ?) AS big FROM item', [1, 1, 0]);
+  assert.deepEqual(exact, { total: '9007199254740995', big: item.big });
   await assert.rejects(pool.query('INSERT INTO item SET ?', { name: item.name }), { code: 'ER_DUP_ENTRY', sqlState: '23000' });
   const [unchanged] = await pool.query('UPDATE item SET stock = 0');
   assert.deepEqual([unchanged.affectedRows, unchanged.changedRows], [1, 0]);
