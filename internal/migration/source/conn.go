@@ -17,6 +17,8 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/client"
 	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/mysql/binlog"
 )
 
 const (
@@ -160,11 +162,7 @@ func (c *Conn) Close() {
 func (c *Conn) ServerVersion() string { return c.client.GetServerVersion() }
 
 // VersionNumber returns the server's version as versioned comments write it, such as 80402.
-func (c *Conn) VersionNumber() int {
-	var major, minor, patch int
-	_, _ = fmt.Sscanf(c.ServerVersion(), "%d.%d.%d", &major, &minor, &patch) // A missing part stays zero.
-	return major*10000 + minor*100 + patch
-}
+func (c *Conn) VersionNumber() int { return binlog.ParseServerVersion(c.ServerVersion()) }
 
 // ConnectionID returns the number by which KILL names this session.
 func (c *Conn) ConnectionID() uint32 { return c.client.GetConnectionID() }

@@ -54,7 +54,7 @@ func (r *resolver) startLookahead() *ddlLookahead {
 			if statement == nil {
 				continue
 			}
-			later := laterStatement{id: transaction.GTID, session: source.NewDDLSession(statement, stream.ServerVersion(), nameCase)}
+			later := laterStatement{id: transaction.GTID, session: source.NewDDLSession(statement, transaction.ServerVersion, nameCase)}
 			classification, parseError := ddl.Classify(later.session, statement.SQL)
 			if later.names = slices.Concat(classification.Targets, classification.References); parseError == nil && len(later.names) == 0 {
 				continue

@@ -21,6 +21,7 @@ import (
 // resolver is the sequential stage of one connection.
 type resolver struct {
 	*Follower
+	// serverVersion is that of the server that logged the current transaction, which may have been upgraded since.
 	serverVersion   int
 	prefetchVersion prefetchVersion
 	// submitted is the upstream set once every batch in flight is applied.
@@ -81,7 +82,7 @@ func newResolver(follower *Follower, position gtid.Set) *resolver {
 }
 
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
-	r.rows.ctx, r.rows.isMySQL57 = ctx, ddl.IsMySQL57(r.serverVersion)
+	r.rows.ctx = ctx
 	r.startGeneration(1)
 	err := r.checkUnloggedState(ctx, gtid.GTID{})
 	if err == nil {
@@ -271,7 +272,8 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 }
 
 func (r *resolver) dispatchTransaction(ctx context.Context, transaction *decodedTransaction) error {
-	r.rows.cascadeChecks.commitTime = transaction.CommitTime
+	r.serverVersion = cmp.Or(transaction.ServerVersion, r.serverVersion)
+	r.rows.isMySQL57, r.rows.cascadeChecks.commitTime = ddl.IsMySQL57(r.serverVersion), transaction.CommitTime
 	if err := r.convertStatement(ctx, transaction); err != nil {
 		return err
 	}

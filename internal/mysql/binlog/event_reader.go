@@ -23,9 +23,10 @@ const (
 // eventReader frames events, verifies their checksums, and replaces each
 // compressed payload by the events inside it.
 type eventReader struct {
-	input       io.Reader
-	hasFormat   bool // a format description was read
-	hasChecksum bool
+	input         io.Reader
+	hasFormat     bool // a format description was read
+	hasChecksum   bool
+	serverVersion int // that of the last format description
 
 	// Events are read into the start of arena, which is reused unless retain is called.
 	arena         []byte
@@ -149,6 +150,7 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 	if algorithm > checksumAlgorithmCRC32 {
 		return newUnsupportedError("checksum algorithm %d", algorithm)
 	}
+	r.serverVersion = ParseServerVersion(string(serverName))
 	r.hasFormat, r.hasChecksum = true, algorithm == checksumAlgorithmCRC32
 	if !r.hasChecksum {
 		return nil
@@ -156,6 +158,13 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 	event[17] &^= flagFileInUse // MySQL computes the checksum without this flag.
 	_, err := VerifyChecksum(event)
 	return err
+}
+
+// ParseServerVersion returns version as versioned comments write it, such as 80402.
+func ParseServerVersion(version string) int {
+	var major, minor, patch int
+	_, _ = fmt.Sscanf(version, "%d.%d.%d", &major, &minor, &patch) // A missing part stays zero.
+	return major*10000 + minor*100 + patch
 }
 
 // Fields in the header of a compressed payload.

@@ -33,6 +33,8 @@ type Transaction struct {
 	GTIDEvent
 	// FileName is the binlog file that the last Rotate event named. Only the first part has it.
 	FileName string
+	// ServerVersion is ParseServerVersion of the server that wrote that file. Only the first part has it.
+	ServerVersion int
 	// Kind is meaningful only if HasMore is false.
 	Kind Kind
 	// XID identifies an XA transaction, as in XA COMMIT. Every part has it.
@@ -151,7 +153,7 @@ func (r *Reader) startTransaction(header Header, body []byte) error {
 	if len(r.tableMaps) > maxTableMapCount {
 		clear(r.tableMaps)
 	}
-	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName}
+	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName, ServerVersion: r.events.serverVersion}
 	r.resetStatementTables()
 	return nil
 }
