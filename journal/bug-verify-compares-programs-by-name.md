@@ -8,6 +8,8 @@ Found by an independent model's list of promises.
 
 **What failed.** Comparing all tokens of the traces gave 4 false differences among 49 views: parentheses of joins, the wildcard in `EXISTS`, a collation in `JSON_TABLE`, and `ANSI_QUOTES`. The final rules gave none among 70 views on MySQL 8.4, and 3 inconclusive results. `EXPLAIN` was rejected because it may execute parts of a query.
 
-**Test.** `TestVerifyComparesViewsAndStoredPrograms`. A view that only rearranges the same tokens does not fail `verify`: `test/repro/open/answers/verify_accepts_rearranged_view.py`.
+**Test.** `TestVerifyComparesViewsAndStoredPrograms`.
+
+**Later.** Before the cutover, the same tokens in another order are a difference too, and so are another result type, `sql_mode` or interval. For all views, that rule gave about 25 false differences among 1,000 generated ones on each of three versions. All had `USING`, or on MySQL 5.7 `RIGHT JOIN`, so those joins and `NATURAL` stay inconclusive: `test/repro/open/answers/verify_accepts_rearranged_view.py`. 47 result types and 11 schedules gave no false difference.
 
 **Cost.** Three queries for each object, and twelve more for a streamed view.

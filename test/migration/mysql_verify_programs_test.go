@@ -35,7 +35,13 @@ func TestVerifyComparesViewsAndStoredPrograms(t *testing.T) {
 
 		k.RunCLI("migrate", "recopy", "--tables", "shop.loaded,shop.streamed,shop.t")
 		k.execute("DROP PROCEDURE report", "ALTER FUNCTION twice SQL SECURITY DEFINER", "ALTER EVENT cleanup DO DELETE FROM u",
-			"SET sql_log_bin = 0", "ALTER EVENT cleanup ON SCHEDULE EVERY 2 DAY")
+			"SET sql_log_bin = 0", "ALTER EVENT cleanup ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01'")
 		require.Contains(t, k.RunCLI("migrate", "verify"), "`cleanup` may differ in its schedule")
+
+		k.execute("CREATE VIEW difference AS SELECT a - c AS n FROM u", "SET sql_log_bin = 0", "ALTER VIEW difference AS SELECT c - a AS n FROM u",
+			"ALTER EVENT cleanup ON SCHEDULE EVERY 2 DAY", "DROP FUNCTION twice", "SET sql_mode = ''", "CREATE FUNCTION twice(x INT) RETURNS BIGINT DETERMINISTIC RETURN x * 2")
+		output = k.requireRefusal("`difference` differs in its query", "migrate", "verify")
+		require.Contains(t, output, "`cleanup` differs in its schedule")
+		require.Contains(t, output, "`twice` differs in its result type, sql_mode")
 	})
 }

@@ -16,7 +16,7 @@ import (
 // MySQL prints parts of a view or stored program in its own form, and the cluster keeps the text that it has received. A mismatch
 // counts as a difference only if no such rewriting can cause it. Any other is reported as inconclusive, and blocks nothing.
 
-const queryPart = "query"
+const queryPart, resultPart, modePart, schedulePart = "query", "result type", "sql_mode", "schedule"
 
 // objectComparison names the parts of an object that are not equal.
 type objectComparison struct {
@@ -70,7 +70,9 @@ func (v *verifier) compareObjects(ctx context.Context, snapshot *source.Snapshot
 			lastOrderByGroup[group] = object.Order
 		}
 		// After the cutover, no recopy could remove a mismatch that MySQL's rewriting has caused, and it would block the rollback.
-		isTolerated := v.options.IsReverse && slices.Equal(comparison.differingParts, []string{queryPart})
+		isTolerated := v.options.IsReverse && !slices.ContainsFunc(comparison.differingParts, func(part string) bool {
+			return !slices.Contains([]string{queryPart, resultPart, modePart, schedulePart}, part)
+		})
 		if len(comparison.differingParts) > 0 && !isTolerated {
 			if isRedefined, err := snapshot.IsObjectRedefined(ctx, definition); err != nil {
 				return err
@@ -110,10 +112,12 @@ func compareObject(ctx context.Context, conn, queryConn *source.Conn, definition
 	comparison.addText("parameters", sourceParameters, clusterParameters)
 	comparison.addText("body", listTokens(onSource.Body, definition.SQLMode), listTokens(inCluster.Body, object.SQLMode))
 	comparison.addPart("table or event", strings.EqualFold(definition.Table, object.Table) && onSource.Timing == object.Timing && onSource.Event == object.Event, true)
-	comparison.addPart("result type", slices.Equal(sourceResult, clusterResult), false)
-	comparison.addPart("sql_mode", slices.Equal(listSQLModes(definition.SQLMode), listSQLModes(object.SQLMode)), false)
+	comparison.addPart(resultPart, slices.Equal(sourceResult, clusterResult), isOtherResultType(sourceResult, clusterResult))
+	sourceModes, clusterModes := listSQLModes(definition.SQLMode), listSQLModes(object.SQLMode)
+	comparison.addPart(modePart, slices.Equal(sourceModes, clusterModes), !slices.Equal(listBasicModes(sourceModes), listBasicModes(clusterModes)))
 	if object.Kind == catalog.ObjectEvent {
-		comparison.addPart("schedule", slices.Equal(listScheduleTokens(definition.SQL, definition.SQLMode), listScheduleTokens(object.SQL, object.SQLMode)), false)
+		sourceSchedule, clusterSchedule := listScheduleTokens(definition.SQL, definition.SQLMode), listScheduleTokens(object.SQL, object.SQLMode)
+		comparison.addPart(schedulePart, slices.Equal(sourceSchedule, clusterSchedule), isOtherInterval(sourceSchedule, clusterSchedule))
 	}
 	return comparison, nil
 }
@@ -150,6 +154,11 @@ func (c *objectComparison) addQuery(ctx context.Context, conn *source.Conn, onSo
 	// MySQL generates such a name for a view's column only when it stores the view.
 	isEqual := slices.EqualFunc(sourceTokens, clusterTokens, func(a, b textToken) bool { return a == b || strings.HasPrefix(a.text, "name_exp_") })
 	hasExists := strings.Contains(onSource.Body, "exists(")
-	c.addPart(queryPart, isTraced && isEqual, isTraced && !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists)))
+	hasOtherTerms := !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists))
+	// MySQL stores these joins as LEFT JOIN and with ON, which changes the order of conditions and of query blocks.
+	hasRewrittenJoin := slices.ContainsFunc(listTokens(view.Body, view.SQLMode), func(token textToken) bool {
+		return token.is("using") || token.is("natural") || token.is("right")
+	})
+	c.addPart(queryPart, isTraced && isEqual, isTraced && (hasOtherTerms || !hasRewrittenJoin && isRearranged(sourceTokens, clusterTokens)))
 	return nil
 }

@@ -123,3 +123,63 @@ func listInvariantTokens(tokens []textToken, hasExists bool) (texts []string) {
 }
 
 var invariantKeywords = lexer.NewWordSet("between desc distinct like limit or")
+
+// isRearranged reports whether two queries have the same tokens in another order. MySQL's rewriting can move parentheses, so they do not count.
+func isRearranged(first, second []textToken) bool {
+	listTexts := func(tokens []textToken) (texts []string) {
+		for index, token := range tokens {
+			isAlias := index > 0 && tokens[index-1].is("as") && token.kind == lexer.QuotedIdentifier
+			if !token.is("(") && !token.is(")") && !isAlias {
+				texts = append(texts, token.text)
+			}
+		}
+		return texts
+	}
+	a, b := listTexts(first), listTexts(second)
+	return !slices.Equal(a, b) && slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
+// isOtherResultType compares two RETURNS clauses. It ignores what depends on the character set, which only MySQL adds.
+func isOtherResultType(first, second []textToken) bool {
+	var types []catalog.Type
+	for _, tokens := range [][]textToken{first, second} {
+		var words []string
+		for _, token := range tokens {
+			if token.kind == lexer.String {
+				words = append(words, catalog.QuoteString(token.text))
+			} else if !token.is("returns") {
+				words = append(words, token.text)
+			}
+		}
+		table, err := parseDefinition("d", "CREATE TABLE t (c "+strings.Join(words, " ")+")", 0)
+		if err != nil || slices.Contains(words, "real") || slices.Contains(words, "text") && slices.Contains(words, "(") {
+			return false // The latter two depend on the sql_mode and the character set.
+		}
+		types = append(types, table.Columns[0].Type)
+	}
+	a, b := types[0], types[1]
+	if a.Collation != 0 && b.Collation != 0 && (a.Collation == catalog.CollationBinary) != (b.Collation == catalog.CollationBinary) {
+		return false
+	}
+	return a.Kind != b.Kind || a.Unsigned != b.Unsigned || a.Precision != b.Precision || a.Scale != b.Scale || len(a.Labels) != len(b.Labels) ||
+		a.Collation != 0 && a.Length != b.Length
+}
+
+// listBasicModes omits the modes that stand for others, and those that only some versions have.
+func listBasicModes(modes []string) []string {
+	return slices.DeleteFunc(slices.Clone(modes), func(mode string) bool { return !basicModes[strings.ToLower(mode)] })
+}
+
+var basicModes = lexer.NewWordSet(`allow_invalid_dates ansi_quotes error_for_division_by_zero high_not_precedence no_auto_value_on_zero no_backslash_escapes
+	no_unsigned_subtraction no_zero_date no_zero_in_date only_full_group_by pad_char_to_full_length pipes_as_concat real_as_float strict_all_tables
+	strict_trans_tables time_truncate_fractional`)
+
+// isOtherInterval takes results of listScheduleTokens. It ignores times and compound intervals, which the servers may print differently.
+func isOtherInterval(first, second []textToken) bool {
+	const length = 3 // EVERY, the quantity and the unit
+	if min(len(first), len(second)) < length {
+		return false
+	}
+	isSimple := first[0].is("every") && first[1].kind != lexer.String && second[1].kind != lexer.String
+	return first[0] != second[0] || isSimple && !slices.Equal(first[:length], second[:length])
+}

@@ -1,4 +1,4 @@
-"""MIG-18: `verify` only prints "may differ", and exits with 0, for a view that has the same tokens in another order.
+"""MIG-18: `verify` only prints "may differ", and exits with 0, for a streamed view with USING that has the same tokens in another order.
 
 Trigger: the operands of a subtraction are swapped without a binlog event. Control: they are not.
 Cause: MySQL's own rewriting also reorders tokens, and a false difference would block the cutover.
@@ -8,10 +8,11 @@ from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 def scenario() -> None:
     source, cluster = MySQL(), Cluster(1)
-    source.query("CREATE DATABASE d", "CREATE TABLE d.t (a INT PRIMARY KEY, b INT)", "CREATE VIEW d.v AS SELECT a - b AS n FROM d.t")
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (a INT PRIMARY KEY, b INT)")
     cluster.follow(source)
+    source.query("CREATE VIEW d.v AS SELECT a - t.b AS n FROM d.t JOIN d.t u USING (a)")
     if not IS_CONTROL:
-        source.query("SET sql_log_bin = 0", "ALTER VIEW d.v AS SELECT b - a AS n FROM d.t")
+        source.query("SET sql_log_bin = 0", "ALTER VIEW d.v AS SELECT t.b - a AS n FROM d.t JOIN d.t u USING (a)")
     result = cluster.run("migrate", "verify", check=False)
     expect((result.returncode == 0) == IS_CONTROL, f"exit code {result.returncode}: {result.stdout}")
 
