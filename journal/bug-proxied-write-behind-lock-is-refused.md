@@ -1,9 +1,17 @@
-# A proxied write behind a lock fails at a switch (open)
+# A proxied write behind a lock failed at a switch
 
 Found by an independent model's test.
 
-**Symptom.** An autocommit write that waits for the lock of an unmovable transaction gets error 1317 at a cutover, or 1290 at a rollback. Nothing is lost.
+**Symptom.** An autocommit write that waited for the lock of an unmovable transaction got error 1317 at a cutover, or 1290 at a rollback. Nothing was lost.
 
-**Why it stays.** The proxy sends each statement to one side, once. An interrupted statement may have changed variables or tables outside InnoDB, so a repetition could apply those changes twice. No fix was tried.
+**Cause.** The switch ended that transaction only after the fence.
 
-**Test.** `test/repro/open/progress/proxied_write_behind_lock_is_refused.py`.
+**Fix.** If such a write outlasts the drain on any node, all nodes end their old idle transactions before the fence, and wait up to 0.5 s for the writes.
+
+**Rejected.** Repeating the statement on the other side. It may have changed variables or tables outside InnoDB.
+
+**Still open.** A holder that is not proxied, or that is running a statement: `test/repro/open/progress/proxied_write_behind_lock_is_refused.py`.
+
+**Test.** `TestWriteThatOutlastsTheDrainEndsOnlyOldTransactions`. The first script passes too, but depends on timing.
+
+**Cost.** Those transactions end even if the attempt is then aborted, or the write was only slow.

@@ -13,4 +13,11 @@ Found by an independent model's test.
 One case is open, in `test/repro/open/progress/proxy_ends_sessions_after_source_restart.py`. A restarted MySQL needs the password itself
 for `caching_sha2_password`. A client that logged in through the cache never sent it, and the nodes promise to keep none.
 
+| Option | Why not |
+|---|---|
+| Keep the password encrypted with the source's RSA key | It is combined with one connection's nonce first, so it cannot be replayed. |
+| Fill the source's cache from the hash | Only a full login fills it. |
+| Ask the client again | The protocol permits that only during a login. |
+| A second password, or a proxy user, on the source | It changes the application's accounts, and gives the nodes a credential for each. |
+
 **Test.** `test/repro/regression/proxy_fails_movable_sessions.py`, which fails on 443ddc7.

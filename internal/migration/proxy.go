@@ -166,9 +166,19 @@ func (t *term) drainProxies(ctx context.Context, current record, request proxy.D
 	} else if !current.HasUsedProxy {
 		return nil, true
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	drainContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return t.manager.config.CallProxies(ctx, proxy.Request{Drain: &request})
+	drainedNodes, isComplete = t.manager.config.CallProxies(drainContext, proxy.Request{Drain: &request})
+	hasRunningWrite := false
+	for _, response := range drainedNodes {
+		hasRunningWrite = hasRunningWrite || response.HasRunningWrite
+	}
+	if hasRunningWrite {
+		unblockContext, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
+		defer cancel()
+		t.manager.config.CallProxies(unblockContext, proxy.Request{UnblocksWrites: true})
+	}
+	return drainedNodes, isComplete
 }
 
 // mayHaveProxiedSessions is false only if every node knows that the proxy is disabled.

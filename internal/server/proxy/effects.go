@@ -36,6 +36,8 @@ type effects struct {
 	nextTransaction change
 	// savepoint is cleared by the end of the transaction.
 	savepoint change
+	// namesSavepoint stands for ROLLBACK TO and RELEASE SAVEPOINT, and writesRows for INSERT, UPDATE, DELETE and REPLACE.
+	namesSavepoint, writesRows bool
 	// namedLockDelta applies after releasesAllLocks.
 	namedLockDelta           int
 	releasesAllLocks         bool
@@ -97,11 +99,12 @@ func (e *effects) analyzePlacement(cursor lexer.Cursor) {
 
 func (e *effects) analyzeKeywords(cursor lexer.Cursor, mode lexer.Mode) {
 	switch {
-	case cursor.Accept("ROLLBACK", "TO"), cursor.Accept("ROLLBACK", "WORK", "TO"):
+	case cursor.Accept("ROLLBACK", "TO"), cursor.Accept("ROLLBACK", "WORK", "TO"), cursor.Accept("RELEASE", "SAVEPOINT"):
+		e.namesSavepoint = true
 	case cursor.IsAt("COMMIT", "ROLLBACK"):
 		e.nextTransaction, e.savepoint = cleared, cleared
 	case cursor.IsAt("INSERT", "UPDATE", "DELETE", "REPLACE"):
-		e.nextTransaction = cleared
+		e.nextTransaction, e.writesRows = cleared, true
 	case cursor.IsAt("SELECT", "WITH", "(", "TABLE", "VALUES", "SHOW", "DESCRIBE", "DESC"):
 		e.hasSelect = true
 	case cursor.IsAt("SAVEPOINT"):

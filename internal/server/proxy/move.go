@@ -22,6 +22,7 @@ const (
 	// moveTimeout allows for thousands of sessions that move at once.
 	moveTimeout            = 30 * time.Second
 	errorAbortedConnection = 1152
+	errorNoSuchSavepoint   = 1305
 	// rollbackStatement does not depend on completion_type.
 	rollbackStatement = "ROLLBACK AND NO CHAIN NO RELEASE"
 )
@@ -256,6 +257,7 @@ func (s *Session) moveTo(destination Side) error {
 		s.connection.SetRowCounts(s.exportedCounts)
 	}
 	s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = destination == Source, destination == Source
+	s.tracked.mayHaveLostSavepoint = s.tracked.mayHaveEarlySavepoint
 	if s.prepareDiagnosticsQueries(ctx); s.failure != nil {
 		return s.failure
 	}

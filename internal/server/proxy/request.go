@@ -9,6 +9,8 @@ type Request struct {
 	Drain       *DrainRequest `json:"drain,omitempty"`
 	// ConfirmsRoute makes a success mean that the node has applied all that was committed before the call.
 	ConfirmsRoute bool `json:"confirms_route,omitempty"`
+	// UnblocksWrites follows a drain after which a node has reported Response.HasRunningWrite.
+	UnblocksWrites bool `json:"unblocks_writes,omitempty"`
 }
 
 // Response is the answer to a Request.
@@ -18,6 +20,8 @@ type Response struct {
 	ExecutionCounts map[Digest]uint64 `json:"execution_counts,omitempty"`
 	// SourceIDs are the connection IDs of the node's sessions on the source.
 	SourceIDs []uint32 `json:"source_ids,omitempty"`
+	// HasRunningWrite says that a write with autocommit has outlasted the drain.
+	HasRunningWrite bool `json:"has_running_write,omitempty"`
 }
 
 // HandleRequest answers the leader.
@@ -30,8 +34,12 @@ func (p *Proxy) HandleRequest(ctx context.Context, request Request) (response Re
 	if request.ConfirmsRoute {
 		return response, p.confirmRoute(ctx)
 	}
+	if request.UnblocksWrites {
+		return response, p.unblockWrites(ctx)
+	}
 	if request.Drain != nil {
 		err = p.drain(ctx, *request.Drain)
+		response.HasRunningWrite = p.hasRunningWrite()
 	}
 	for _, session := range p.listSessions() {
 		response.SourceIDs = append(response.SourceIDs, session.summary.Load().sourceID)

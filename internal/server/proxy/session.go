@@ -46,6 +46,8 @@ type Session struct {
 	// activityStart is when the open transaction or the running command began, or nil.
 	activityStart atomic.Pointer[time.Time]
 	summary       atomic.Pointer[summary]
+	// isWriting is true while a side executes a write with autocommit.
+	isWriting atomic.Bool
 
 	// mutex is held during each command. It guards the remaining fields, and the session on the cluster.
 	mutex    sync.Mutex
@@ -311,6 +313,8 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	// A session that keeps asking for locks must not postpone its own hold.
 	route := s.proxy.getRoute()
 	keepsAcquisitionTime := s.proxy.isHeld(route) && s.tracked.hasRecentAcquisition(route.DrainTimeout)
+	s.isWriting.Store(found.writesRows && !wasOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)
+	defer s.isWriting.Store(false)
 	if s.side == Cluster {
 		s.relayed = found
 		err = s.runOnCluster(ctx, payload)
@@ -333,6 +337,10 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	s.tracked.hasNextTransaction = s.tracked.hasNextTransaction && !isOpen
 	s.tracked.hasEarlySavepoint = s.tracked.hasEarlySavepoint && !isOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT == 0
 	s.tracked.hasLostRowCount = false
+	if s.tracked.mayHaveLostSavepoint && found.namesSavepoint && !found.hasSeveralStatements && sqlerror.HasNumber(err, errorNoSuchSavepoint) {
+		return s.failMove(s.side, errors.New("it may have had a savepoint that a procedure has set"))
+	}
+	s.tracked.trackUnreportedSavepoint(found, wasOpen, isOpen, s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)
 	s.chain.applyCommand(found, err != nil, wasOpen, isOpen, s.tracked.hasNextTransaction)
 	return err
 }
@@ -361,10 +369,27 @@ func (s *Session) runOnSource(ctx context.Context, payload []byte, visit packetV
 	if err != nil && !errors.Is(err, ErrSourceLost) {
 		// An error packet does not say whether a transaction is open. A broken connection shows in the next command.
 		_ = source.exchange(s.ctx, []byte{mysql.COM_PING}, discardPacket)
+		if !source.isTransload {
+			// That has set ROW_COUNT() to 0. An EOF packet sets it to -1, as the error did.
+			_ = source.exchange(s.ctx, s.getOptionCommand(), discardPacket)
+		}
 	}
 	s.connection.SetTimeouts(source.changedVariables["wait_timeout"], source.changedVariables["net_read_timeout"], source.changedVariables["net_write_timeout"])
 	source.lastCommandTime = time.Now()
 	return err
+}
+
+// getOptionCommand returns a COM_SET_OPTION that changes nothing.
+func (s *Session) getOptionCommand() []byte {
+	const multiStatementsOn, multiStatementsOff = 0, 1
+	switch {
+	case s.option != nil:
+		return s.option
+	case s.login.Capabilities.Has(mysql.CLIENT_MULTI_STATEMENTS):
+		return []byte{mysql.COM_SET_OPTION, multiStatementsOn, 0}
+	default:
+		return []byte{mysql.COM_SET_OPTION, multiStatementsOff, 0}
+	}
 }
 
 // interruptSource passes on a KILL, or the end of the client's connection.

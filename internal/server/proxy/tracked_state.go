@@ -24,6 +24,8 @@ type trackedState struct {
 	hasNextTransaction                              bool
 	// hasEarlySavepoint stands for a SAVEPOINT without autocommit, in a transaction that MySQL does not report as open yet.
 	hasEarlySavepoint bool
+	// mayHaveEarlySavepoint says that CALL may have set such a savepoint, and mayHaveLostSavepoint that the session has moved since.
+	mayHaveEarlySavepoint, mayHaveLostSavepoint bool
 	// hasRandomSeed says that rand_seed1 or rand_seed2 was set. Neither can be read back.
 	hasRandomSeed bool
 	// hasDatabaseCollation says that the client has assigned character_set_database or collation_database, which otherwise follow USE.
@@ -78,6 +80,14 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 	if found.namedLockDelta > 0 || !isPartial {
 		t.namedLockCount = max(t.namedLockCount+found.namedLockDelta, 0)
 	}
+}
+
+// trackUnreportedSavepoint follows a command. wasOpen and isOpen say whether a transaction was reported before and after it.
+func (t *trackedState) trackUnreportedSavepoint(found *effects, wasOpen, isOpen, hasAutocommit bool) {
+	if hasAutocommit || found.savepoint == cleared || wasOpen && !isOpen {
+		t.mayHaveEarlySavepoint, t.mayHaveLostSavepoint = false, false
+	}
+	t.mayHaveEarlySavepoint = t.mayHaveEarlySavepoint || found.callsProcedure && !hasAutocommit && !isOpen
 }
 
 // hasRecentAcquisition reports whether a named lock or temporary table is young enough to be waited for like a transaction.

@@ -1,10 +1,6 @@
-"""A proxied autocommit UPDATE that waits for another connection's lock during a switch gets 1317 (cutover) or 1290 (rollback) instead of moving.
+"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client of the source gets error 1317 at a cutover.
 
-Promise: PROXY-1 (no error through cutover and rollback). Only the holder is unmovable (PROXY-3); the writer has no transaction, started
-0.1 s before the command, and docs/proxy.md lists no such case. No fault, and no write is lost.
-Cause: the drain stops waiting for the statement, the fence then kills or refuses it, and relayCommand (proxy/session.go) passes that refusal
-on instead of repeating the unexecuted statement on the other side.
---control takes no lock.
+Cause: the fence interrupts the statement, and the proxy cannot repeat it safely. Control: no lock.
 """
 
 import concurrent.futures
@@ -14,23 +10,19 @@ from harness import IS_CONTROL, Cluster, MySQL, expect, query, run_scenario
 
 
 def check_writes():
-    source, cluster, failures = MySQL(), Cluster(), []
+    source, cluster = MySQL(), Cluster(1)
     source.query("CREATE DATABASE shop", "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)", "INSERT INTO shop.t VALUES (1, 0)")
     cluster.follow(source)
     cluster.run("migrate", "verify")
     cluster.run("migrate", "proxy", "--enable")
     pool, node = concurrent.futures.ThreadPoolExecutor(), cluster.get_leader()
-    for command in "cutover", "rollback":
-        holder = node.connect(user="admin", database="shop")
-        if not IS_CONTROL:
-            query(holder, "BEGIN", "SELECT * FROM t FOR UPDATE")
-        time.sleep(1.5)
-        write = pool.submit(query, node.connect(user="admin", database="shop"), "UPDATE t SET n = n + 1")
-        time.sleep(0.1)
-        cluster.run("migrate", command)
-        if error := write.exception():
-            failures.append(f"{command}: {error}")
-    expect(not failures, "; ".join(failures))
+    holder = source.connect(database="shop")
+    if not IS_CONTROL:
+        query(holder, "BEGIN", "SELECT * FROM t FOR UPDATE")
+    write = pool.submit(query, node.connect(user="admin", database="shop"), "UPDATE t SET n = n + 1")
+    time.sleep(0.1)
+    cluster.run("migrate", "cutover")
+    expect(not write.exception(), f"the write failed: {write.exception()}")
 
 
 run_scenario(check_writes)
