@@ -319,7 +319,7 @@ func (t *term) commitCutover(current record, final gtid.Set, taken *handover) er
 		}
 		taken.addToTransaction(transaction, state.Catalog)
 		updated.Attempt.SourceStart = taken.serverStart
-		if err := taken.events.addToTransaction(transaction, state, updated); err != nil {
+		if err := taken.events.addToTransaction(transaction, state, updated, t.manager.config.Engine.IsEventSchedulerOn(state)); err != nil {
 			return err
 		}
 		// A leader of an earlier release would not restore the source's settings.

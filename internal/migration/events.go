@@ -141,10 +141,11 @@ func readEventHandover(ctx context.Context, conn *source.Conn, databases []strin
 	return taken, err
 }
 
-// addToTransaction replaces the events of the migrated databases in state.
-func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record) error {
+// addToTransaction replaces the events of the migrated databases in state. isSchedulerOn is event_scheduler there.
+func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record, isSchedulerOn bool) error {
 	current.HasEvents = true
-	if current.Fence.StopsEventScheduler {
+	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(state, current, event) })
+	if current.Fence.StopsEventScheduler || followsLostCluster && isSchedulerOn {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
 	removal := &catalog.Change{BaseVersion: state.Catalog.Version}
@@ -173,6 +174,10 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 		if current.Fence.hasDisabled(onSource) {
 			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), cmp.Or(current.Fence.DisabledEvents[onSource.QualifiedName()], onSource.AlteredAt)
 		}
+		if isDisabledByLostCluster(state, current, onSource) {
+			event = ddl.ChangeEventStatus(event, catalog.EventEnabled)
+			onSource.AlteredAt = time.Now().Unix() // That cluster may have run any earlier time.
+		}
 		event = applyExclusion(event, current)
 		event.Schedule.CreatedAt, event.Schedule.AlteredAt, event.Schedule.ActiveSince = onSource.CreatedAt, onSource.AlteredAt, onSource.AlteredAt
 		var progress events.Progress
@@ -192,6 +197,14 @@ func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state
 		transaction.Catalog.PutObjects, transaction.Records = append(transaction.Catalog.PutObjects, event), append(transaction.Records, progress.Encode(event))
 	}
 	return nil
+}
+
+// isDisabledByLostCluster reports whether the original of this cluster's backup has disabled event in a cutover. Then the source was
+// fenced already, and the status has changed without a binlog event or a failover.
+func isDisabledByLostCluster(state *statemachine.State, current *record, event source.EventState) bool {
+	copied := state.Catalog.Object(catalog.ObjectEvent, event.Database, event.Name)
+	return current.Fence.WasSuperReadOnly && !current.Fence.hasDisabled(event) && isDisabledOnReplica(event) &&
+		cmp.Or(current.ComparedServerUUID, current.SourceUUID) == current.SourceUUID && copied != nil && copied.Schedule.Status == catalog.EventEnabled
 }
 
 // applyExclusion returns event itself unless it is enabled and excluded.

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
@@ -19,9 +21,15 @@ import (
 )
 
 // MySQL never runs the times of a recurring event that pass while its scheduler is off. When writes stay on the source or return to
-// it, the last such time therefore becomes a one-time event with the same body, which drops itself.
+// it, the last such time therefore becomes a one-time event with the same body, which drops itself. Each step can be repeated:
+//
+//  1. The leader creates those events disabled, under names that depend only on the attempt, the event and the time.
+//  2. It commits record.LastLateRunTime, after which none of them is created again.
+//  3. It enables those that have not run.
 
-// minimumLateRunInterval is the interval, in seconds, below which the next regular run replaces a missed one.
+const lateRunPrefix = "transload_late_"
+
+// minimumLateRunInterval is the interval, in seconds, below which the next regular run, if there is one, replaces a missed one.
 const minimumLateRunInterval = 60
 
 // interruptedRunSeconds is the age up to which a run that a rollback has interrupted before its first commit is repeated.
@@ -39,27 +47,39 @@ type recurringEvent struct {
 func (t *term) resumeSourceEvents(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
 	recurring, warnings, err := t.listRecurringEvents(ctx, session, current)
 	// More times may pass during the creation of a late run.
-	for hasCreated := len(recurring) > 0; err == nil && hasCreated; {
+	for hasCreated := current.Fence.StopsEventScheduler; err == nil && hasCreated; {
 		var now int64
-		now, err = session.readStableTime(ctx, recurring)
+		if len(recurring) > 0 {
+			now, err = session.readStableTime(ctx, recurring)
+		}
 		hasCreated = false
 		for index := 0; index < len(recurring) && err == nil; index++ {
 			event := &recurring[index]
 			missedTime, exists := events.FindMissedTime(event.Schedule, event.cursor, now)
-			if !exists {
+			if !exists || isFrequent(event.Schedule) && events.HasLaterTime(event.Schedule, missedTime) {
 				continue
 			}
 			event.cursor, hasCreated = missedTime, true
-			if err = t.createLateRun(ctx, session, current, *event, missedTime); isRefusal(err) {
+			if err = session.createLateRun(ctx, current, *event, missedTime); isRefusal(err) {
 				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
 					time.Unix(missedTime, 0).UTC(), describeError(err))), nil
 			}
+		}
+		if err == nil {
+			var refusals []string
+			refusals, err = t.enableLateRuns(ctx, session, current)
+			warnings = append(warnings, refusals...)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return warnings, session.setEventScheduler(ctx, current, "ON")
+}
+
+func isFrequent(schedule *catalog.Schedule) bool {
+	months, seconds := schedule.Interval.GetLength()
+	return months == 0 && seconds < minimumLateRunInterval
 }
 
 // hasSchedulerStayedOff reports whether the source has started no event since the attempt stopped its scheduler. A restart starts that.
@@ -108,7 +128,7 @@ func (t *term) listRecurringEvents(ctx context.Context, session controlSession, 
 			}
 			cursor = max(committedCursor, inCluster.Schedule.ActiveSince-1)
 		}
-		if months, seconds := event.Schedule.Interval.GetLength(); months > 0 || seconds >= minimumLateRunInterval {
+		if !isFrequent(event.Schedule) || event.Schedule.End != 0 {
 			recurring = append(recurring, recurringEvent{event, onSource, max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)})
 		}
 	}
@@ -159,24 +179,51 @@ func (s controlSession) readStableTime(ctx context.Context, recurring []recurrin
 	}
 }
 
-// createLateRun first commits that missedTime has run, so a failure can skip that time but not repeat it.
-func (t *term) createLateRun(ctx context.Context, session controlSession, current record, event recurringEvent, missedTime int64) error {
-	err := t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
-		updated.LastLateRunTime = max(updated.LastLateRunTime, missedTime)
+// formatLateRunPrefix returns the start of the names of the attempt's late runs. Their missed time and an underscore follow it.
+func formatLateRunPrefix(current record) string {
+	return fmt.Sprint(lateRunPrefix, current.AttemptNumber, "_")
+}
+
+// enableLateRuns returns a sentence for each refusal.
+func (t *term) enableLateRuns(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+	databases, err := session.ListDatabases(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	states, err := session.ListEvents(ctx, databases)
+	var statements [][]string
+	var lastTime int64
+	for _, state := range states {
+		suffix, isLateRun := strings.CutPrefix(state.Name, formatLateRunPrefix(current))
+		digits, _, _ := strings.Cut(suffix, "_")
+		if missedTime, err := strconv.ParseInt(digits, 10, 64); isLateRun && err == nil && state.Status == catalog.EventDisabled && state.LastExecuted == 0 {
+			statements, lastTime = append(statements, listStatusStatements(session.Conn, state, catalog.EventEnabled)), max(lastTime, missedTime)
+		}
+	}
+	if err != nil || len(statements) == 0 {
+		return nil, err
+	}
+	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+		updated.LastLateRunTime = max(updated.LastLateRunTime, lastTime)
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
+	failpoint.Trigger("after-late-run-commit")
+	return session.runEventRestorations(ctx, statements)
+}
+
+func (s controlSession) createLateRun(ctx context.Context, current record, event recurringEvent, missedTime int64) error {
 	if !events.HasLaterTime(event.Schedule, missedTime) {
-		if err := session.completeEvent(ctx, event); err != nil {
+		if err := s.completeEvent(ctx, event); err != nil {
 			return err
 		}
 	}
-	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("transload_late_%d_%x", missedTime, xxhash.Sum64String(event.Name)))
-	return session.executeWithSettings(ctx,
+	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("%s%d_%x", formatLateRunPrefix(current), missedTime, xxhash.Sum64String(event.Name)))
+	return s.executeWithSettings(ctx,
 		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
-		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DO "+event.Body)
+		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DISABLE DO "+event.Body)
 }
 
 // completeEvent drops or disables an event that has passed its last time. Otherwise MySQL may run that time when its scheduler starts,

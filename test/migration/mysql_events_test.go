@@ -347,3 +347,29 @@ func TestLastTimeWithinAnAbortedCutoverRunsOnce(t *testing.T) {
 	k.waitForCondition(k.source, "COUNT(*) = 1 FROM information_schema.EVENTS WHERE STATUS = 'ENABLED' OR ON_COMPLETION = 'NOT PRESERVE'")
 	require.Equal(t, fmt.Sprint(eventCount, eventCount), queryValue(t, k.source, "SELECT CONCAT(COUNT(*), ' ', COUNT(DISTINCT event_number)) FROM charges"))
 }
+
+func TestLateRunsSurviveALeaderCrash(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("SET GLOBAL event_scheduler = ON", "CREATE TABLE charges (id SERIAL, event_number INT)")
+		k.follow()
+		k.armFailpoint("cutover-before-fence", failpoint.WaitAction)
+		waitForCutover := k.startCLI("migrate", "cutover", "--source-restarts-read-only", "--timeout", "100s")
+		k.waitForFailpoint("cutover-before-fence")
+		const start = " STARTS NOW() + INTERVAL 1 SECOND"
+		for number, schedule := range []string{"1 DAY" + start, "1 HOUR" + start, "30 SECOND" + start + " ENDS NOW() + INTERVAL 20 SECOND"} {
+			k.execute(fmt.Sprintf("CREATE EVENT charge%d ON SCHEDULE EVERY %s DO INSERT INTO charges VALUES (NULL, %[1]d)", number, schedule))
+		}
+		clustertest.Execute(t, k.openSession(k.source), "DO SLEEP(2)", "LOCK TABLES mysql.help_keyword WRITE")
+		k.releaseFailpoint("cutover-before-fence")
+		k.armFailpoint("after-late-run-commit", "")
+		k.startCLI("migrate", "abort")
+		k.waitForFailpoint("after-late-run-commit")
+		k.StartNodes()
+		_, err := waitForCutover()
+		require.Error(t, err)
+		k.waitForCondition(k.source, "COUNT(*) = 2 AND @@event_scheduler = 'ON' FROM information_schema.EVENTS WHERE EVENT_NAME <> 'charge2'")
+		require.Equal(t, "0,1,2", queryValue(t, k.source, "SELECT IFNULL(GROUP_CONCAT(event_number ORDER BY event_number), '') FROM charges"))
+		k.requireCaughtUp()
+		k.RunCLI("migrate", "verify")
+	})
+}

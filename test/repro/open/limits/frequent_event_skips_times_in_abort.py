@@ -19,7 +19,7 @@ def scenario() -> None:
         query(connection, "LOCK TABLES mysql.help_keyword WRITE")
         executor.submit(cluster.run, "migrate", "cutover", "--timeout", "60s", check=False)
         wait_until(lambda: source.query("SELECT 1 WHERE @@event_scheduler = 'OFF'"), "the attempt")
-        source.query(f"CREATE EVENT d.e ON SCHEDULE EVERY {60 if IS_CONTROL else 59} SECOND STARTS NOW() + INTERVAL 5 SECOND ENDS NOW() + INTERVAL 50 SECOND "
+        source.query(f"CREATE EVENT d.e ON SCHEDULE EVERY {60 if IS_CONTROL else 59} SECOND STARTS NOW() + INTERVAL 5 SECOND "
                      "DO INSERT INTO d.runs VALUES ()", "DO SLEEP(6)")
         cluster.run("migrate", "abort")
     time.sleep(3)
