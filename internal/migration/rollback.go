@@ -96,12 +96,14 @@ func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout
 		if err := checkReverseStatus(t.reverseStatus.Load()); err != nil {
 			return err
 		}
-		var measurementError error
+		var measurementError, lockError error
 		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
-			_, measurementError = t.measureReverseStream(sessionContext, session)
+			if _, measurementError = t.measureReverseStream(sessionContext, session); measurementError == nil {
+				lockError = t.endStaleLockHolders(sessionContext, session)
+			}
 			return measurementError
 		})
-		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, err, t.checkRefillHasEnded())
+		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, lockError, err, t.checkRefillHasEnded())
 	})
 	// On a slow source, even maxReverseLag would make a long freeze.
 	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/server/proxy"
 )
@@ -56,7 +57,7 @@ func (s controlSession) endUndrainedSessions(ctx context.Context, ownUser string
 	return err
 }
 
-// endApplierBlockers ends the client sessions for whose row locks the source's applier waits. Such a transaction was open
+// endApplierBlockers ends the client sessions for whose locks the source's applier waits. Such a transaction was open
 // at the fence, and can commit no write. Without the privileges for this, the applier waits until the client ends it.
 func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
@@ -74,6 +75,68 @@ func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
 			t.logger.Warn("ended a session of the old source whose row lock blocked the reverse stream", "connection_id", id)
 		}
 	}
+	t.endMetadataLockBlockers(ctx, session)
+}
+
+// endMetadataLockBlockers ends the idle sessions that keep the applier from executing DDL that is at least 3 s old.
+func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSession) {
+	const isWaiting = "waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND waiter.PROCESSLIST_STATE LIKE 'Waiting for%metadata lock' AND waiter.PROCESSLIST_TIME >= 3"
+	holders := "performance_schema.metadata_locks held ON held.OWNER_THREAD_ID = holder.THREAD_ID JOIN performance_schema.metadata_locks pending " +
+		"USING (OBJECT_TYPE, OBJECT_SCHEMA, OBJECT_NAME) JOIN performance_schema.threads waiter ON waiter.THREAD_ID = pending.OWNER_THREAD_ID " +
+		"AND pending.LOCK_STATUS = 'PENDING' AND " + isWaiting
+	if session.Dialect() == source.MySQL57 {
+		// It does not show metadata locks by default. Only a rollback justifies ending every idle transaction.
+		if current, _ := readRecord(t.machine.State()); t.rollbackWaiterCount.Load() == 0 && current.Phase != PhaseRollingBack {
+			return
+		}
+		holders = "information_schema.INNODB_TRX ON trx_mysql_thread_id = holder.PROCESSLIST_ID"
+	}
+	if rows, _ := session.Query(ctx, "SELECT 1 FROM performance_schema.threads waiter WHERE "+isWaiting); len(rows) > 0 {
+		_ = t.endClientSessions(ctx, session, "a metadata lock that blocks the reverse stream",
+			"SELECT holder.PROCESSLIST_ID FROM performance_schema.threads holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep'")
+	}
+}
+
+// endStaleLockHolders precedes the unfencing of a rollback. The cluster has ignored the row locks and named locks of the source's
+// sessions, so a later write of their holders could overwrite its commits. Under the fence, no session takes an exclusive row lock.
+func (t *term) endStaleLockHolders(ctx context.Context, session controlSession) error {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	query := "SELECT PROCESSLIST_ID FROM performance_schema.threads JOIN (SELECT THREAD_ID FROM performance_schema.data_locks WHERE LOCK_TYPE = 'TABLE' " +
+		"UNION SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'USER LEVEL LOCK') holders USING (THREAD_ID)"
+	if session.Dialect() == source.MySQL57 {
+		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_lock_structs > 0"
+		if err := poll.Sleep(ctx, transactionCacheIdleTime); err != nil {
+			return err
+		}
+	}
+	return t.endClientSessions(ctx, session, "a lock that the cluster has ignored", query)
+}
+
+// endClientSessions ends the applications' sessions whose connection IDs query returns, if the account may run it. They hold heldLock.
+func (t *term) endClientSessions(ctx context.Context, session controlSession, heldLock, query string) error {
+	rows, err := session.Query(ctx, query)
+	if source.IsAccessDenied(err) {
+		return nil
+	} else if err != nil || len(rows) == 0 {
+		return err
+	}
+	current, err := readRecord(t.machine.State())
+	if err != nil {
+		return err
+	}
+	clients, err := mysqlServer{session.Conn}.listClients(ctx, current.Source.User, nil)
+	holderIDs := slices.Concat(rows...)
+	for _, client := range clients {
+		if !slices.Contains(holderIDs, strconv.FormatUint(client.connectionID, 10)) {
+			continue
+		}
+		if err := killSession(ctx, session.Conn, client.connectionID); err != nil {
+			return fmt.Errorf("connection %d of the source holds %s; end it with KILL: %w", client.connectionID, heldLock, err)
+		}
+		t.logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
+	}
+	return err
 }
 
 // describeDirectClients returns a sentence that names the clients that are connected to the source, or none. The

@@ -3,6 +3,7 @@
 package migration_test
 
 import (
+	"database/sql"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,5 +25,37 @@ func TestPreflightFindsSessionsThatLogStatements(t *testing.T) {
 		require.NotContains(t, k.RunCLI(check...), "binlog_format")
 		clustertest.Execute(t, session, "SET binlog_format = MIXED")
 		require.Contains(t, k.RunCLI(check...), "binlog_format is MIXED in 1 of them, such as connection "+queryValue(t, session, "SELECT CONNECTION_ID()"))
+	})
+}
+
+func TestRollbackEndsSourceSessionsWhoseLocksTheClusterIgnored(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE mutexes (id INT PRIMARY KEY)", "INSERT INTO mutexes VALUES (1)", "CREATE TABLE notes (id INT PRIMARY KEY)")
+		k.follow()
+		locker, writer, reader, namedLocker := k.openSession(k.source), k.openSession(k.source), k.openSession(k.source), k.openSession(k.source)
+		clustertest.Execute(t, locker, "BEGIN", "SELECT * FROM mutexes FOR UPDATE")
+		clustertest.Execute(t, writer, "BEGIN", "INSERT INTO notes VALUES (1)")
+		clustertest.Execute(t, reader, "BEGIN", "SELECT * FROM mutexes")
+		clustertest.Execute(t, namedLocker, "DO GET_LOCK('job', 0)")
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		k.RunCLI("migrate", "rollback")
+		isAlive := func(session *sql.Conn) bool {
+			_, err := session.ExecContext(t.Context(), "COMMIT")
+			return err == nil
+		}
+		hidesNamedLocks := queryValue(t, k.source, "SELECT VERSION() LIKE '5.7%'") == "1"
+		require.Equal(t, []bool{false, false, true, hidesNamedLocks}, []bool{isAlive(locker), isAlive(writer), isAlive(reader), isAlive(namedLocker)})
+	})
+}
+
+func TestIdleReaderOfTheOldSourceDoesNotBlockTheRollback(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE notes (id INT PRIMARY KEY)")
+		k.follow()
+		clustertest.Execute(t, k.openSession(k.source), "BEGIN", "SELECT * FROM notes")
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		clustertest.Execute(t, k.connect(k.Leader()), "CREATE INDEX added ON notes (id)", "INSERT INTO notes VALUES (2)")
+		k.RunCLI("migrate", "rollback")
+		require.Equal(t, "2", queryValue(t, k.source, "SELECT id FROM notes"))
 	})
 }
