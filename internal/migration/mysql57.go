@@ -33,12 +33,13 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Cutov
 		"turn that on, or add super_read_only=ON to its options, set it, and use --external-fence")
 }
 
-// markExecuted adds set to the source's gtid_executed.
+// markExecuted adds set to the source's gtid_executed. It commits empty transactions, which super_read_only allows, because
+// the source refuses each replica that lacks a part of its gtid_purged. MySQL 5.7 cannot extend that variable.
 func (s controlSession) markExecuted(ctx context.Context, set gtid.Set) error {
-	if s.Dialect() != source.MySQL57 {
+	const maxEmptyTransactionCount = 10_000 // Each may need a sync.
+	if s.Dialect() != source.MySQL57 && set.Count() > maxEmptyTransactionCount {
 		return s.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+set.String()))
 	}
-	// MySQL 5.7 cannot extend gtid_purged. super_read_only allows an empty transaction.
 	for origin, interval := range set.Intervals() {
 		for id := (gtid.GTID{Source: origin, Number: interval.First}); id.Number <= interval.Last; id.Number++ {
 			if err := s.Execute(ctx, "SET gtid_next = "+catalog.QuoteString(id.String()), "BEGIN", "COMMIT"); err != nil {
