@@ -37,8 +37,10 @@ func (t *term) openControlSession(ctx context.Context, expected record) (control
 	if err != nil {
 		return controlSession{}, err
 	}
-	// While the fence waits for a running write statement, all other writers wait too.
-	err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
+	if err = t.refuseOwnCluster(ctx, conn); err == nil {
+		// While the fence waits for a running write statement, all other writers wait too.
+		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
+	}
 	if err == nil {
 		err = t.takeControlLock(ctx, conn, expected)
 	}

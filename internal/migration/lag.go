@@ -61,6 +61,7 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	address := &source.AddressMonitor{Config: current.Source, ServerUUID: serverUUID, OnChange: cancel}
+	t.sourceAddress.Store(address)
 	monitor := &lagMonitor{}
 	for count := 0; ; count++ {
 		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {

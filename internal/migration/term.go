@@ -42,6 +42,7 @@ type term struct {
 	checkState
 	proxyState
 	lagMonitor    atomic.Pointer[lagMonitor]
+	sourceAddress atomic.Pointer[source.AddressMonitor]
 	reverseStatus atomic.Pointer[ReverseStreamStatus]
 	reverseSource reverseSource
 	// probeLock admits one checkReverseStream at a time.

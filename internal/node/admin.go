@@ -16,6 +16,7 @@ func (n *node) newAdminServer() (*admin.Server, error) {
 	admin.CheckMigration.Handle(server, n.migration.Check)
 	admin.StartMigration.Handle(server, n.migration.Start)
 	admin.PauseMigration.Handle(server, ignoreRequest(n.migration.Pause))
+	admin.ConfirmSource.Handle(server, ignoreRequest(n.migration.ConfirmSource))
 	admin.ResumeMigration.Handle(server, n.migration.Resume)
 	admin.ThrottleMigration.Handle(server, n.migration.SetThrottle)
 	admin.VerifyMigration.Handle(server, n.migration.Verify)

@@ -3,10 +3,13 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/transload/transload/internal/mysql/gtid"
 )
 
 const (
@@ -65,21 +68,26 @@ func (m *AddressMonitor) Check(ctx context.Context, conn *Conn) error {
 		return nil
 	}
 	m.loginTime = now
-	go func() {
-		current, err := readServerUUID(ctx, m.Config)
-		if m.isDenied.Store(IsAccessDenied(err)); err == nil && current != m.ServerUUID {
-			m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
-		}
-	}()
+	go func() { _, _ = m.CheckNow(ctx) }() // The next login repeats a failed one.
 	return nil
 }
 
-// readServerUUID returns the server_uuid of a new connection.
-func readServerUUID(ctx context.Context, config Config) (string, error) {
-	conn, err := Connect(ctx, config)
-	if err != nil {
-		return "", err
+// CheckNow logs in, and returns the gtid_executed of the server if that is another one. It is safe for concurrent use.
+func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err error) {
+	if m.isDenied.Load() {
+		return executed, errors.New("the source has refused the account's last login")
+	}
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	conn, err := Connect(ctx, m.Config)
+	if m.isDenied.Store(IsAccessDenied(err)); err != nil {
+		return executed, err
 	}
 	defer conn.Close()
-	return conn.ReadVariable(ctx, "server_uuid")
+	current, err := conn.ReadVariable(ctx, "server_uuid")
+	if err != nil || current == m.ServerUUID {
+		return executed, err
+	}
+	defer m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
+	return conn.ReadExecutedGTIDSet(ctx)
 }

@@ -37,6 +37,7 @@ var (
 	RecopyTables      = Operation[migration.RecopyRequest, migration.Status]{"migrate_recopy", true}
 	VerifyMigration   = Operation[migration.VerifyRequest, *verify.Report]{"migrate_verify", true}
 	SetProxy          = Operation[migration.ProxyRequest, migration.Status]{"migrate_proxy", true}
+	ConfirmSource     = Operation[Empty, migration.SourceConfirmation]{"migrate_confirm_source", true}
 	CutOver           = Operation[migration.CutoverRequest, migration.CutoverResult]{"migrate_cutover", true}
 	// AbortMigration is not idempotent: the first call may abort a cutover and the second the migration.
 	AbortMigration  = Operation[migration.AbortRequest, migration.Status]{"migrate_abort", false}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlclient"
 )
 
 const progressInterval = 50 * time.Millisecond
@@ -34,13 +36,36 @@ func (c *Client) ReadAttemptNumber(ctx context.Context) (uint64, error) {
 // WaitForCatchUp returns once the lag is under one second and invalid tables are copied again, or the cutover has completed.
 // It passes every status that it sees to observe.
 func (c *Client) WaitForCatchUp(ctx context.Context, observe func(migration.Status)) (migration.Status, error) {
+	status, err := c.waitForLowLag(ctx, observe, gtid.Set{})
+	if err != nil || status.Phase == migration.PhaseCompleted {
+		return status, err
+	}
+	// After a switchover, the leader's connections may still reach the demoted server.
+	confirmation, err := ConfirmSource.Call(ctx, c, Empty{})
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+		status.Warnings = append(status.Warnings, "warning: the source's address may lead to another server than the stream: "+refusal.Message)
+		return status, nil
+	} else if sqlclient.GetErrorNumber(err) != 0 {
+		return status, nil // The leader runs a release without that operation.
+	} else if err != nil || confirmation.RequiredGTIDSet == "" {
+		return status, err
+	}
+	required, err := gtid.Parse(confirmation.RequiredGTIDSet)
+	if err != nil {
+		return status, err
+	}
+	return c.waitForLowLag(ctx, observe, required)
+}
+
+func (c *Client) waitForLowLag(ctx context.Context, observe func(migration.Status), required gtid.Set) (migration.Status, error) {
 	var first *migration.Status
 	return c.WaitForMigration(ctx, observe, func(status migration.Status) bool {
 		// A new leader counts from zero.
 		if first == nil || status.RecopyCount < first.RecopyCount {
 			first = &status
 		}
-		return (status.IsCaughtUp() && status.HasRecopiedSince(*first)) || status.Phase == migration.PhaseCompleted
+		applied, _ := gtid.Parse(status.AppliedGTIDSet) // The leader has formatted it.
+		return (status.IsCaughtUp() && status.HasRecopiedSince(*first) && applied.ContainsSet(required)) || status.Phase == migration.PhaseCompleted
 	})
 }
 

@@ -1,8 +1,6 @@
 """MIG-19: `migrate wait` returns only when the cluster has the source's rows.
 
 Trigger: a switchover moves the source's address, and the demoted server keeps its connections.
-Actual: `wait` succeeds with a lag of 0 until the next login, which is 5 s to 5 minutes later.
-Cause: accounts can limit their logins; see journal/bug-stream-stays-on-demoted-source.md.
 """
 from harness import PASSWORD, Cluster, Link, MySQL, expect, run_scenario, wait_until
 

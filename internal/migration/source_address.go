@@ -1,0 +1,42 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+// SourceConfirmation is the result of ConfirmSource.
+type SourceConfirmation struct {
+	// RequiredGTIDSet is that of the server to which the source's address has moved, or empty.
+	RequiredGTIDSet string `json:"required_gtid_set,omitempty"`
+}
+
+// ConfirmSource checks with a new login that the lag is that of the server at the source's address. If it is not, the stream moves there.
+func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation, err error) {
+	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
+		address := t.sourceAddress.Load()
+		if address == nil {
+			return errors.New("the leader has not connected to the source yet")
+		}
+		required, err := address.CheckNow(ctx)
+		result.RequiredGTIDSet = required.String()
+		return err
+	})
+	return result, err
+}
+
+// refuseOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
+func (t *term) refuseOwnCluster(ctx context.Context, conn *source.Conn) error {
+	if conn.Dialect() != source.Transload {
+		return nil
+	}
+	uuid, err := conn.ReadVariable(ctx, "server_uuid")
+	if err == nil && uuid == gtid.FormatUUID(t.machine.State().ServerUUID) {
+		return fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
+	}
+	return err
+}
