@@ -6,7 +6,7 @@ Found by an independent model's list of promises (GAP-18), and reproduced with a
 
 **Cause.** A dump looked only at the files that the node had at that moment.
 
-**Fix.** Before it refuses a request, a dump restores earlier files until the request is valid or no copy is left. A running stream whose file is replaced ends without an error packet, so the replica reconnects.
+**Fix.** Before it refuses a request, a dump restores earlier files until the request is valid or no copy is left. A running stream whose file is replaced ends without an error packet, so the replica reconnects. It first waits for the installation to end: without that, the replica of a paused node still got 1236.
 
 **Text.** The rest of that sentence was wrong, and is corrected. Each node purges by its own clock and disk, and after a snapshot it begins a file at another transaction than its peers. A position in that file gets 1236 on another node, and never other events. Equal boundaries would need a peer's files before the node may apply its log.
 

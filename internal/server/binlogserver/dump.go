@@ -73,7 +73,14 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err = current.run(ctx); current.hasReadFailed {
 		return current.repairAfterFailure(ctx, err)
 	}
-	if current.hasLostFile && s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber }) {
+	if !current.hasLostFile {
+		return err
+	}
+	// The log has no file to extend until the snapshot installation is complete.
+	if err := s.readIndex(ctx); err != nil {
+		return err
+	}
+	if s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber }) {
 		return fmt.Errorf("%s was replaced with a complete copy", current.fileName)
 	}
 	return err
