@@ -72,18 +72,25 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	return limits, err
 }
 
-// readUnavailableWords sets ReservedWords and MissingFunctions of limits for a source that is newer than the cluster's dialect.
+// readUnavailableWords sets ReservedWords and MissingFunctions of limits.
 func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.SourceLimits) error {
 	const firstNewerVersion, firstVersionWithoutClassicHashes = 90000, 90600
+	// Some releases reject these words as names, but do not mark them in information_schema.KEYWORDS.
+	for _, word := range []string{"EXTERNAL", "MANUAL", "PARALLEL", "QUALIFY", "SETS", "TABLESAMPLE"} {
+		if _, err := conn.Query(ctx, "SELECT 1 AS "+word); source.GetErrorNumber(err) == sqlerror.ParseError {
+			limits.ReservedWords = append(limits.ReservedWords, word)
+		} else if err != nil {
+			return err
+		}
+	}
 	if conn.VersionNumber() < firstNewerVersion {
 		return nil
 	}
 	if conn.VersionNumber() >= firstVersionWithoutClassicHashes {
 		limits.MissingFunctions = []string{"MD5", "SHA", "SHA1"}
 	}
-	// MySQL 9.6 rejects the two listed words as names, but does not mark them.
-	rows, err := conn.Query(ctx, "SELECT WORD FROM information_schema.KEYWORDS WHERE RESERVED OR WORD IN ('EXTERNAL', 'SETS')")
-	limits.ReservedWords = slices.DeleteFunc(slices.Concat(rows...), func(word string) bool { return lexer.Token{Kind: lexer.Word, Text: word}.IsReserved() })
+	rows, err := conn.Query(ctx, "SELECT WORD FROM information_schema.KEYWORDS WHERE RESERVED")
+	limits.ReservedWords = slices.DeleteFunc(append(limits.ReservedWords, slices.Concat(rows...)...), func(word string) bool { return lexer.Token{Kind: lexer.Word, Text: word}.IsReserved() })
 	return err
 }
 

@@ -1,6 +1,6 @@
-"""CUT-8: while the old source does not answer, the cluster accepts a view that MySQL cannot parse, which later stops the reverse stream.
+"""CUT-8: while the old source does not answer, the cluster accepts a procedure that MySQL cannot parse, which later stops the reverse stream.
 
-Control: the old source keeps running, and the view gets error 1235.
+Control: the old source keeps running, and the procedure gets error 1235.
 Cause: the check uses the source's parser, and the cluster's DDL must not depend on that server.
 """
 import contextlib
@@ -18,7 +18,7 @@ def scenario() -> None:
     if not IS_CONTROL:
         source.kill()
     with contextlib.suppress(pymysql.MySQLError):
-        cluster.nodes[0].query("CREATE VIEW d.v AS SELECT id AS manual FROM d.t")
+        cluster.nodes[0].query("CREATE PROCEDURE d.p(rank INT) BEGIN END")
     if not IS_CONTROL:
         source.start()
     result = cluster.run("migrate", "rollback", "--timeout", "10s", check=False)
