@@ -1,5 +1,15 @@
-# The holder of LOCK TABLES can run DDL on other tables
+# The holder of LOCK TABLES could run DDL on other tables
 
-Open. Found by an independent model's test, and shown by `test/repro/open/answers/ddl_ignores_own_lock_tables.py`.
+Found by an independent model's test.
 
-MySQL gives error 1100. `runUnderTableLocks` refuses only a table that is locked for reading. The DDL takes its own locks, so no other session is affected. No fix was tried.
+**Symptom.** `TRUNCATE` of an unlocked table succeeded. MySQL gives error 1100.
+
+**Cause.** DDL was refused only for a table that was locked for reading.
+
+**Fix.** DDL on a table or its triggers needs that table's write lock, and DDL on other objects gets MySQL's error 1192.
+
+**Siblings.** A rename kept the old name locked, so dropping the renamed table did not end `LOCK TABLES`; it now releases that name. Of 185 sequences that were compared with MySQL 8.4, 13 still differ. The parent of a new foreign key and the template of a temporary table need no lock, an alias counts as its table, a missing table gets 1146, a rename onto a table with a read lock gets 1099, and a locked view keeps `LOCK TABLES` in force after its last table is dropped.
+
+**Test.** `TestDDLUnderLockTablesRequiresAWriteLock`.
+
+**Cost.** None.

@@ -137,20 +137,35 @@ func (b *tableBuilder) requiresCopy(position int) bool {
 	to, from := &column.Type, &old.Type
 	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(position) })
 	switch {
-	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && (IsMySQL57(b.session.ServerVersion) || !isBinaryCounterpart(to, from)),
-		column.AutoIncrement != old.AutoIncrement,
+	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && (IsMySQL57(b.session.ServerVersion) || b.old.Engine != innoDB || !isBinaryCounterpart(to, from)),
+		column.AutoIncrement != old.AutoIncrement, b.revalidatesCheck(position), IsMySQL57(b.session.ServerVersion) && to.Collation != from.Collation,
 		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from),
 		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable):
 		return true
-	case to.Kind == catalog.KindVarChar || to.Kind == catalog.KindVarBinary:
+	case to.Kind == catalog.KindVarChar, to.Kind == catalog.KindVarBinary, to.Kind == catalog.KindChar && to.Length == from.Length && b.old.Engine == innoDB:
 		return getLengthSize(to.MaxSize()) != getLengthSize(from.MaxSize())
 	default:
 		return to.MaxSize() != from.MaxSize()
 	}
 }
 
+// revalidatesCheck reports whether the statement redefines a checked column of a type that MySQL always takes for a changed one.
+func (b *tableBuilder) revalidatesCheck(position int) bool {
+	const plainTextSize = 65535
+	column := &b.table.Columns[position]
+	kind := column.Type.Kind
+	countsAsChanged := kind.HasLabels() || kind.IsTemporal() && kind != catalog.KindYear ||
+		(kind == catalog.KindText || kind == catalog.KindBlob) && column.Type.MaxSize() != plainTextSize
+	return countsAsChanged && b.definitions[position] != nil && slices.ContainsFunc(b.table.Checks, func(check catalog.Check) bool {
+		return check.Enforced && containsName(b.parseStored(check.Expression).Columns, column.Name)
+	})
+}
+
 // isBinaryCounterpart reports whether to is the binary form of the text type from and holds at least as many bytes.
 func isBinaryCounterpart(to, from *catalog.Type) bool {
+	if from.Kind == catalog.KindChar && to.Kind == catalog.KindBinary {
+		return from.MaxSize() == from.Length && to.Length == from.Length
+	}
 	return (from.Kind == catalog.KindText && to.Kind == catalog.KindBlob || from.Kind == catalog.KindVarChar && to.Kind == catalog.KindVarBinary) &&
 		to.MaxSize() >= from.MaxSize()
 }

@@ -45,9 +45,6 @@ func (b *tableBuilder) buildForeignKeys() {
 		}
 		// Other engines parse a foreign key, create its index, and discard the constraint.
 		if b.table.Engine == innoDB {
-			if findForeignKey(b.old.ForeignKeys, foreignKey.Name) >= 0 { // Even if the statement drops the old key.
-				b.deferForClient(1826, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
-			}
 			foreignKeys = append(foreignKeys, foreignKey)
 			b.addForeignKeyValidation(foreignKey)
 		}
@@ -57,6 +54,18 @@ func (b *tableBuilder) buildForeignKeys() {
 	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
 		if !b.isCreate() && (reference.Child != b.old || findForeignKey(foreignKeys, reference.ForeignKey.Name) >= 0) {
 			b.checkRetainedReference(reference)
+		}
+	}
+}
+
+// checkReusedForeignKeyNames refuses the name of an old key, even of a dropped one, unless MySQL copies the table into another database.
+func (b *tableBuilder) checkReusedForeignKeyNames() {
+	if b.isCopied && b.change.RenameTo != nil && b.change.RenameTo.Database != b.old.Database || b.table.Engine != innoDB {
+		return
+	}
+	for _, definition := range b.change.ForeignKeys {
+		if findForeignKey(b.old.ForeignKeys, definition.Name) >= 0 {
+			b.deferForClient(1826, "Duplicate foreign key constraint name '%s'", definition.Name)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -31,5 +32,22 @@ func TestIsPortableToMySQL57(t *testing.T) {
 		"DROP TABLE parent, child":                      false,
 	} {
 		require.Equal(t, expected, IsPortableToMySQL57(sql), sql)
+	}
+}
+
+func TestOnlyMySQL57CopiesATableForANewCollation(t *testing.T) {
+	schema := catalog.New()
+	for _, sql := range []string{"CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, code TEXT)"} {
+		result, err := Plan(schema, Session{}, sql)
+		require.NoError(t, err)
+		schema, err = schema.Apply(result.Change)
+		require.NoError(t, err)
+	}
+	for _, definition := range []string{"TEXT COLLATE utf8mb4_bin", "BLOB"} {
+		for _, version := range []int{50720, 80402} {
+			result, err := Plan(schema, Session{Origin: OriginStream, ServerVersion: version}, "ALTER TABLE d.t MODIFY code "+definition)
+			require.NoError(t, err)
+			require.Equal(t, IsMySQL57(version), result.CopiedTableID != 0, "%s on %d", definition, version)
+		}
 	}
 }

@@ -28,6 +28,9 @@ type Result struct {
 	RecountTable *catalog.Table
 	// Work is nil if the existing rows and index entries are valid as they are.
 	Work *Work
+	// CopiedTableID, unless zero, is the table that MySQL would copy. The execution of a client's statement sets CopiedRowCount.
+	CopiedTableID  uint32
+	CopiedRowCount uint64
 	// KeepsColumnValues marks an ALTER TABLE or an index statement after which the table has the same name,
 	// primary key and rows, and each of its earlier columns the same name and values.
 	KeepsColumnValues bool

@@ -74,6 +74,8 @@ type ColumnSource struct {
 	Constant rowcodec.Value
 	// Converts tells that the old value changes its type.
 	Converts bool
+	// KeepsPadding tells that a CHAR becomes a BINARY with its trailing spaces, as it does without a table copy.
+	KeepsPadding bool
 	// Expression, if set, is evaluated on the new row, after the columns without one.
 	Expression string
 	// IsVirtual tells that the result of Expression need not be stored.
@@ -105,7 +107,11 @@ func (b *tableBuilder) planStorage() {
 	}
 	work := &b.work
 	work.Old, work.New, b.isCopied = b.old, b.table, b.isCopiedByMySQL()
+	b.checkReusedForeignKeyNames()
 	b.checkMethod()
+	if b.isCopied {
+		b.result.CopiedTableID = b.table.ID
+	}
 	for position := range b.table.Columns {
 		work.Columns = append(work.Columns, b.planColumn(position))
 	}
@@ -289,10 +295,14 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 	}
 	old := &b.old.Columns[source.Position]
 	source.Converts = !convert.KeepsBytes(&column.Type, &old.Type) && !slices.Contains(b.relabeledColumns, column.Name)
+	if column.Type.Kind == catalog.KindBinary && isBinaryCounterpart(&column.Type, &old.Type) {
+		source.KeepsPadding, b.dependsOnAlgorithm = !b.isCopied && !b.old.IsTemporary() && column.Type.Length > 0, true
+	}
 	if column.SRID != nil && (old.SRID == nil || *old.SRID != *column.SRID) && b.session.isClient() {
 		b.work.RowError = sqlerror.NewUnsupported("adding an SRID to column %s of a table with rows", column.Name)
 	}
 	switch {
+	case source.KeepsPadding && !column.IsVirtual():
 	case column.Generated != nil:
 		if source.Converts || old.Generated == nil || old.Generated.Expression != column.Generated.Expression ||
 			!b.old.HasStoredValue(source.Position) || b.recomputesColumn(position) {
@@ -402,8 +412,10 @@ func (b *tableBuilder) planConditions() {
 	if partitioning := b.table.Partitioning; partitioning != nil && b.change.Partitioning == nil && slices.ContainsFunc(listPartitionOperands(partitioning), b.hasChangedInput) {
 		b.requirePartitionForRows()
 	}
+	// In place, InnoDB evaluates no existing check, not even under a new collation.
+	isInPlace := !b.isCopied && b.old.Engine == innoDB && !b.old.IsTemporary()
 	for _, check := range b.table.Checks {
-		if check.Enforced && (!slices.Contains(b.old.Checks, check) || b.hasChangedInput(check.Expression)) {
+		if check.Enforced && (!slices.Contains(b.old.Checks, check) || !isInPlace && b.hasChangedInput(check.Expression)) {
 			b.work.Conditions = append(b.work.Conditions,
 				Condition{Expression: check.Expression, Error: sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)})
 		}

@@ -87,6 +87,9 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 			return Result{}, err
 		}
 	}
+	if err := s.checkDDLTableLocks(&classification); err != nil {
+		return Result{}, err
+	}
 	if classification.Object == ddl.ObjectTable && classification.Select != "" {
 		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
 	}
@@ -95,8 +98,11 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 		changed, err = s.changeSchema(ctx, schemachange.Request{Session: session, SQL: statement.Text}, &classification)
 		return err
 	})
-	if err != nil || classification.Object != ddl.ObjectDatabase {
+	if err != nil {
 		return Result{}, err
+	}
+	if s.releaseRenamedTableLocks(&classification); classification.Object != ddl.ObjectDatabase {
+		return Result{AffectedRows: changed.CopiedRowCount}, nil
 	}
 	if classification.Action == ddl.ActionDrop {
 		if classification.Targets[0].Database == s.database {

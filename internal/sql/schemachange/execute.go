@@ -89,6 +89,8 @@ type execution struct {
 	reservedIDs []uint32
 	files       []logentry.FileReference
 	numbering   numberingInput
+	// publishedView, if set, is the state directly after a client's statement for which MySQL would copy a table.
+	publishedView *statemachine.View
 }
 
 // Execute runs a DDL statement and returns its plan. Unless the error wraps commit.ErrOutcomeUnknown,
@@ -110,6 +112,7 @@ func Execute(ctx context.Context, epoch *commit.Epoch, request Request) (*ddl.Re
 		result, err := e.runAttempt(ctx)
 		epoch.DiscardFiles(e.files...)
 		if e.files = nil; err == nil {
+			result.CopiedRowCount = e.countCopiedRows(ctx, result.CopiedTableID)
 			return result, nil
 		}
 		e.releaseReservation()
@@ -320,8 +323,24 @@ func (e *execution) publishThrough(ctx context.Context, first plan, listCounters
 			return nil, err
 		}
 		// The locks must outlast the commit, so cancellation does not end this wait; the epoch's end does.
-		return current.Result, future.Wait(context.WithoutCancel(ctx))
+		if err = future.Wait(context.WithoutCancel(ctx)); err == nil && current.CopiedTableID != 0 && e.Base.Origin == logentry.OriginClient {
+			e.publishedView = e.epoch.Machine().View()
+		}
+		return current.Result, err
 	}
+}
+
+// countCopiedRows closes e.publishedView. It runs without the table's locks. The statement has committed, so an interrupted count is 0 and no error.
+func (e *execution) countCopiedRows(ctx context.Context, tableID uint32) (rowCount uint64) {
+	if e.publishedView == nil {
+		return 0
+	}
+	defer e.publishedView.Close()
+	table := e.publishedView.Catalog.TableByID(tableID)
+	if table == nil || visitSpan(ctx, e.publishedView, getIndexSpan(table.Primary), func(_, _ []byte) error { rowCount++; return nil }) != nil {
+		return 0
+	}
+	return rowCount
 }
 
 func (e *execution) isOutdated(condition logentry.RecordWrite) bool {

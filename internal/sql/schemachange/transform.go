@@ -176,7 +176,13 @@ func (t *transformer) copyColumn(position int) error {
 		return nil
 	}
 	value := t.oldRow[source.Position]
-	if source.Converts && value != nil {
+	if source.KeepsPadding && value != nil {
+		start := len(t.values)
+		for t.values = append(t.values, value...); len(t.values)-start < t.work.New.Columns[position].Type.Length; {
+			t.values = append(t.values, ' ')
+		}
+		value = t.values[start:]
+	} else if source.Converts && value != nil {
 		if t.converters[position] == nil {
 			t.converters[position] = convert.New(&t.work.New.Columns[position], &t.work.Old.Columns[source.Position].Type, t.session.GetConversionMode())
 		}

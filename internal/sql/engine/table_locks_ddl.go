@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/txn"
+)
+
+// checkDDLTableLocks refuses the DDL that MySQL does not allow the holder of LOCK TABLES.
+func (s *Session) checkDDLTableLocks(statement *ddl.Classification) error {
+	if s.lockedTables == nil {
+		return nil
+	}
+	targets := statement.Targets
+	switch {
+	case statement.Object == catalog.ObjectTrigger && statement.Action == ddl.ActionCreate:
+		return s.requireTableLocks(statement.References, true)
+	case statement.Object == catalog.ObjectTrigger:
+		trigger := s.engine.config.Pipeline.Machine().State().Catalog.Object(catalog.ObjectTrigger, targets[0].Database, targets[0].Name)
+		if trigger == nil {
+			return nil
+		}
+		return s.requireTableLocks([]ddl.Name{{Database: trigger.Database, Name: trigger.Table}}, true)
+	case statement.Object != ddl.ObjectTable && statement.Object != ddl.ObjectIndex:
+		return sqlerror.New(1192, "Can't execute the given command because you have active locked tables or an active transaction")
+	case statement.Object == ddl.ObjectTable && statement.Action == ddl.ActionCreate:
+		return s.requireTableLocks(targets, false)
+	case statement.Action == ddl.ActionRename:
+		return s.requireTableLocks(listRenameSources(targets), true)
+	case statement.Action == ddl.ActionAlter && !statement.IsExchange:
+		return s.requireTableLocks(targets[:1], true)
+	}
+	return s.requireTableLocks(targets, true)
+}
+
+// listRenameSources returns the old names in pairs, except those that an earlier pair has introduced.
+func listRenameSources(pairs []ddl.Name) (sources []ddl.Name) {
+	for i := 0; i < len(pairs); i += 2 {
+		if !slices.Contains(pairs[:i], pairs[i]) {
+			sources = append(sources, pairs[i])
+		}
+	}
+	return sources
+}
+
+func (s *Session) requireTableLocks(names []ddl.Name, mustBeExclusive bool) error {
+	for _, name := range names {
+		if isLocked, isExclusive := s.findTableLock(name.Database, name.Name); !isLocked {
+			return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", name.Name)
+		} else if mustBeExclusive && !isExclusive {
+			return newReadLockError(name.Name)
+		}
+	}
+	return nil
+}
+
+// releaseRenamedTableLocks follows statement, and releases the locks of LOCK TABLES on the names that it has vacated.
+func (s *Session) releaseRenamedTableLocks(statement *ddl.Classification) {
+	if s.lockedTables == nil || statement.Action != ddl.ActionRename && statement.Action != ddl.ActionAlter {
+		return
+	}
+	schema := s.engine.config.Pipeline.Machine().State().Catalog
+	for _, name := range statement.Targets {
+		lock := txn.TableLock{Database: name.Database, Name: name.Name, Exclusive: true}
+		if slices.Contains(s.lockedTables, lock) && schema.Table(name.Database, name.Name) == nil && schema.Object(catalog.ObjectView, name.Database, name.Name) == nil {
+			s.locks.ReleaseTableLock(lock)
+			s.lockedTables = slices.DeleteFunc(s.lockedTables, func(held txn.TableLock) bool { return held.Database == name.Database && held.Name == name.Name })
+		}
+	}
+}
