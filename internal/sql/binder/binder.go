@@ -104,6 +104,8 @@ type Column struct {
 	SourceView *catalog.Object
 	// IsReadFromTable says that MySQL sends the value straight from a stored or temporary table.
 	IsReadFromTable bool
+	// SentType, unless nil, replaces Type in a result set: it is the integer type that the value has in a temporary table of MySQL.
+	SentType *sqlvalue.Type
 
 	// hasOwnName is true if Name is an alias or the name of a column, and false if it is the text of an expression.
 	hasOwnName bool

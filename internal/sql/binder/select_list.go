@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // stage is the step of a block at which an item is computed, if another clause must see the value that the select list shows.
@@ -38,6 +39,8 @@ type item struct {
 	// computed, unless nil, has the value from stage on.
 	computed *plan.Column
 	stage    stage
+	// sentType is Column.SentType for a value that the block itself stores.
+	sentType *sqlvalue.Type
 	// output is the column of the block's result. It is set when the plan is built.
 	output *plan.Column
 }
@@ -241,7 +244,7 @@ func (b *block) describeItems() []Column {
 			constant, isConstant := selected.value.(*expression.Constant)
 			result.Type, result.IsNullable = selected.value.Type(), !isConstant || constant.Value.IsNull()
 		}
-		result.Name = selected.name
+		result.Name, result.SentType = selected.name, cmp.Or(selected.sentType, result.SentType)
 		result.IsReadFromTable = selected.column != nil && selected.column.merge == notMerged || b.isDistinct || len(b.windowCalls) > 0
 		result.hasOwnName = selected.hasAlias || selected.column != nil && (selected.column.hasOwnName || isValidColumnName(selected.name))
 		switch {

@@ -23,10 +23,12 @@ func (b *block) convertStoredValues(statement *binder, use queryUse) {
 	for _, call := range b.windowCalls {
 		convertKeys(call.OrderBy)
 	}
+	isMaterialized := use.isTable && (!b.isMergeable || !use.mayMerge)
+	b.setSentTypes(isMaterialized)
 	for _, selected := range b.items {
 		_, isColumn := selected.value.(*plan.Column)
 		switch {
-		case !use.isTable || b.isMergeable && use.mayMerge || selected.computed != nil:
+		case !isMaterialized || selected.computed != nil:
 		case !isColumn && selected.value.Type().Kind == catalog.KindBit:
 			selected.value = statement.newCall("|", selected.value, newInteger(0))
 		default:

@@ -30,7 +30,7 @@ var wireTypes = map[catalog.Kind][2]wire.Type{
 
 // newField returns the metadata of a result column. resultCollation is expression.State.ResultCollation.
 func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Field {
-	t := column.Type
+	t := cmp.Or(column.SentType, column.Type)
 	field := &wire.Field{
 		Name: column.Name, OrgName: column.SourceName, Table: cmp.Or(column.TableLabel, column.Table), Type: wireTypes[t.Kind][choose(t.Unsigned && t.Kind.IsInteger(), 1, 0)],
 		Charset: uint32(catalog.CollationBinary), ColumnLength: uint32(t.Length), Decimals: uint32(t.Scale),
@@ -90,12 +90,12 @@ func (s *Session) encodeFields(fields []*wire.Field) []*wire.Field {
 
 // formatColumnType returns the data type that CREATE TABLE ... SELECT gives to a computed column of type t.
 func formatColumnType(t *sqlvalue.Type) string {
-	const maxIntLength, maxVarCharLength, maxFloatWidth = 9, 512, 255
+	const maxVarCharLength, maxFloatWidth = 512, 255
 	column := catalog.Type{Kind: t.Kind, Unsigned: t.Unsigned && t.Kind.IsNumeric()}
 	switch kind := t.Kind; {
 	case kind == sqlvalue.KindNull:
 		return "varbinary(0)"
-	case kind == catalog.KindBigInt && t.Length <= maxIntLength:
+	case kind == catalog.KindBigInt && t.Length <= sqlvalue.MaxStoredIntLength:
 		column.Kind = catalog.KindInt
 	case kind == catalog.KindDecimal:
 		column.Precision, column.Scale = t.Precision, t.Scale

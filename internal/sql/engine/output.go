@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -104,7 +105,7 @@ func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row expr
 		case isFloat && writer.IsBinary():
 			text = scalar.AppendDouble(text, number)
 		default:
-			text, err = s.values.AppendResultValue(text, value, columns.schema[i].Type)
+			text, err = s.values.AppendResultValue(text, value, cmp.Or(columns.schema[i].SentType, columns.schema[i].Type))
 		}
 		if err != nil {
 			return err

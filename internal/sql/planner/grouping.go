@@ -52,7 +52,7 @@ func (b *Builder) buildGroup(group *plan.Group, above request) (_ executor.Opera
 // newGroupOperator returns the operator of group without its input, and without the aggregates that nothing reads.
 func (b *Builder) newGroupOperator(group *plan.Group, required expression.ColumnSet) *executor.Group {
 	input := &plan.Project{Input: group.Input, Items: group.Keys}
-	operator := &executor.Group{Keys: executor.NewKeys(input.Columns()), Saved: listSaved(input, required), MySQLSorts: isGroupedBySorting(group)}
+	operator := &executor.Group{Keys: executor.NewKeys(input.Columns()), Saved: listSaved(input, required), MySQLSorts: group.IsSortedInMySQL()}
 	read := expression.ToExpressions(input.Columns())
 	rounds := slices.ContainsFunc(group.Aggregates, accumulatesQuotients) && b.isGroupedInTemporaryTable(group)
 	for _, aggregation := range group.Aggregates {

@@ -18,16 +18,9 @@ func accumulatesQuotients(aggregation plan.Aggregation) bool {
 		call.Arguments[0].Type().Kind == catalog.KindDecimal && !call.Arguments[0].Type().IsColumn
 }
 
-// isGroupedBySorting reports whether MySQL sorts the rows of group, because it cannot keep the aggregates in a temporary table.
-func isGroupedBySorting(group *plan.Group) bool {
-	return group.RollupLevel != nil || group.IsBigResult || slices.ContainsFunc(group.Aggregates, func(aggregation plan.Aggregation) bool {
-		return aggregation.Function.IsDistinct || aggregation.Function.Function.RetainsValues
-	})
-}
-
 // isGroupedInTemporaryTable reports whether MySQL neither sorts the input of group nor reads it in the order of its keys.
 func (b *Builder) isGroupedInTemporaryTable(group *plan.Group) bool {
-	if isGroupedBySorting(group) {
+	if group.IsSortedInMySQL() {
 		return false
 	}
 	var keys []expression.ColumnID

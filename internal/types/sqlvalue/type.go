@@ -118,6 +118,9 @@ type Type struct {
 	Unconverted *Value
 }
 
+// MaxStoredIntLength is the greatest Length of a computed integer that MySQL stores as an INT instead of a BIGINT.
+const MaxStoredIntLength = 9
+
 // Common types.
 var (
 	TypeNull     = &Type{Collation: catalog.CollationBinary, Coercibility: CoercibilityIgnorable}

@@ -1,0 +1,55 @@
+package binder
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// A temporary table of MySQL keeps each computed integer, YEAR and BIT as an INT or BIGINT, and a result set describes that column.
+// Drivers choose between a number, a date, a Boolean and bytes by this description.
+
+// setSentTypes sets sentType for the items of b that MySQL stores whichever plan it selects.
+func (b *block) setSentTypes(isMaterialized bool) {
+	storesGroups, hasWindows := b.storesGroups(), len(b.windowCalls) > 0
+	for _, selected := range b.items {
+		t := selected.value.Type()
+		isComputed := selected.column == nil || selected.column.merge == mergedExpression
+		if !isComputed || !t.Kind.IsInteger() && t.Kind != catalog.KindYear && t.Kind != catalog.KindBit {
+			continue
+		}
+		index := slices.IndexFunc(b.aggregates, func(aggregation plan.Aggregation) bool { return aggregation.Column == selected.value })
+		isStored := hasWindows || b.isDistinct && !b.isGrouped() || storesGroups && !selected.reads(b.aggregateColumns)
+		switch {
+		case index >= 0: // MIN and MAX of a column have the column's type.
+			arguments := b.aggregates[index].Function.Arguments
+			if storesGroups && t.Kind != catalog.KindBigInt && !arguments[0].Type().IsColumn {
+				selected.sentType = newStoredInteger(t)
+				selected.sentType.Kind = catalog.KindBigInt
+			}
+		case isMaterialized || isStored && !expression.IsConstant(selected.value):
+			selected.sentType = newStoredInteger(t)
+		}
+	}
+}
+
+// storesGroups reports whether MySQL groups the rows of b in a temporary table, because no index can give them in order.
+func (b *block) storesGroups() bool {
+	group := plan.Group{Aggregates: b.aggregates, IsBigResult: b.isBigResult}
+	return b.hasGroupBy && !b.hasRollup && !group.IsSortedInMySQL() && !slices.ContainsFunc(b.groupedColumns, func(key *column) bool {
+		return key.Origin.Table != nil && slices.ContainsFunc(key.Origin.Table.ListUserIndexes(), func(index *catalog.Index) bool {
+			return index.HasColumn(key.Origin.Position)
+		})
+	})
+}
+
+func newStoredInteger(t *sqlvalue.Type) *sqlvalue.Type {
+	stored := sqlvalue.NewInteger(t.Precision, t.Unsigned)
+	if stored.Length = t.Length; t.Length <= sqlvalue.MaxStoredIntLength {
+		stored.Kind = catalog.KindInt
+	}
+	return stored
+}
