@@ -12,7 +12,7 @@ Found by a model's review, and reproduced with a MySQL 8.4 replica.
 
 **Siblings.** `migrate recopy` after a rollback replaced rows without a GTID too, and now logs such a marker. A recopy that the stream starts has a GTID of the source. Excluding a table drops the cluster's copy; a replica keeps a table that nothing writes.
 
-**Limits.** Before the first cutover, a copy of the cluster has exactly the GTID set of a replica of the source, which must pass. So, as in MySQL after a write with `sql_log_bin=0`, a dump request cannot reveal such a copy if the source logs nothing from then until the cutover. One transaction of the source stops it.
+**Limits.** Before the first cutover, a copy of the cluster has exactly the GTID set of a replica of the source, which must pass. So, as in MySQL after a write with `sql_log_bin=0`, a dump request cannot reveal such a copy if the source logs nothing from then until the cutover. One transaction of the source stops it (`test/repro/open/loss/gtid_replica_from_before_cutover_passes_discard.py`, expected to fail).
 
 **Cost.** If the source logs nothing between the marker and the cutover, a replica of that source is refused until it has received the marker through the source, or has it in `gtid_purged`. One GTID and one record for each such command.
 

@@ -263,7 +263,7 @@ func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *dd
 	for i := 0; i < len(locks) && err == nil && classification.Action == ddl.ActionDrop && classification.Object == ddl.ObjectTable; i++ {
 		s.locks.ReleaseTableLock(locks[i])
 		s.lockedTables = slices.DeleteFunc(s.lockedTables, func(held txn.TableLock) bool { return held.Database == locks[i].Database && held.Name == locks[i].Name })
-		if len(s.lockedTables) == 0 { // As in MySQL, dropping the last locked table ends LOCK TABLES.
+		if s.locksOnlyViews() { // As in MySQL, dropping the last locked table ends LOCK TABLES.
 			s.releaseTableLocks()
 			break
 		}

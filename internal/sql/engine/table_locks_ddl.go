@@ -71,3 +71,11 @@ func (s *Session) releaseRenamedTableLocks(statement *ddl.Classification) {
 		}
 	}
 }
+
+// locksOnlyViews reports whether LOCK TABLES holds no base table.
+func (s *Session) locksOnlyViews() bool {
+	schema := s.engine.config.Pipeline.Machine().State().Catalog
+	return !slices.ContainsFunc(s.lockedTables, func(lock txn.TableLock) bool {
+		return schema.Object(catalog.ObjectView, lock.Database, lock.Name) == nil
+	})
+}

@@ -19,4 +19,5 @@ func TestDDLUnderLockTablesRequiresAWriteLock(t *testing.T) {
 	}
 	client.MustExecute("CREATE TEMPORARY TABLE n (id INT); DROP TABLE n; TRUNCATE t; RENAME TABLE t TO n, n TO m; ALTER TABLE m RENAME TO t")
 	client.MustExecute("LOCK TABLES t WRITE; RENAME TABLE t TO n; DROP TABLE n; TRUNCATE u")
+	client.MustExecute("CREATE VIEW v AS SELECT * FROM r; LOCK TABLES v WRITE; DROP TABLE r; TRUNCATE u")
 }
