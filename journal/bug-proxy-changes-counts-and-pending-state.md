@@ -6,11 +6,12 @@ Its analysis of the text took `CAST(... AS CHAR)` for a change of the character 
 
 A tester then showed that `EXTRACT(... FROM ...)` also dropped a pending `SET TRANSACTION`. Ignoring every `FROM` in parentheses failed: a cutover closed sessions whose derived table had consumed the setting. A `FROM` now counts if it belongs to a query and names a table.
 
-Two more are fixed, and tested by `test/repro/regression/proxy_changes_row_count_and_drops_savepoint.py`:
+Three more are fixed, and tested by `test/repro/regression/proxy_changes_row_count_and_drops_savepoint.py`:
 
 | Case | Fix |
 |---|---|
 | `ROW_COUNT()` after an error was 0, not -1, because of the proxy's ping | A `COM_SET_OPTION` that changes nothing follows the ping, and its EOF packet restores -1. That costs one round trip for each error. |
+| With a prepared statement open, the proxy read the settings before `SET NAMES`, which replaced `FOUND_ROWS()` | It reads them before a `SQL_CALC_FOUND_ROWS` instead. That costs one round trip if a statement was prepared since. |
 | A move dropped a procedure's `SAVEPOINT` from before any use of a table | MySQL does not report it, and assuming one after each `CALL` would end idle sessions. Such a session now ends with 1152 only when it names a missing savepoint. |
 
-**Still open.** `FOUND_ROWS()` after `SET NAMES`, with a prepared statement open: `test/repro/open/answers/proxy_changes_counts_and_pending_state.py`. Reading the settings at each preparation would replace the count there instead. Session tracking could supply them; that was not tried.
+**Still open.** The count of a plain `SELECT`, or with a preparation in between: `test/repro/open/answers/proxy_changes_counts_and_pending_state.py`. Reading the settings at each preparation would replace the count there instead. Reading them before every `SELECT` would add a round trip to each prepared read. Session tracking could supply them; that was not tried.

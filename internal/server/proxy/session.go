@@ -282,7 +282,9 @@ func (s *Session) beginCommand(ctx context.Context, found *effects) error {
 	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
 		return s.failMove(s.side, newObstacleError(obstacleRowCounts))
 	}
-	if s.exported = nil; found.changesParsing || found.executesByName {
+	// On the source, a later saveParsingSettings would replace the count that this command calculates.
+	protectsFoundRows := found.calculatesFoundRows && s.side == Source && !found.readsRowCount && !found.readsFoundRows && !found.readsDiagnostics
+	if s.exported = nil; found.changesParsing || found.executesByName || protectsFoundRows {
 		return s.saveParsingSettings(ctx)
 	}
 	return nil

@@ -1,4 +1,4 @@
-"""PROXY-1, PROXY-2: ROW_COUNT() is -1 after an error on the source, and a session that has lost a procedure's savepoint in a move ends."""
+"""PROXY-1, PROXY-2: the proxy keeps ROW_COUNT() and FOUND_ROWS() on the source, and ends a session that has lost a procedure's savepoint in a move."""
 import pymysql
 
 from harness import Cluster, MySQL, expect, query, run_scenario
@@ -23,6 +23,10 @@ def scenario() -> None:
         for statement in "SELECT ROW_COUNT()", "SHOW WARNINGS", "SELECT @@error_count":
             actual, expected = ((get_error_number(connection, failure), query(connection, statement)) for connection in (failing, direct))
             expect(actual == expected, f"{statement} after {failure}: {actual}, expected {expected}")
+    failing._execute_command(pymysql.constants.COMMAND.COM_STMT_PREPARE, "DO 1")
+    failing._read_packet()
+    found_rows = query(failing, "INSERT INTO t VALUES (1), (2)", "SELECT SQL_CALC_FOUND_ROWS id FROM t LIMIT 1", "SET NAMES utf8mb4", "SELECT FOUND_ROWS()")
+    expect(found_rows == [(2,)], f"FOUND_ROWS() after SET NAMES is {found_rows}")
     query(pending, "SET autocommit = 0", "CALL set_savepoint()")
     query(committed, "SET autocommit = 0", "CALL set_savepoint()", "COMMIT")
     cluster.run("migrate", "cutover")

@@ -17,7 +17,7 @@ def scenario() -> None:
         if not IS_CONTROL:
             connection._execute_command(pymysql.constants.COMMAND.COM_STMT_PREPARE, "DO 1")
             connection._read_packet()
-        results.append(query(connection, "SELECT SQL_CALC_FOUND_ROWS id FROM d.t LIMIT 1", "SET NAMES utf8mb4", "SELECT FOUND_ROWS()"))
+        results.append(query(connection, "SELECT id FROM d.t", "SET NAMES utf8mb4", "SELECT FOUND_ROWS()"))
     expect(results[0] == results[1], f"direct: {results[0]}, proxied: {results[1]}")
 
 
