@@ -1,13 +1,7 @@
-# A recopy of a table with a discarded partition crashes MySQL 5.7.20
+# A recopy of a discarded partition seemed to crash MySQL 5.7.20
 
-Found by an independent model's test.
+Found by an independent model's test. It is a defect of the tests' installation, not of Transload.
 
-**Cause.** That version aborts when a query reads a discarded partition, and the automatic recopy sends such a query.
+**Cause.** That build does not find its `errmsg.sys`, and InnoDB asserts `format != 0` whenever it reports a warning. With `lc_messages_dir` set, the read gets error 1814, a recopy blocks the table, and a first load stops with the remedy.
 
-**Fix.** The streamed `DISCARD` blocks the table without a query, also if it already waits for a recopy. The other causes that need an operator now block such a table too.
-
-**What failed.** Probing the partition first crashes the source as well.
-
-**Limit.** A first load, or an operator's `recopy`, before the import still reads the partition (`test/repro/open/progress/mysql57_load_reads_discarded_partition.py`).
-
-**Test.** `test/repro/regression/mysql57_discarded_partition_crashes_source.py`.
+**What was tried.** Blocking the table at the streamed `DISCARD` prevented the crash, and was undone because it made the recopy after a quick `IMPORT` manual. A probe of InnoDB's dictionary then showed that even `IMPORT` crashed, which led to the assertion in the log.

@@ -19,3 +19,5 @@ Reads on the cluster then lack the children from the cascade until the recopy (`
 **Test.** `TestDetachedCascadeRefusesTheCutover`.
 
 **Cost.** One query for each first cascade. One more scan of a child for each foreign key whose first cascade follows the table's comparison. If that is just before a freeze, the scan is part of the freeze.
+
+**Considered for the remainder.** Only the binlog up to the source's answer can tell a skipped cascade from a child that was inserted again. The stream would have to decode its whole backlog for each of the first cascades, and follow update cascades into the child's key. That was not built: it stalls healthy migrations, for a defect of the source that the cutover already refuses.

@@ -249,7 +249,7 @@ func (t *term) completeCutover(ctx context.Context, current record, freezeStart 
 		return err
 	}
 	drainEnd := time.Now()
-	if err := t.commitCutover(current, final, taken); err != nil {
+	if err := t.commitAtFinalSet(ctx, session, final, func(final gtid.Set) error { return t.commitCutover(current, final, taken) }); err != nil {
 		return err
 	}
 	t.freezeDuration.Store(int64(time.Since(*freezeStart)))
@@ -282,7 +282,7 @@ func (t *term) stopSourceWrites(ctx context.Context, session controlSession, cur
 	return nil
 }
 
-// drainStream returns when the cluster is equal to the fenced source, whose GTID set is still final.
+// drainStream returns when the cluster is equal to the fenced source at final.
 func (t *term) drainStream(ctx context.Context, session controlSession, current record, final gtid.Set) error {
 	if err := t.waitUntilApplied(ctx, final); err != nil {
 		return err
@@ -301,12 +301,7 @@ func (t *term) drainStream(ctx context.Context, session controlSession, current 
 			return err
 		}
 	}
-	// This also shows that the source has not restarted, and perhaps lost its fence, in the meantime.
-	latest, err := session.ReadExecutedGTIDSet(ctx)
-	if err == nil && !latest.Equal(final) {
-		return fmt.Errorf("the fenced source committed %s: %w", latest.Subtract(final), source.ErrRetry)
-	}
-	return err
+	return nil
 }
 
 func (t *term) commitCutover(current record, final gtid.Set, taken *handover) error {

@@ -14,6 +14,7 @@ const (
 	kindDefect    = "defect"
 	kindEvent     = "event"
 	kindUDF       = "udf"
+	kindLibrary   = "library"
 	kindPlugin    = "plugin"
 	kindSetting   = "setting"
 	kindSchema    = "schema"
@@ -22,7 +23,7 @@ const (
 
 // exclusionKinds ends with the kinds that a DefinitionChecker reports.
 var exclusionKinds = []string{
-	kindAccount, kindComponent, kindDefect, kindEvent, kindUDF, kindPlugin, kindSchema, kindSetting, kindTable, "view", "trigger", "procedure", "function",
+	kindAccount, kindComponent, kindDefect, kindEvent, kindUDF, kindLibrary, kindPlugin, kindSchema, kindSetting, kindTable, "view", "trigger", "procedure", "function",
 }
 
 // unsafeCharacters would need quoting in a shell or in a comma-separated list.

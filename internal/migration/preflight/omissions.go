@@ -41,7 +41,21 @@ func (c *checker) checkOmissions(ctx context.Context, server *load.ServerState) 
 	if err := c.checkEvents(ctx); err != nil {
 		return err
 	}
-	return c.checkExtensions(ctx)
+	return cmp.Or(c.checkExtensions(ctx), c.checkLibraries(ctx))
+}
+
+func (c *checker) checkLibraries(ctx context.Context) error {
+	const firstVersion = 90200
+	if c.conn.VersionNumber() < firstVersion || len(c.report.Databases) == 0 {
+		return nil
+	}
+	rows, err := c.conn.Query(ctx, "SELECT LIBRARY_SCHEMA, LIBRARY_NAME FROM information_schema.LIBRARIES WHERE LIBRARY_SCHEMA IN ("+
+		source.FormatStringList(c.report.Databases)+")")
+	for _, row := range rows {
+		c.addOmission(kindLibrary, row[0]+"."+row[1], "LIBRARY "+catalog.QuoteQualifiedName(row[0], row[1]),
+			"it is not carried, because the cluster runs only SQL programs", "drop it on the source")
+	}
+	return err
 }
 
 func (c *checker) checkSettings(server *load.ServerState) {

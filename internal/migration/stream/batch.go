@@ -138,6 +138,8 @@ func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, kno
 		return nil, err
 	}
 	defer release()
+	f.options.Progress.batchMutex.RLock()
+	defer f.options.Progress.batchMutex.RUnlock()
 	return f.epoch.Submit(ctx, transaction)
 }
 

@@ -185,24 +185,3 @@ func (r *resolver) blockDetachedChildren(statement *classifiedStatement) error {
 	}
 	return r.requireInvalidation(invalid)
 }
-
-// blockDiscardedPartitions blocks the table of DISCARD PARTITION on MySQL 5.7, which can crash when a copy reads that partition.
-func (r *resolver) blockDiscardedPartitions(statement *classifiedStatement) error {
-	if !ddl.IsMySQL57(r.serverVersion) {
-		return nil
-	}
-	mode := r.getLexerMode(statement.Statement)
-	cursor := lexer.NewCursor(statement.SQL, mode)
-	if !cursor.Accept("ALTER", "TABLE") {
-		return nil
-	}
-	name, _ := advanceName(&cursor, statement.Database, mode)
-	name = name.FoldCase(r.getNameCase())
-	// The definition of an invalid table may be outdated.
-	table := r.rows.catalog.Table(name.Database, name.Name)
-	if table == nil || !cursor.Accept("DISCARD") || (table.Partitioning == nil && !table.IsInvalid()) {
-		return nil
-	}
-	return r.requireInvalidation(&Invalidation{Tables: []ddl.Name{name}, IsBlocked: true,
-		Cause: "the source has discarded a tablespace of " + table.QualifiedName() + "; first import it or drop the table on the source"})
-}

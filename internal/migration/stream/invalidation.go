@@ -100,7 +100,6 @@ func (i *Invalidation) advanceMark(previous *catalog.Recopy) *catalog.Recopy {
 	case previous == nil:
 	case previous.State == catalog.RecopyRunning:
 		mark.RestartCount = previous.RestartCount + 1
-	case previous.State == catalog.RecopyPending && i.IsBlocked && !i.isDivergence:
 	case !i.IsRequested:
 		return previous
 	}

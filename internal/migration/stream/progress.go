@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,10 @@ type Progress struct {
 	sourceGTIDSet    atomic.Pointer[gtid.Set]
 	sourceUUID       atomic.Pointer[string]
 	lastReceivedGTID atomic.Pointer[gtid.GTID]
+	// lastChangeGTID is the last received transaction other than DROP TEMPORARY TABLE.
+	lastChangeGTID atomic.Pointer[gtid.GTID]
+	// batchMutex is held for reading while a batch is submitted.
+	batchMutex sync.RWMutex
 	// streamUUID is the server_uuid of the latest connection of the stream.
 	streamUUID          atomic.Pointer[string]
 	cutoverRequestCount atomic.Int32
@@ -54,6 +59,18 @@ func (p *Progress) Measure() Measurement {
 func (p *Progress) IsApplying(applied gtid.Set) bool {
 	last := p.lastReceivedGTID.Load()
 	return last != nil && p.isConnected.Load() && !applied.Contains(*last)
+}
+
+// HasReceivedChangeBeyond reports whether a received transaction after applied is not DROP TEMPORARY TABLE.
+func (p *Progress) HasReceivedChangeBeyond(applied gtid.Set) bool {
+	last := p.lastChangeGTID.Load()
+	return last != nil && !applied.Contains(*last)
+}
+
+// SuspendBatches keeps the Followers from submitting a batch until resume is called.
+func (p *Progress) SuspendBatches() (resume func()) {
+	p.batchMutex.Lock()
+	return p.batchMutex.Unlock
 }
 
 // SetSourceGTIDSet tells the Followers what the source has executed. Without it, a Follower knows of no backlog beyond Options.Until.

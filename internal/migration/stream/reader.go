@@ -94,7 +94,11 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			return ErrPurged
 		}
 		if !transaction.HasMore {
-			r.options.Progress.lastReceivedGTID.Store(new(transaction.GTID))
+			id := new(transaction.GTID)
+			r.options.Progress.lastReceivedGTID.Store(id)
+			if transaction.Statement == nil || !transaction.Statement.IsTemporaryTableDrop() {
+				r.options.Progress.lastChangeGTID.Store(id)
+			}
 		}
 		for _, joined := range r.joiner.addPart(transaction) {
 			r.addTransaction(ctx, joined)

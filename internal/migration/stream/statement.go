@@ -28,10 +28,13 @@ var inertStatements = [][]string{
 	{"CREATE", "UNDO", "TABLESPACE"}, {"ALTER", "UNDO", "TABLESPACE"}, {"DROP", "UNDO", "TABLESPACE"},
 }
 
-// isInert reports whether statement is one of inertStatements, or can only concern a loadable function. That has no parameter list and no database.
+// isInert reports whether statement is one of inertStatements, drops a temporary table,
+// or can only concern a loadable function. That has no parameter list and no database.
 func isInert(statement *binlog.Statement, mode lexer.Mode) bool {
 	cursor := lexer.NewCursor(statement.SQL, mode)
 	switch {
+	case statement.IsTemporaryTableDrop():
+		return true
 	case cursor.Accept("CREATE", "FUNCTION") || cursor.Accept("CREATE", "AGGREGATE", "FUNCTION"):
 		cursor.Accept("IF", "NOT", "EXISTS")
 		return cursor.Peek().Is("RETURNS")
@@ -96,8 +99,7 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.blockDiscardedPartitions(statement),
-		r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
+	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
