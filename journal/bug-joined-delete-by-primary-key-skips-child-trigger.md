@@ -6,8 +6,8 @@ Found by an independent model's test (`joined_delete_by_primary_key_skips_child_
 
 **Cause.** The parent is a constant table in MySQL.
 
-**Fix.** Partly open. A constant parent that follows its child in the text is not interleaved, as in 443ddc7. For a parent that comes first, no fix was attempted.
+**Fix.** Constant tables and the next one are [immediate targets](bug-joined-delete-order-differs.md).
 
-**Test.** joined_cascades.txt in internal/sql/engine/testdata, and test/repro/open/answers/remaining_query_differences.py.
+**Test.** joined_cascades.txt and joined_deletion_order.txt in internal/sql/engine/testdata.
 
 **Cost.** None measured; no format changes.

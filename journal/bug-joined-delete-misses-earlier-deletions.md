@@ -19,5 +19,5 @@ Exempting a first table that a unique key fixes was wrong: MySQL deletes its row
 
 **Test.** joined_cascades.txt in internal/sql/engine/testdata and `TestInterleavedDeleteHashesUnindexedChild`.
 
-**Cost.** An unindexed join of a view with several tables is quadratic, as in MySQL. Each matching row of an unindexed child is read twice. Finding it by its key columns instead of its encoded key left keyless children quadratic,
+**Cost.** A join of a view with several tables [can be quadratic](bug-delete-through-join-view-is-quadratic.md), as in MySQL. Each matching row of an unindexed child is read twice. Finding it by its key columns instead of its encoded key left keyless children quadratic,
 as an independent model's test showed (`joined_delete_with_not_exists_is_quadratic.py`).

@@ -6,7 +6,7 @@ Found by an independent model's test (`straight_delete_with_or_of_ranges_locks_w
 
 **Cause.** An `AND` within `OR` [did not reach](bug-selective-statements-lock-whole-table.md) that table.
 
-**Fix.** It does. `NOT` still does not.
+**Fix.** It does. So does `NOT`, by De Morgan's laws. A negated comparison and `NOT BETWEEN` of integers gave no index range in any statement, and now do.
 
 **Test.** `TestJoinedDeleteLocksOnlyPropagatedRange`.
 

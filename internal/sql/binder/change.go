@@ -76,8 +76,7 @@ func (c *change) finish(selection *ast.RowSelection, ignoresErrors bool) *plan.C
 				continue
 			}
 			scan := stored.getScan()
-			result.Targets = append(result.Targets, plan.Target{Scan: scan, Assignments: c.assignments[stored],
-				IsConstant: c.hasSeveralTables && isUniqueLookup(&plan.Filter{Input: scan, Conditions: plan.ListTreeExpressions(rows)})})
+			result.Targets = append(result.Targets, plan.Target{Scan: scan, Assignments: c.assignments[stored]})
 			if c.rejectSubqueryOn(c.References, written, scan.Table, c.kind); c.kind == writeUpdate {
 				result.CheckOption = cmp.Or(newCheckOption(written, scan, c.binder), result.CheckOption)
 				result.PartitionCheck = cmp.Or(newPartitionCheck(stored), result.PartitionCheck)

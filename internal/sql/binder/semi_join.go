@@ -7,7 +7,6 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL runs a single-table UPDATE with IN (subquery) or EXISTS as one of several tables, unless it has ORDER BY or LIMIT. It then buffers the new
@@ -132,7 +131,7 @@ func predictJoinOrderBuffering(node plan.Node) buffering {
 	return predictJoinOrderBuffering(plan.ListInputs(node)[0])
 }
 
-// convertsTextColumn reports whether condition may compare a text column as another type or in another collation, which its index cannot do.
+// convertsTextColumn applies expression.ConvertsText to the operands of condition.
 func convertsTextColumn(condition plan.Expression) bool {
 	_, left, right, isComparison := expression.MatchComparison(condition)
 	if !isComparison {
@@ -142,8 +141,7 @@ func convertsTextColumn(condition plan.Expression) bool {
 	if isConstantOrVariable(left) {
 		column, value = value, column
 	}
-	return column.Class() == sqlvalue.ClassString &&
-		(value.Class() != sqlvalue.ClassString || value.Collation != column.Collation && value.Coercibility <= column.Coercibility)
+	return expression.ConvertsText(column, value)
 }
 
 // isUniqueLookup reports whether filter compares each column of a unique index of its table with a constant.

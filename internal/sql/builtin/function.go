@@ -43,6 +43,8 @@ type Argument struct {
 	MayChangeType bool
 	// ReadsColumns marks a value that depends on the current row.
 	ReadsColumns bool
+	// IsVolatile marks a value that may differ between two evaluations for one row.
+	IsVolatile bool
 	// ReadsTables marks a value that depends on a subquery.
 	ReadsTables bool
 	// HasFromClause says that one of those subqueries has tables.

@@ -207,7 +207,7 @@ func bindRandom(*binder) *Function {
 			return rand.Float64()
 		}
 		generator := c.Generators[c.function]
-		if generator == nil || !c.function.arguments[0].IsConstant {
+		if argument := &c.function.arguments[0]; generator == nil || argument.ReadsColumns || argument.IsVolatile {
 			seed := uint32(c.getInteger(0).Bits)
 			if c.Generators == nil {
 				c.Generators = Generators{}

@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL evaluates a user variable or a DETERMINISTIC function of constants in a condition once for a query. In UPDATE and DELETE, it
@@ -13,7 +14,8 @@ import (
 
 // cacheConstants returns query with such operands cached, if its rows may be interleaved with writes.
 func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
-	if f.isBuffered || !f.readsState && !slices.ContainsFunc(f.readTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.ForeignKeys, hasAction) }) {
+	if f.isBuffered || !f.readsState && !f.writesWithinJoin &&
+		!slices.ContainsFunc(f.readTables, func(table *catalog.Table) bool { return slices.ContainsFunc(table.ForeignKeys, hasAction) }) {
 		return query
 	}
 	// The planner does not see a cached operand, but the plan is valid only for the types of its variables.
@@ -85,6 +87,28 @@ func newCachedConstant(e plan.Expression) plan.Expression {
 		return e
 	}
 	return expression.CacheDeterministicCall(e)
+}
+
+// cacheConditionForRow returns e unless that reads only target and is volatile only by its DETERMINISTIC functions. MySQL tests such a
+// condition once for a row of target, so the later joined rows do not see the effects of its deletion.
+func cacheConditionForRow(e plan.Expression, target *plan.Scan) plan.Expression {
+	columns := expression.ListColumns(e)
+	if !expression.Contains(e, isDeterministicCall) || expression.PreventsCaching(e) || expression.HasSubquery(e) ||
+		expression.Contains(e, func(call plan.Expression) bool { return isVolatileStoredCall(call) && !isDeterministicCall(call) }) ||
+		len(columns) == 0 || !columns.IsSubsetOf(expression.NewColumnSet(target.Output...)) {
+		return e
+	}
+	type rowResult struct{ storedRow, value sqlvalue.Datum }
+	cached, _ := expression.NewFunction(&expression.FunctionDefinition{Name: "cache", MaximumCount: 1, Type: e.Type(),
+		EvaluateLazily: func(ctx *expression.Context, arguments []plan.Expression) (_ sqlvalue.Datum, err error) {
+			last, _ := expression.GetCached(ctx, &e, func() (*rowResult, error) { return new(rowResult), nil }) // The function cannot fail.
+			if current := ctx.Registers[target.StoredRow.ID]; current != last.storedRow {
+				last.value, err = arguments[0].Eval(ctx)
+				last.storedRow = current
+			}
+			return last.value, err
+		}}, e) // The count of arguments is right.
+	return cached
 }
 
 // restrictsIndex reports whether MySQL can derive a range of scan from condition. tested has the columns of all conditions.

@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -21,8 +20,6 @@ type changeRun struct {
 	// visited has the rows that another alias of their table can reach, or that have moved within a scanned index.
 	visited       visitedRows
 	isInterleaved bool
-	// previousKey is the primary key of the last visited row.
-	previousKey []byte
 }
 
 func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome, error) {
@@ -44,27 +41,62 @@ func (r *changeRun) visitRows(ctx *expression.Context) error {
 	if r.rowKey == nil {
 		return r.feedback.run(ctx, r.writer.Catalog, r.input, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
+	if r.targets[0].assignments == nil {
+		return r.deleteJoinedRows(ctx)
+	}
 	rows := &executor.Distinct{Input: targetRows{r}, Keys: executor.NewKeys([]*plan.Column{r.rowKey}), Saved: r.saved}
 	if len(r.targets) == 1 {
 		return executor.RunBuffered(ctx, rows, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
 	rows.Saved = r.saved.Union(expression.NewColumnSet(r.rowKey))
-	return rows.Run(ctx, func() error { return r.visitRow(ctx, int(ctx.Registers[r.rowKey.ID].(string)[0])) })
+	return rows.Run(ctx, func() error { return r.visitKeyedRow(ctx) })
+}
+
+// emitTarget sets rowKey and calls emit, unless the target with the given index has no current row.
+func (r *changeRun) emitTarget(ctx *expression.Context, index int, emit func() error) error {
+	row := r.getCurrentRow(ctx, index)
+	if row == nil {
+		return nil
+	}
+	ctx.Registers[r.rowKey.ID] = string(rune(index)) + string(getAscendingKey(row))
+	return emit()
+}
+
+// getAscendingKey returns a unique key of row that sorts by the ascending first column of its primary key, as MySQL's row references do.
+func getAscendingKey(row *executor.StoredRow) []byte {
+	if row.Table.HasRowID() || !row.Table.Primary.Parts[0].Descending {
+		return row.PrimaryKey
+	}
+	key := slices.Clone(row.PrimaryKey)
+	for i := range key {
+		key[i] = ^key[i]
+	}
+	return key
+}
+
+// getCurrentRow returns nil if an outer join has no row of the target with the given index.
+func (r *changeRun) getCurrentRow(ctx *expression.Context, index int) *executor.StoredRow {
+	row, _ := ctx.Registers[r.targets[index].storedRow].(*executor.StoredRow)
+	return row
+}
+
+// visitKeyedRow is visitRow for the target in rowKey.
+func (r *changeRun) visitKeyedRow(ctx *expression.Context) error {
+	return r.visitRow(ctx, int(ctx.Registers[r.rowKey.ID].(string)[0]))
 }
 
 // visitRow writes the current row of the target with the given index.
 func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
-	row, _ := ctx.Registers[r.targets[index].storedRow].(*executor.StoredRow)
-	if row == nil || r.streamsJoin && index == 0 && bytes.Equal(row.PrimaryKey, r.previousKey) {
+	row := r.getCurrentRow(ctx, index)
+	if row == nil {
 		return nil
 	}
 	r.writer.rowNumber++
-	r.previousKey = row.PrimaryKey
 	earlier := r.visited.targets[string(row.PrimaryKey)]
 	if earlier.contains(index) || earlier != 0 && r.targets[index].assignments == nil {
 		return nil
 	}
-	if r.targets[index].sharesTable {
+	if r.targets[index].sharesTable || r.targets[index].isImmediate {
 		if err := r.visited.add(ctx, row.PrimaryKey, index); err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ type feedback struct {
 	target *catalog.Table
 	// isBuffered is true if MySQL too reads all rows before it writes one.
 	isBuffered bool
+	// writesWithinJoin is true if rows may be deleted, or assigned values evaluated, while a join runs.
+	writesWithinJoin bool
 	// singleTable is the target of an UPDATE or DELETE that MySQL does not plan as a query, and otherwise nil.
 	singleTable *plan.Scan
 	// readsState is true if the query has a volatile call or a user variable that MySQL evaluates for each row.
@@ -35,15 +37,17 @@ func newFeedback(target *catalog.Table, singleTable *plan.Scan, query plan.Node,
 			result.readTables = append(result.readTables, scan.Table)
 		}
 		for _, e := range plan.ListExpressions(result.cacheOwnConstants(node)) {
-			result.readsState = result.readsState || expression.IsVolatile(e) || expression.Contains(e, func(e plan.Expression) bool {
-				_, isVariable := e.(*expression.UserVariable)
-				return isVariable
-			})
+			result.readsState = result.readsState || expression.IsVolatile(e) || expression.Contains(e, isUserVariable)
 		}
 	})
 	result.hasSideEffects = slices.ContainsFunc(plan.ListTreeExpressions(query), expression.MayHaveEffects) ||
 		slices.ContainsFunc(values, func(e plan.Expression) bool { return e != nil && expression.MayHaveEffects(e) })
 	return result
+}
+
+func isUserVariable(e plan.Expression) bool {
+	_, isVariable := e.(*expression.UserVariable)
+	return isVariable
 }
 
 // runsPrograms reports whether a trigger or stored function may write while a row of table is being written.

@@ -5,43 +5,89 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// MySQL deletes each row of the first table of a join before it reads the next. So a stored function sees the earlier deletions,
-// and a cascade can remove the partner of a later row.
+// MySQL deletes the rows of its constant tables and of the next table as soon as a joined row has them. These are the immediate targets.
+// So a stored function sees the earlier deletions, and a cascade can remove the partner of a later row. The other targets follow after the
+// join, one table at a time, each in the order of its primary key.
 
-// interleaveDeletion reports whether change is a DELETE with a target that MySQL must read first, and whose join can see its effects. It
-// then marks the tables of change, so that the planner builds a join that can run between the deletions.
-func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) bool {
-	target := findFirstScan(change.Input)
-	targetIndex := slices.IndexFunc(change.Targets, func(t plan.Target) bool { return t.Scan == target })
-	if change.Targets[0].Assignments != nil || targetIndex < 0 || isReadTwice(change.Input, target) {
-		return false
-	}
-	if targetIndex > 0 && change.Targets[targetIndex].IsConstant { // MySQL then deletes a partner first, with its triggers.
-		return false
-	}
-	joined := joinedTables{schema: schema, target: target.Table}
+// interleaveDeletion sorts the targets of a DELETE as MySQL deletes them, and returns the number of immediate ones, or 0 if all rows may be read
+// first. It marks the tables of change, so that the planner builds a join that can run between the deletions. dependsOnPlan is true if
+// MySQL chooses by cost whether a subquery sees those deletions.
+func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) (immediateCount int, dependsOnPlan bool) {
+	joined := joinedTables{schema: schema}
 	joined.addNode(change.Input)
-	if slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, joined.testsChangedTable) }) {
-		return false
+	order := newJoinOrder(change.Input)
+	leading := joined.takeLeadingScans(order)
+	readsTargetTwice := slices.ContainsFunc(change.Targets, func(t plan.Target) bool { return joined.isReadTwice(change.Input, t.Scan.Table) })
+	mayComeFirst := slices.ContainsFunc(order.listCandidates(), func(operand *joinOperand) bool { return operand.scan == change.Targets[0].Scan })
+	if leading != nil || readsTargetTwice || !mayComeFirst {
+		slices.SortFunc(change.Targets, func(a, b plan.Target) int {
+			return slices.Index(joined.scans, a.Scan) - slices.Index(joined.scans, b.Scan)
+		})
 	}
-	isChanging := func(scan *plan.Scan) bool { return scan != target && joined.isChanged(scan.Table) }
-	if !slices.ContainsFunc(joined.expressions, func(e plan.Expression) bool { return expression.Contains(e, isVolatileStoredCall) }) &&
-		!slices.ContainsFunc(joined.scans, joined.cascadesToOtherPartners) && (len(change.Targets) == 1 || !slices.ContainsFunc(joined.scans, isChanging)) {
-		return false
+	var delayed []plan.Target
+	for _, target := range change.Targets {
+		if slices.Contains(leading, target.Scan) {
+			joined.immediate = append(joined.immediate, target)
+		} else {
+			delayed = append(delayed, target)
+		}
 	}
-	target.Options.IsReadFirst = true
-	change.Targets = slices.Insert(slices.Delete(change.Targets, targetIndex, targetIndex+1), 0, plan.Target{Scan: target})
+	if joined.immediate == nil || readsTargetTwice || !joined.observesOrder(change.Targets) ||
+		order.hasSemiJoin && joined.testsTable(func(scan *plan.Scan) bool { return joined.isChanged(scan.Table) }) {
+		return 0, false
+	}
+	// MySQL calls a DETERMINISTIC function of a constant table before the first deletion, and materializes only the rows for that table.
+	if findFirstScan(change.Input) == nil && (joined.contains(isDeterministicCall) || slices.ContainsFunc(joined.materialized, joined.readsChangedTable)) {
+		return 0, false
+	}
+	// Without an index, MySQL materializes such a subquery. A volatile join cannot be run twice to compare the two plans.
+	dependsOnPlan = joined.testsTable(joined.cascadesToOtherPartners)
+	if joined.testsTable(func(scan *plan.Scan) bool { return joined.cascadesToOtherPartners(scan) && joined.lacksLookup(scan) }) ||
+		dependsOnPlan && slices.ContainsFunc(plan.ListTreeExpressions(change.Input), expression.MayHaveEffects) {
+		return 0, false
+	}
+	change.Targets = slices.Concat(joined.immediate, delayed)
+	for i, scan := range append(leading, order.takeScans(order.isOnlyCandidate)...) {
+		scan.Options.ReadOrder = i + 1
+	}
 	for _, scan := range joined.scans {
-		scan.Options.IsChanging = isChanging(scan)
+		scan.Options.IsChanging = scan != leading[0] && joined.isChanged(scan.Table)
+	}
+	for _, operand := range order.unread {
+		joined.markNestedJoin(operand)
 	}
 	for _, derived := range joined.materialized {
 		derived.Shared.IsEvaluatedOnce = derived.Shared.IsEvaluatedOnce || joined.readsChangedTable(derived)
 	}
+	if filter, isFilter := change.Input.(*plan.Filter); isFilter {
+		for i, condition := range filter.Conditions {
+			filter.Conditions[i] = cacheConditionForRow(condition, joined.immediate[0].Scan)
+		}
+	}
+	return len(joined.immediate), dependsOnPlan
+}
+
+// readsTargetsInOrder reports whether join reads each target with a ReadOrder before all later tables, and so reads its row only once. The
+// planner cannot do that for a table within a nested join that it does not flatten.
+func readsTargetsInOrder(join executor.Operator) bool {
+	scans := executor.ListScans(join)
+	for i, scan := range scans {
+		if position := scan.Source.Options.ReadOrder; position > 0 && scan.Source.StoredRow != nil && slices.ContainsFunc(scans[:i], func(outer *executor.Scan) bool {
+			return outer.Source.Options.ReadOrder == 0 || outer.Source.Options.ReadOrder > position
+		}) {
+			return false
+		}
+	}
 	return true
+}
+
+func isDeterministicCall(e plan.Expression) bool {
+	return isVolatileStoredCall(e) && e.(*expression.Function).Definition.IsDeterministic
 }
 
 func isVolatileStoredCall(e plan.Expression) bool {
@@ -49,10 +95,10 @@ func isVolatileStoredCall(e plan.Expression) bool {
 	return isFunction && function.Definition.IsStored && !function.Definition.IsStable
 }
 
-// joinedTables has the tables that MySQL reads again for each row of target: also those of merged views and correlated subqueries.
+// joinedTables has the tables that MySQL reads again between the deletions from immediate: also those of merged views and correlated subqueries.
 type joinedTables struct {
 	schema       *catalog.Catalog
-	target       *catalog.Table
+	immediate    []plan.Target
 	scans        []*plan.Scan
 	expressions  []plan.Expression
 	materialized []*plan.Derived
@@ -81,47 +127,98 @@ func (j *joinedTables) addNode(node plan.Node) {
 	}
 }
 
-// testsChangedTable reports whether e is EXISTS or IN of rows that another row's cascades change. MySQL often materializes that before the
-// first deletion, so interleaving could delete rows that it keeps.
-func (j *joinedTables) testsChangedTable(e plan.Expression) (isFound bool) {
-	if mayBecomeSemiJoin(e) {
-		plan.VisitSubqueries(e, func(query plan.Node) {
-			plan.VisitAllNodes(query, func(node plan.Node) {
-				scan, isScan := node.(*plan.Scan)
-				isFound = isFound || isScan && j.cascadesToOtherPartners(scan)
-			})
+// takeLeadingScans takes from order the constant tables, and the next table if it is known. Among several
+// candidates, MySQL chooses by its statistics. The choice here is a child of a constant target, whose deletion reads the same rows. If that child
+// is a target too, it must be the first candidate with an index lookup, which is MySQL's most frequent choice.
+func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
+	constants := order.takeScans(order.isConstant)
+	isChildOfTarget := func(child *plan.Scan) bool {
+		return slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return slices.ContainsFunc(constants, func(parent *plan.Scan) bool { return parent.StoredRow != nil && j.isJoinedByKey(child, parent, key) })
+		})
+	}
+	candidates := order.listCandidates()
+	firstLookup := slices.IndexFunc(candidates, func(operand *joinOperand) bool { return order.getLookupKind(operand) != noLookup })
+	if next := order.takeScan(func(operand *joinOperand) bool {
+		return order.isOnlyCandidate(operand) ||
+			isChildOfTarget(operand.scan) && (operand.scan.StoredRow == nil || slices.Index(candidates, operand) == firstLookup)
+	}); next != nil {
+		return append(constants, next)
+	}
+	return constants
+}
+
+// markNestedJoin marks all tables of operand as changing if one is. Its join runs for each outer row, and so must scan none of them.
+func (j *joinedTables) markNestedJoin(operand *joinOperand) {
+	scans := slices.DeleteFunc(slices.Clone(j.scans), func(scan *plan.Scan) bool { return !operand.columns.Contains(scan.Output[0].ID) })
+	if slices.ContainsFunc(scans, func(scan *plan.Scan) bool { return scan.Options.IsChanging }) {
+		for _, scan := range scans {
+			scan.Options.IsChanging = true
+		}
+	}
+}
+
+func (j *joinedTables) contains(matches func(plan.Expression) bool) bool {
+	return slices.ContainsFunc(j.expressions, func(e plan.Expression) bool { return expression.Contains(e, matches) })
+}
+
+// observesOrder reports whether the result may change if the immediate targets are deleted after the join.
+func (j *joinedTables) observesOrder(targets []plan.Target) bool {
+	return j.contains(isVolatileStoredCall) || slices.ContainsFunc(j.scans, j.cascadesToOtherPartners) ||
+		len(targets) > 1 && slices.ContainsFunc(targets, func(t plan.Target) bool {
+			return len(j.schema.Triggers(t.Scan.Table))+len(j.schema.ListReferencesInExecutionOrder(t.Scan.Table)) > 0
+		})
+}
+
+// testsTable reports whether a subquery that MySQL may materialize has a scan that matches. That is any IN, and EXISTS outside OR.
+func (j *joinedTables) testsTable(matches func(*plan.Scan) bool) (isFound bool) {
+	for _, condition := range j.expressions {
+		expression.Visit(condition, func(e plan.Expression) {
+			if _, isExists := e.(*expression.Exists); mayBecomeSemiJoin(e) && (!isExists || !isDisjunction(condition)) {
+				plan.VisitSubqueries(e, func(query plan.Node) { isFound = isFound || countScans(query, matches) > 0 })
+			}
 		})
 	}
 	return isFound
 }
 
-func (j *joinedTables) readsChangedTable(root plan.Node) (isFound bool) {
-	plan.VisitAllNodes(root, func(node plan.Node) {
-		scan, isScan := node.(*plan.Scan)
-		isFound = isFound || isScan && j.isChanged(scan.Table)
-	})
-	return isFound
+func isDisjunction(condition plan.Expression) bool {
+	call, isCall := condition.(*expression.Call)
+	return isCall && call.Name == "or"
 }
 
-// isChanged reports whether the deletion or its cascades can change table, which may be nil.
+// lacksLookup reports whether no index of scan begins with a column that a condition equates with a column of another table.
+func (j *joinedTables) lacksLookup(scan *plan.Scan) bool {
+	others := expression.ListColumns(j.expressions...).Difference(expression.NewColumnSet(scan.Output...))
+	return getLookupKind(scan, j.expressions, others) == noLookup
+}
+
+func (j *joinedTables) readsChangedTable(root *plan.Derived) bool {
+	return countScans(root, func(scan *plan.Scan) bool { return j.isChanged(scan.Table) }) > 0
+}
+
+// isChanged reports whether an immediate deletion or its cascades can change table, which may be nil.
 func (j *joinedTables) isChanged(table *catalog.Table) bool {
-	return table == j.target || table != nil && cascadesFrom(j.schema, table, j.target, map[*catalog.Table]bool{})
+	return table != nil && slices.ContainsFunc(j.immediate, func(t plan.Target) bool {
+		return table == t.Scan.Table || cascadesFrom(j.schema, table, t.Scan.Table, map[*catalog.Table]bool{})
+	})
 }
 
 // cascadesToOtherPartners reports whether a cascade reaches child through a foreign key by which it is not joined.
 func (j *joinedTables) cascadesToOtherPartners(child *plan.Scan) bool {
 	return slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
 		parent := j.schema.Table(key.ReferencedDatabase, key.ReferencedTable)
-		return child.Table != j.target && hasAction(key) && j.isChanged(parent) &&
-			!slices.ContainsFunc(j.scans, func(scan *plan.Scan) bool {
-				return scan.Table == parent && isJoinedByKey(child, scan, key, j.expressions)
-			})
+		return child != j.immediate[0].Scan && hasAction(key) && j.isChanged(parent) &&
+			!slices.ContainsFunc(j.scans, func(scan *plan.Scan) bool { return j.isJoinedByKey(child, scan, key) })
 	})
 }
 
-func isJoinedByKey(child, parent *plan.Scan, key *catalog.ForeignKey, conditions []plan.Expression) bool {
+func (j *joinedTables) isJoinedByKey(child, parent *plan.Scan, key *catalog.ForeignKey) bool {
+	if parent.Table != j.schema.Table(key.ReferencedDatabase, key.ReferencedTable) {
+		return false
+	}
 	for i, position := range key.Columns {
-		if !slices.ContainsFunc(conditions, func(condition plan.Expression) bool {
+		if !slices.ContainsFunc(j.expressions, func(condition plan.Expression) bool {
 			comparison, left, right, _ := expression.MatchComparison(condition)
 			childName, parentName := child.Table.Columns[position].Name, key.ReferencedColumns[i]
 			return comparison == expression.Equal && (isColumnOf(left, child, childName) && isColumnOf(right, parent, parentName) ||
@@ -138,10 +235,22 @@ func isColumnOf(e plan.Expression, scan *plan.Scan, name string) bool {
 	return isColumn && scan.FindPosition(column.ID) >= 0 && strings.EqualFold(scan.Table.Columns[scan.FindPosition(column.ID)].Name, name)
 }
 
-func isReadTwice(input plan.Node, target *plan.Scan) (isFound bool) {
-	plan.VisitAllNodes(input, func(node plan.Node) {
-		scan, isScan := node.(*plan.Scan)
-		isFound = isFound || isScan && scan != target && scan.Table == target.Table
+// isReadTwice reports whether input has several scans of table outside its materialized tables.
+func (j *joinedTables) isReadTwice(input plan.Node, table *catalog.Table) bool {
+	readsTable := func(scan *plan.Scan) bool { return scan.Table == table }
+	count := countScans(input, readsTable)
+	for _, derived := range j.materialized {
+		count -= countScans(derived, readsTable)
+	}
+	return count > 1
+}
+
+// countScans includes the scans of subqueries.
+func countScans(root plan.Node, matches func(*plan.Scan) bool) (count int) {
+	plan.VisitAllNodes(root, func(node plan.Node) {
+		if scan, isScan := node.(*plan.Scan); isScan && matches(scan) {
+			count++
+		}
 	})
-	return isFound
+	return count
 }

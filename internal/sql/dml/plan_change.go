@@ -13,7 +13,10 @@ import (
 
 func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change, isSorted, mayRepeat := &rowChange{ignoresErrors: bound.Ignores}, false, false
-	change.streamsJoin = interleaveDeletion(p.schema, bound)
+	isUpdate := bound.Targets[0].Assignments != nil
+	if !isUpdate {
+		change.immediateCount, change.dependsOnPlan = interleaveDeletion(p.schema, bound)
+	}
 	p.checkStatefulMembers(bound.Input, bound.Targets[0].Scan.Table)
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
@@ -25,7 +28,8 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	for _, table := range bound.Targets {
 		assignments, read := p.buildAssignments(table.Assignments, table.Scan.Table, table.Scan.Output)
 		sharesTable := slices.ContainsFunc(bound.Targets, func(other plan.Target) bool { return other.Scan != table.Scan && other.Scan.Table == table.Scan.Table })
-		change.targets = append(change.targets, target{table.Scan.StoredRow.ID, assignments, newRowBinding(table.Scan.Table, table.Scan.Output, read), sharesTable})
+		change.targets = append(change.targets, target{storedRow: table.Scan.StoredRow.ID, assignments: assignments,
+			operands: newRowBinding(table.Scan.Table, table.Scan.Output, read), sharesTable: sharesTable})
 		change.saved = change.saved.Union(read).Union(expression.NewColumnSet(table.Scan.StoredRow))
 		for _, a := range assignments {
 			expressions = append(expressions, a.value)
@@ -37,16 +41,23 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 		singleTable = nil
 	}
 	change.feedback = newFeedback(bound.Targets[0].Scan.Table, singleTable, input, expressions)
+	change.feedback.writesWithinJoin = change.immediateCount > 0 || isUpdate && mayRepeat && change.feedback.hasSideEffects
 	expressions = append(expressions, plan.ListTreeExpressions(input)...)
 	change.input = p.buildRows(p.cacheConstants(&change.feedback, input), change.saved)
+	if change.immediateCount > 0 && !readsTargetsInOrder(change.input) {
+		change.immediateCount, change.dependsOnPlan = 0, false
+	}
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
-	readTables, isUpdate := change.feedback.readTables, bound.Targets[0].Assignments != nil
+	readTables := change.feedback.readTables
 	readsTargetTwice := slices.Contains(readTables[slices.Index(readTables, change.feedback.target)+1:], change.feedback.target)
-	change.feedback.isBuffered = mayRepeat && !change.streamsJoin || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
+	change.feedback.isBuffered = mayRepeat || readsTargetTwice || isUpdate && change.assignsSearchedKey() ||
 		isSorted && (isUpdate || !readsInIndexOrder(bound.Input, bound.Targets[0].Scan))
-	if mayRepeat && (!change.streamsJoin || len(bound.Targets) > 1) {
+	if mayRepeat {
 		change.rowKey = p.builder.NewColumn(expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit))
-	} else if !mayRepeat && !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
+		if isUpdate {
+			p.orderJoinedValues(change, bound, len(input.Items) > 0)
+		}
+	} else if !slices.ContainsFunc(expressions, func(e plan.Expression) bool { return e != nil && !expression.IsMovable(e) }) {
 		change.pureTarget = bound.Targets[0].Scan.Table
 	}
 	return change
@@ -81,13 +92,12 @@ func (c *rowChange) assignsSearchedKey() bool {
 }
 
 // extractEarlyValues replaces each assigned value with a subquery on a table of the UPDATE by a column, and returns the definitions of
-// those columns. MySQL materializes such a subquery first, so the value is evaluated for all rows before the first write. So is
-// a volatile value for a table that MySQL cannot read first.
+// those columns. MySQL materializes such a subquery first, so the value is evaluated for all rows before the first write.
 func (p *writePlanner) extractEarlyValues(bound *plan.Change) (definitions []plan.Definition) {
 	var assigned []*plan.Column
 	for _, table := range bound.Targets {
 		for i, a := range table.Assignments {
-			if a.Value != nil && (readsTableOf(a.Value, bound.Input) || expression.IsVolatile(a.Value) && followsStraightJoin(bound.Input, table.Scan)) {
+			if a.Value != nil && readsTableOf(a.Value, bound.Input) {
 				if expression.ListColumns(a.Value).Intersects(expression.NewColumnSet(assigned...)) {
 					p.err = sqlerror.NewUnsupported("a value that reads a column assigned earlier and has a subquery on a table of the UPDATE")
 				}

@@ -22,20 +22,47 @@ func (p *writePlanner) checkStatefulMembers(query plan.Node, target *catalog.Tab
 	}
 }
 
-// selectsStatefulCall reports whether query selects a stored function of constants that has side effects or reads targetName.
+// getConstantCallUses returns nil unless e is a stored function of constants.
+func getConstantCallUses(e plan.Expression) *expression.RoutineUses {
+	if !isVolatileStoredCall(e) || len(expression.ListColumns(e)) > 0 {
+		return nil
+	}
+	return &e.(*expression.Function).Definition.Uses
+}
+
+func isConstantCallWithEffects(e plan.Expression) bool {
+	uses := getConstantCallUses(e)
+	return uses != nil && (uses.AssignsUserVariable || len(uses.WrittenTables) > 0)
+}
+
+// comparesColumnWithStatefulCall reports whether e compares a column with a stored function of constants that has side effects. MySQL calls a
+// DETERMINISTIC one only once.
+func comparesColumnWithStatefulCall(e plan.Expression) bool {
+	_, _, _, isComparison := expression.MatchComparison(e)
+	return isComparison && len(expression.ListColumns(e)) > 0 &&
+		expression.Contains(e, func(operand plan.Expression) bool {
+			return isConstantCallWithEffects(operand) && !isDeterministicCall(operand)
+		})
+}
+
+// selectsStatefulCall reports whether query selects a stored function of constants that has side effects or reads targetName, or
+// selects its rows by one that has side effects.
 func selectsStatefulCall(query plan.Node, targetName string) bool {
 	switch query := query.(type) {
 	case *plan.Project:
-		return slices.ContainsFunc(query.Items, func(item plan.Definition) bool {
+		if slices.ContainsFunc(query.Items, func(item plan.Definition) bool {
 			return expression.Contains(item.Value, func(e plan.Expression) bool {
-				if !isVolatileStoredCall(e) || len(expression.ListColumns(e)) > 0 {
-					return false
-				}
-				uses := &e.(*expression.Function).Definition.Uses
-				return uses.AssignsUserVariable || len(uses.WrittenTables) > 0 ||
-					slices.Contains(uses.ReadTables, targetName) && len(expression.ListColumns(item.Value)) == 0
+				uses := getConstantCallUses(e)
+				return isConstantCallWithEffects(e) || uses != nil && slices.Contains(uses.ReadTables, targetName) && len(expression.ListColumns(item.Value)) == 0
 			})
-		})
+		}) {
+			return true
+		}
+		targetName = ""
+	case *plan.Filter:
+		if slices.ContainsFunc(query.Conditions, func(e plan.Expression) bool { return expression.Contains(e, comparesColumnWithStatefulCall) }) {
+			return true
+		}
 	case *plan.Derived:
 		return false
 	case *plan.SetOperation: // A union may add the result of a lookup function to a list.

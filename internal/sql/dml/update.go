@@ -73,6 +73,10 @@ type target struct {
 	operands rowBinding
 	// sharesTable is true if another target has the same table.
 	sharesTable bool
+	// isImmediate is true if an UPDATE writes each row before the join continues.
+	isImmediate bool
+	// joinedValues are evaluated for each joined row, and define columns that the assignments read.
+	joinedValues []plan.Definition
 }
 
 // rowChange is UPDATE, or DELETE if its targets have no assignments.
@@ -81,9 +85,15 @@ type rowChange struct {
 	saved         expression.ColumnSet
 	targets       []target
 	ignoresErrors bool
-	// streamsJoin is true if the first target is the first table of a join, so that the repetitions of a row are consecutive.
-	streamsJoin bool
-	// rowKey is nil unless a join can repeat a row at any position. Its value is the index of a target, followed by a primary key.
+	// immediateCount and dependsOnPlan are the results of interleaveDeletion.
+	immediateCount int
+	dependsOnPlan  bool
+	// joinedTargets has the indexes of the targets of an UPDATE in the order of its join tree.
+	joinedTargets []int
+	// rereadColumns are the assigned columns of the immediate target that the values of other targets read.
+	rereadColumns expression.ColumnSet
+	rereadBinding rowBinding
+	// rowKey is nil unless a join can repeat a row. Its value is the index of a target, followed by a primary key.
 	rowKey *plan.Column
 	// pureTarget is the statement's only table if its expressions have no side effect, else nil.
 	pureTarget *catalog.Table

@@ -32,36 +32,10 @@ func (v *visitedRows) add(ctx *expression.Context, primaryKey []byte, targetInde
 type targetRows struct{ *changeRun }
 
 func (t targetRows) Run(ctx *expression.Context, emit func() error) error {
-	emitTarget := func(index int) error {
-		row, _ := ctx.Registers[t.targets[index].storedRow].(*executor.StoredRow)
-		if row == nil || index == 0 && t.streamsJoin {
-			return nil
-		}
-		ctx.Registers[t.rowKey.ID] = string(rune(index)) + string(row.PrimaryKey)
-		return emit()
-	}
 	if len(t.targets) == 1 {
-		return t.input.Run(ctx, func() error { return emitTarget(0) })
+		return joinedRows(t).Run(ctx, func() error { return t.emitTarget(ctx, 0, emit) })
 	}
-	input := t.input
-	if t.streamsJoin {
-		input = streamedDeletion(t)
-	}
-	return executor.RunInPasses(ctx, input, t.saved, len(t.targets), emitTarget)
-}
-
-// streamedDeletion is an executor.Operator that deletes the row of the first target before it emits a joined row.
-type streamedDeletion struct{ *changeRun }
-
-func (s streamedDeletion) Run(ctx *expression.Context, emit func() error) error {
-	return s.input.Run(ctx, func() error {
-		registers := ctx.AppendRegisters(nil, s.saved)
-		if err := s.visitRow(ctx, 0); err != nil {
-			return err
-		}
-		ctx.RestoreRegisters(s.saved, registers)
-		return emit()
-	})
+	return executor.RunInPasses(ctx, joinedRows(t), t.saved, len(t.targets), func(index int) error { return t.emitTarget(ctx, index, emit) })
 }
 
 // checkOverwrite refuses an update from before to after that changes a column which one of earlier has assigned in the same row.

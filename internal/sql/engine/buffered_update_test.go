@@ -28,7 +28,9 @@ func TestWriteWithStatefulMemberIsRefused(t *testing.T) {
 		CREATE FUNCTION get_first_hold() RETURNS INT READS SQL DATA RETURN (SELECT MIN(id) FROM holds); SET @counter = 0`)
 	client.RequireError("DELETE FROM orders WHERE id IN (SELECT get_next() FROM holds)", 1235)
 	client.RequireError("DELETE FROM orders WHERE id IN (SELECT get_first_order() FROM holds)", 1235)
+	client.RequireError("DELETE FROM orders WHERE id IN (SELECT MAX(id) FROM holds WHERE id <= get_next())", 1235)
 	client.RequireRows("SELECT @counter", "0")
+	client.MustExecute("DELETE FROM orders WHERE id IN (SELECT id FROM holds WHERE get_next() > 0 AND id > get_first_order())")
 	client.MustExecute("DELETE FROM orders WHERE id IN (SELECT get_first_hold() FROM holds)")
 	client.RequireRows("SELECT id FROM orders", "2")
 }

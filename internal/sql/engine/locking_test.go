@@ -41,6 +41,17 @@ func TestLockingClausesLockTheirTables(t *testing.T) {
 	}
 }
 
+func TestInvalidNumberLocksOnlyItsKey(t *testing.T) {
+	engine := enginetest.Start(t)
+	holder, other := engine.Connect(t), engine.Connect(t)
+	holder.MustExecute("CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (3), (5), (7); BEGIN")
+	holder.RequireRows("SELECT id FROM orders WHERE id = 'undefined' FOR UPDATE", "")
+	holder.RequireRows("SELECT @@warning_count > 0", "1")
+	holder.RequireRows("SELECT id FROM orders WHERE id IN ('3x', 'null') FOR UPDATE", "3")
+	other.RequireRows("SELECT id FROM orders WHERE id = 7 FOR UPDATE NOWAIT", "7")
+	holder.RequireError("DELETE FROM orders WHERE id = 'undefined'", 1292)
+}
+
 func TestJoinedDeleteLocksOnlyPropagatedRange(t *testing.T) {
 	engine := enginetest.Start(t)
 	holder, other := engine.Connect(t), engine.Connect(t)
@@ -48,7 +59,8 @@ func TestJoinedDeleteLocksOnlyPropagatedRange(t *testing.T) {
 		CREATE TABLE links (id INT PRIMARY KEY, old_id INT, new_id INT, KEY (old_id), FOREIGN KEY (new_id) REFERENCES orders (id) ON DELETE CASCADE);
 		INSERT INTO links SELECT id, id, id FROM orders`)
 	for _, condition := range []string{"WHERE l.old_id = 3", "WHERE l.old_id IN (1, 3)", "WHERE 4 > l.old_id",
-		"WHERE l.old_id = 1 OR l.old_id > 2 AND l.old_id < 4 AND l.id = 3", "WHERE l.old_id = 1 OR l.old_id = 3", "AND o.id = 3", "WHERE o.id = 3"} {
+		"WHERE l.old_id = 1 OR l.old_id > 2 AND l.old_id < 4 AND l.id = 3", "WHERE l.old_id = 1 OR l.old_id = 3", "AND o.id = 3", "WHERE o.id = 3",
+		"WHERE NOT l.old_id > 3", "WHERE NOT (l.old_id < 2 OR l.old_id > 3)", "WHERE l.old_id NOT BETWEEN 4 AND 9"} {
 		holder.MustExecute("BEGIN; DELETE o FROM orders o STRAIGHT_JOIN links l ON l.old_id = o.id " + condition)
 		other.RequireRows("SELECT id FROM orders WHERE id = 7 FOR UPDATE NOWAIT", "7")
 		other.RequireError("SELECT id FROM orders WHERE id = 3 FOR UPDATE NOWAIT", 3572)

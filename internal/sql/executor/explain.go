@@ -150,13 +150,21 @@ func hasFalseConstant(ctx *expression.Context, conditions []expression.Expressio
 
 // ListTargetIndexes returns the indexes through which the plan of an UPDATE or DELETE reads the tables that it changes.
 func ListTargetIndexes(operator Operator) (indexes []*catalog.Index) {
-	if scan, isScan := operator.(*Scan); isScan && scan.Source.StoredRow != nil {
-		for _, pass := range scan.Passes {
-			indexes = append(indexes, pass.Index)
+	for _, scan := range ListScans(operator) {
+		for i := 0; i < len(scan.Passes) && scan.Source.StoredRow != nil; i++ {
+			indexes = append(indexes, scan.Passes[i].Index)
 		}
 	}
-	for _, input := range describe(operator).inputs {
-		indexes = append(indexes, ListTargetIndexes(*input)...)
-	}
 	return indexes
+}
+
+// ListScans returns the scans of operator outside its subqueries, from the outermost loop to the innermost.
+func ListScans(operator Operator) (scans []*Scan) {
+	if scan, isScan := operator.(*Scan); isScan {
+		scans = append(scans, scan)
+	}
+	for _, input := range describe(operator).inputs {
+		scans = append(scans, ListScans(*input)...)
+	}
+	return scans
 }

@@ -75,7 +75,7 @@ func DescribeArguments(operands ...Expression) ([]builtin.Argument, error) {
 		if IsRow(operand) {
 			return nil, ErrOperandColumns
 		}
-		argument := builtin.Argument{Type: operand.Type(), IsConstant: IsConstant(operand)}
+		argument := builtin.Argument{Type: operand.Type(), IsConstant: IsConstant(operand), IsVolatile: isVolatileNode(operand)}
 		switch operand := operand.(type) {
 		case *Constant:
 			argument.Known = &operand.Value
@@ -91,6 +91,7 @@ func DescribeArguments(operands ...Expression) ([]builtin.Argument, error) {
 			argument.ReadsTables = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
 			argument.HasFromClause = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.HasFromClause })
 			argument.ReadsColumns = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsColumns })
+			argument.IsVolatile = argument.IsVolatile || slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.IsVolatile })
 		case *Column: // In JSON, a truth value from a derived table is a number and not true or false.
 			if argument.ReadsColumns = true; argument.Type.IsBoolean {
 				argument.Type = typeBooleanNumber

@@ -117,17 +117,20 @@ func (c *Comparator) FindBound(ctx *Context, dst []byte, column *catalog.Type, d
 		}
 	}
 	var operand builtin.Operand
-	if !ctx.Try(func(trial *sqlvalue.Context) {
-		operand = c.exact.Prepare(trial, sqlvalue.Value{Type: c.right, Datum: datum})
-	}) ||
-		!isInIndexOrder(column, operand.Comparison, true) {
+	value, hasFailed := sqlvalue.Value{Type: c.right, Datum: datum}, false
+	isUsable := ctx.Try(func(trial *sqlvalue.Context) { operand, hasFailed = c.exact.Prepare(trial, value), trial.HasFailed() })
+	// Text that is no number selects the key of its numeric prefix. It warns here, because the filter may get no row.
+	if !isUsable && !hasFailed && !ctx.IsStrict && column.Kind.IsInteger() && c.right.Class() == sqlvalue.ClassString {
+		operand, isUsable = c.exact.Prepare(&ctx.Environment.Context, value), true
+	}
+	if !isUsable || !isInIndexOrder(column, operand.Comparison, true) {
 		return bound, false
 	}
 	if column.Kind.IsString() {
 		return Bound{Cell: sqlvalue.ViewBytes(operand.Datum.(string))}, !ctx.Mode.PadCharToFullLength
 	}
 	ctx.Try(func(trial *sqlvalue.Context) {
-		trial.TimeZone = trial.GetZone(sqlvalue.Value{Type: c.right, Datum: datum})
+		trial.TimeZone = trial.GetZone(value)
 		bound, ok = findNearestCell(trial, dst, column, operand)
 	})
 	return bound, ok

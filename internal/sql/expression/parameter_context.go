@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -280,14 +279,8 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v)
-	case c == contextComparedDate: // MySQL ignores a suffix such as Z or UTC, even in a strict write.
-		trimmed := sqlvalue.Value{Type: v.Type, Datum: strings.TrimRightFunc(v.Datum.(string), unicode.IsLetter)}
-		if trimmed.Datum != v.Datum {
-			if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
-				return trimmed, true
-			}
-		}
-		return v, true
+	case c == contextComparedDate:
+		return removeDateSuffix(state, v), true
 	case c == contextTime:
 		return convertToTime(state, v)
 	default:
@@ -322,6 +315,23 @@ func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sql
 		})
 	}
 	return number, false
+}
+
+// removeDateSuffix drops an invalid suffix of the string v, such as Z or +0000 UTC, which MySQL ignores even in a strict write.
+func removeDateSuffix(state *State, v sqlvalue.Value) sqlvalue.Value {
+	var date sqlvalue.DateTime
+	isValid := false
+	if state.Try(func(trial *sqlvalue.Context) {
+		date, isValid = trial.ToComparedDateTime(v, sqlvalue.DateTextParameter)
+		isValid = isValid && !trial.HasFailed()
+	}) || !isValid {
+		return v
+	}
+	trimmed := sqlvalue.Value{Type: v.Type, Datum: state.ToUTF8(sqlvalue.Value{Type: dateTimeParameterTypes[1], Datum: date})}
+	if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
+		return trimmed
+	}
+	return v
 }
 
 func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {

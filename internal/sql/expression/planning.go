@@ -65,6 +65,12 @@ func HasHiddenDigits(t *sqlvalue.Type) bool {
 	return t.Kind == catalog.KindDecimal && !t.IsColumn && t.Scale > 0
 }
 
+// ConvertsText reports whether column is text that a comparison with value may convert to another type or collation, which its index cannot do.
+func ConvertsText(column, value *sqlvalue.Type) bool {
+	return column.Class() == sqlvalue.ClassString &&
+		(value.Class() != sqlvalue.ClassString || value.Collation != column.Collation && value.Coercibility <= column.Coercibility)
+}
+
 // DiscardsInstants reports whether a temporary table of MySQL may change a TIMESTAMP.
 func (s *State) DiscardsInstants() bool { return s.TimeZone != time.UTC && !s.CopiesInstants() }
 

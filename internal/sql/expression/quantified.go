@@ -19,7 +19,7 @@ type Quantified struct {
 }
 
 // MemberLookup answers the first values of IN through an index, before the whole subquery is read into a set. So a statement that
-// tests few values never reads it, and one that tests many spends at most about twice the necessary time.
+// tests few values never reads it, and one that tests many spends at most about twice the necessary time. A subquery that is not invariant has no set.
 type MemberLookup struct {
 	// Operator emits at least the rows of the subquery that are NULL or equal Probe.
 	Operator Operator
@@ -73,11 +73,11 @@ func (q *Quantified) Eval(ctx *Context) (sqlvalue.Datum, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !q.Query.IsInvariant():
-		return q.searchRows(ctx, q.Query.Operator, value)
-	case q.Lookup != nil && value != nil && ctx.caches[q] == nil && q.Lookup.take(ctx):
+	case q.Lookup != nil && value != nil && (!q.Query.IsInvariant() || ctx.caches[q] == nil && q.Lookup.take(ctx)):
 		ctx.Registers[q.Lookup.Probe.ID] = value
 		return q.searchRows(ctx, q.Lookup.Operator, value)
+	case !q.Query.IsInvariant():
+		return q.searchRows(ctx, q.Query.Operator, value)
 	}
 	set, err := q.getSet(ctx)
 	if err != nil {

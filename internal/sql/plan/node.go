@@ -6,6 +6,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
@@ -43,8 +44,8 @@ type TableOptions struct {
 	NoWait, SkipLocked bool
 	// IsUpdated is true for the targets of UPDATE, whose scans are semi-consistent in READ COMMITTED.
 	IsUpdated bool
-	// IsReadFirst makes the table, which must be the leftmost one of its join, the outermost loop.
-	IsReadFirst bool
+	// ReadOrder, unless 0, is the position of the table among the nested loops of its join. The outermost loop has 1.
+	ReadOrder int
 	// IsChanging is true if cascades may change the table while its join runs, so that no copy of its rows may be reused.
 	IsChanging bool
 	// SelectsPartitions is true if a filter on the scan depends on the current bounds of the table's partitions.
@@ -74,6 +75,13 @@ func (s *Scan) FindPosition(id expression.ColumnID) int {
 		return position
 	}
 	return -1
+}
+
+// CanUseIndex reports whether index is visible, and the index hints permit it.
+func (s *Scan) CanUseIndex(index *catalog.Index) bool {
+	isNamed := func(name string) bool { return strings.EqualFold(name, index.Name) }
+	return !index.Invisible && !slices.ContainsFunc(s.Options.IgnoredIndexes, isNamed) &&
+		(s.Options.OnlyIndexes == nil || slices.ContainsFunc(s.Options.OnlyIndexes, isNamed))
 }
 
 // SystemScan reads a table whose rows are computed, such as one of information_schema.

@@ -77,8 +77,6 @@ type Target struct {
 	Scan *Scan
 	// Assignments is nil for DELETE.
 	Assignments []Assignment
-	// IsConstant is true if a join compares a unique key of Scan with constants.
-	IsConstant bool
 }
 
 // Change is UPDATE or DELETE.

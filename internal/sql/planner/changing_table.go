@@ -8,10 +8,20 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// buildHashedKeyLookup returns nil unless table is joined by an equality that no index serves. Otherwise a hash table gives the
-// primary keys of the rows that matched at first, and each of these is read again. A cascade changes only foreign key columns, so
-// no other row can match.
-func (b *Builder) buildHashedKeyLookup(table filteredTable, required expression.ColumnSet) executor.Operator {
+// hashedKeys describes a hash table that gives the primary keys of the rows of a changing table that matched at first. A cascade changes only
+// foreign key columns, so no other row can match later.
+type hashedKeys struct {
+	// scan is the table without IsChanging.
+	scan           *plan.Scan
+	local, joining []plan.Expression
+	keys           []executor.HashKey
+}
+
+// findHashedKeys returns nil unless table is changing, and is joined by an equality that no index serves.
+func (b *Builder) findHashedKeys(table filteredTable) *hashedKeys {
+	if !table.Options.IsChanging {
+		return nil
+	}
 	var foreignKeyColumns []*plan.Column
 	for _, key := range table.Table.ForeignKeys {
 		foreignKeyColumns = append(foreignKeyColumns, selectColumns(table.Output, key.Columns)...)
@@ -29,6 +39,12 @@ func (b *Builder) buildHashedKeyLookup(table filteredTable, required expression.
 	if keys == nil {
 		return nil
 	}
+	return &hashedKeys{scan, local, joining, keys}
+}
+
+// buildHashedKeyLookup reads each row that hashed finds again, and tests conditions on it.
+func (b *Builder) buildHashedKeyLookup(hashed *hashedKeys, conditions []plan.Expression, required expression.ColumnSet) executor.Operator {
+	scan, local, joining, keys := hashed.scan, hashed.local, hashed.joining, hashed.keys
 	storedRow, primaryKey := b.NewColumn(sqlvalue.TypeNull), b.NewColumn(expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit))
 	keyValue, _ := expression.NewFunction(&expression.FunctionDefinition{Name: "primary_key", Type: primaryKey.ValueType,
 		EvaluateLazily: func(ctx *expression.Context, _ []plan.Expression) (sqlvalue.Datum, error) {
@@ -36,7 +52,7 @@ func (b *Builder) buildHashedKeyLookup(table filteredTable, required expression.
 		}}) // The count of arguments is right.
 	candidates := &executor.Project{Items: []plan.Definition{{Column: primaryKey, Value: keyValue}},
 		Input: b.buildAll(plan.AddFilter(plan.Modify(scan, func(s *plan.Scan) { s.StoredRow = storedRow }), local), expression.ListColumns(joining...))}
-	lookup := b.buildAll(plan.AddFilter(scan, table.conditions), required).(*executor.Scan)
-	lookup.PrimaryKey, lookup.IsUnion, lookup.Passes = primaryKey, false, []executor.Pass{{Index: table.Table.Primary, Searched: table.Table.Primary}}
+	lookup := b.buildAll(plan.AddFilter(scan, conditions), required).(*executor.Scan)
+	lookup.PrimaryKey, lookup.IsUnion, lookup.Passes = primaryKey, false, []executor.Pass{{Index: scan.Table.Primary, Searched: scan.Table.Primary}}
 	return &executor.Join{Method: "Lookup", Left: &executor.HashLookup{Input: candidates, Keys: keys, Saved: expression.NewColumnSet(primaryKey)}, Right: lookup}
 }

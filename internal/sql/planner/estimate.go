@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -72,6 +73,9 @@ func (b *Builder) estimate(node plan.Node) estimate {
 
 func (b *Builder) computeEstimate(node plan.Node) (total estimate) {
 	if table, isTable := b.matchTable(node); isTable {
+		if b.findHashedKeys(table) != nil {
+			return estimate{1, hashProbeCost + executor.LookupCost}
+		}
 		r := b.newRestriction(table)
 		cheapest := r.findCheapest()
 		_, unserved := partition(table.conditions, func(e plan.Expression) bool { return r.serves(cheapest, e) })

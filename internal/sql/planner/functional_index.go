@@ -91,7 +91,7 @@ func (r *restriction) listSortKeys(order []orderColumn) (keys []expression.SortK
 // listFunctionalCandidates returns a candidate for each functional index that a condition restricts, or that gives order.
 func (r *restriction) listFunctionalCandidates(order []orderColumn) (candidates []candidate) {
 	for _, index := range r.Table.Indexes {
-		if index.Kind != catalog.IndexFunctional || !isUsable(r.Scan, index) {
+		if index.Kind != catalog.IndexFunctional || !r.CanUseIndex(index) {
 			continue
 		}
 		f := r.newFunctionalIndex(index)

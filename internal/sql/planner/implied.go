@@ -70,26 +70,27 @@ func (g *joinGraph) projectBranches(input *joinInput, branches [][]joinCondition
 	return g.builder.newCondition("or", alternatives...)
 }
 
-// propagateConstants repeats the comparisons of a column for an equal column of the first input, so that it does not lock all its rows.
-func (g *joinGraph) propagateConstants() {
+// propagateConstants repeats the comparisons of a column for an equal column of target, so that it does not lock all its rows. unread has
+// the columns of target and of the inputs that follow it.
+func (g *joinGraph) propagateConstants(target *joinInput, unread expression.ColumnSet) {
 	conditions := listExpressions(g.conditions)
-	for _, input := range g.inputs[1:] {
-		if table, isTable := g.builder.matchTable(input.node); isTable && input.kind == plan.InnerJoin {
+	for _, input := range g.inputs {
+		if table, isTable := g.builder.matchTable(input.node); isTable && input.kind == plan.InnerJoin && input != target {
 			conditions = append(conditions, table.conditions...)
 		}
 	}
-	// sources maps a column to the equal one of the first input.
+	// sources maps a column to the equal one of target.
 	sources := map[expression.ColumnID]*plan.Column{}
 	for previousCount := -1; previousCount < len(sources); {
 		previousCount = len(sources)
 		for _, condition := range conditions {
 			operands := matchCall(condition, string(expression.Equal))
-			if operands == nil || !isTrueForAll(operands, isColumn) || !compareAlike(operands[0].Type(), operands[1].Type()) {
+			if operands == nil || !isTrueForAll(operands, isColumn) || !CompareAlike(operands[0].Type(), operands[1].Type()) {
 				continue
 			}
 			for side, operand := range operands {
 				column, source := operand.(*plan.Column), sources[operands[1-side].(*plan.Column).ID]
-				if g.inputs[0].columns.Contains(column.ID) {
+				if target.columns.Contains(column.ID) {
 					sources[column.ID] = column
 				} else if source != nil {
 					sources[column.ID] = source
@@ -98,16 +99,22 @@ func (g *joinGraph) propagateConstants() {
 		}
 	}
 	for _, condition := range conditions {
-		if implied := g.transferComparison(condition, sources); implied != nil {
+		if implied := g.transferComparison(condition, sources, unread); implied != nil {
 			g.conditions = append(g.conditions, newJoinConditions(implied)...)
 		}
 	}
 }
 
 // transferComparison returns what condition implies for the columns in sources, or nil unless it compares columns with constants in their own types.
-func (g *joinGraph) transferComparison(condition plan.Expression, sources map[expression.ColumnID]*plan.Column) plan.Expression {
+func (g *joinGraph) transferComparison(condition plan.Expression, sources map[expression.ColumnID]*plan.Column, unread expression.ColumnSet) plan.Expression {
+	if negated := matchCall(condition, "not"); negated != nil {
+		if equivalent := g.builder.distributeNegation(negated[0]); equivalent != nil {
+			return g.transferComparison(equivalent, sources, unread)
+		}
+		return g.builder.newCondition("not", g.transferComparison(negated[0], sources, unread))
+	}
 	if branches := matchCall(condition, "or"); branches != nil {
-		branches = mapExpressions(branches, func(e plan.Expression) plan.Expression { return g.transferComparison(e, sources) })
+		branches = mapExpressions(branches, func(e plan.Expression) plan.Expression { return g.transferComparison(e, sources, unread) })
 		if slices.Contains(branches, nil) {
 			return nil
 		}
@@ -116,7 +123,7 @@ func (g *joinGraph) transferComparison(condition plan.Expression, sources map[ex
 	if conjuncts := matchCall(condition, "and"); conjuncts != nil {
 		var implied plan.Expression
 		for _, conjunct := range conjuncts {
-			if term := g.transferComparison(conjunct, sources); implied == nil {
+			if term := g.transferComparison(conjunct, sources, unread); implied == nil {
 				implied = term
 			} else if term != nil {
 				implied = g.builder.newCondition("and", implied, term)
@@ -124,12 +131,25 @@ func (g *joinGraph) transferComparison(condition plan.Expression, sources map[ex
 		}
 		return implied
 	}
-	if comparison, left, right, isComparison := expression.MatchComparison(condition); isComparison && isFixed(left, g.columns) {
+	if comparison, left, right, isComparison := expression.MatchComparison(condition); isComparison && isFixed(left, unread) {
 		condition = cmp.Or(g.builder.newCondition(string(comparison.Swap()), right, left), condition)
 	}
 	column := g.builder.matchOwnTypeComparison(condition)
-	if column == nil || sources[column.ID] == nil || !isTrueForAll(condition.Operands()[1:], func(e plan.Expression) bool { return isFixed(e, g.columns) }) {
+	if column == nil || sources[column.ID] == nil || !isTrueForAll(condition.Operands()[1:], func(e plan.Expression) bool { return isFixed(e, unread) }) {
 		return nil
 	}
 	return g.builder.newCondition(condition.(*expression.Call).Name, append([]plan.Expression{sources[column.ID]}, condition.Operands()[1:]...)...)
+}
+
+// distributeNegation returns the equivalent of NOT operand if operand is AND, OR or NOT, and otherwise nil.
+func (b *Builder) distributeNegation(operand plan.Expression) plan.Expression {
+	negate := func(e plan.Expression) plan.Expression { return b.newCondition("not", e) }
+	if conjuncts := matchCall(operand, "and"); conjuncts != nil {
+		return b.newCondition("or", mapExpressions(conjuncts, negate)...)
+	} else if branches := matchCall(operand, "or"); branches != nil {
+		return b.newCondition("and", mapExpressions(branches, negate)...)
+	} else if negated := matchCall(operand, "not"); negated != nil {
+		return negated[0]
+	}
+	return nil
 }

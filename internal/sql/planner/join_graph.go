@@ -29,8 +29,9 @@ type joinInput struct {
 	kind       plan.JoinKind
 	conditions []joinCondition
 	isVolatile bool
-	// isChanging and isReadFirst are true if a table of node has the option of that name.
-	isChanging, isReadFirst bool
+	// isChanging and readOrder are set if a table of node has the option of that name.
+	isChanging bool
+	readOrder  int
 	// lookups caches the result of planLookup for each set of columns that the conditions read.
 	lookups map[string]lookup
 }
@@ -71,14 +72,18 @@ func (b *Builder) newJoinGraph(root plan.Node) *joinGraph {
 	g.addNode(root)
 	// A condition that rejects the NULL row of an outer join makes it an inner one, whose conditions may do so in turn.
 	for _, input := range slices.Backward(g.inputs) {
-		if input.kind == plan.LeftJoin && slices.ContainsFunc(g.conditions, func(c joinCondition) bool { return rejectsNulls(c.expression, input.columns) }) {
+		if input.kind == plan.LeftJoin && slices.ContainsFunc(g.conditions, func(c joinCondition) bool { return RejectsNulls(c.expression, input.columns) }) {
 			g.addConditions(listExpressions(input.conditions))
 			input.kind, input.conditions = plan.InnerJoin, nil
 		}
 	}
 	g.addImpliedConditions()
-	if g.inputs[0].isReadFirst {
-		g.propagateConstants()
+	unread := g.columns
+	for _, input := range g.listOrderedInputs() {
+		if input.kind == plan.InnerJoin {
+			g.propagateConstants(input, unread)
+		}
+		unread = unread.Difference(input.columns)
 	}
 	for _, input := range g.inputs {
 		var local []joinCondition
@@ -89,6 +94,17 @@ func (b *Builder) newJoinGraph(root plan.Node) *joinGraph {
 		}
 	}
 	return g
+}
+
+// listOrderedInputs returns the inputs that have a readOrder, in that order.
+func (g *joinGraph) listOrderedInputs() (ordered []*joinInput) {
+	for _, input := range g.inputs {
+		if input.readOrder > 0 {
+			ordered = append(ordered, input)
+		}
+	}
+	slices.SortFunc(ordered, func(a, b *joinInput) int { return a.readOrder - b.readOrder })
+	return ordered
 }
 
 // isLocal reports whether input is the only one that condition reads.
@@ -122,7 +138,7 @@ func (g *joinGraph) addInput(node plan.Node, kind plan.JoinKind, conditions []pl
 		conditions: newJoinConditions(conditions...), isVolatile: plan.IsVolatile(node), lookups: map[string]lookup{}}
 	plan.VisitNodes(node, func(node plan.Node) {
 		if scan, isScan := node.(*plan.Scan); isScan {
-			input.isChanging, input.isReadFirst = input.isChanging || scan.Options.IsChanging, input.isReadFirst || scan.Options.IsReadFirst
+			input.isChanging, input.readOrder = input.isChanging || scan.Options.IsChanging, max(input.readOrder, scan.Options.ReadOrder)
 		}
 	})
 	g.inputs, g.columns = append(g.inputs, input), g.columns.Union(input.columns)

@@ -78,8 +78,8 @@ func (g *joinGraph) listOrders() []joinOrder {
 		graph *joinGraph
 		first *joinInput
 	}
-	if g.inputs[0].isReadFirst {
-		return []joinOrder{g.orderFrom(g.inputs[0], 1)}
+	if ordered := g.listOrderedInputs(); ordered != nil && ordered[0].kind == plan.InnerJoin && !ordered[0].needs(g.columns) {
+		return []joinOrder{g.orderFrom(ordered[0], 1)}
 	}
 	var starts []start
 	for i, input := range g.inputs {
@@ -117,6 +117,9 @@ func (g *joinGraph) orderFrom(first *joinInput, fraction float64) joinOrder {
 			if others := missing.Difference(input.columns); !input.needs(others) {
 				steps = append(steps, g.newStep(input, others, order.rowCount))
 			}
+		}
+		if ordered, _ := partition(steps, func(step joinStep) bool { return step.input.readOrder > 0 }); ordered != nil {
+			steps = []joinStep{findMinimum(ordered, func(step joinStep) float64 { return float64(step.input.readOrder) })}
 		}
 		// Each row of the result costs at least a lookup in the next step.
 		best := findMinimum(steps, func(step joinStep) float64 { return step.cost + step.rowCount*executor.LookupCost })

@@ -136,7 +136,7 @@ func (b *Builder) copyToOperand(union *plan.SetOperation, operand plan.Node, con
 		if index < 0 || expression.ListColumns(others...).Intersects(expression.NewColumnSet(union.Output...)) {
 			continue
 		}
-		if source := operand.Columns()[index]; compareAlike(source.ValueType, column.ValueType) {
+		if source := operand.Columns()[index]; CompareAlike(source.ValueType, column.ValueType) {
 			if copied := b.newCondition(condition.(*expression.Call).Name, append([]plan.Expression{source.AsDerivedColumn()}, others...)...); copied != nil {
 				copies = append(copies, copied)
 			}
@@ -145,8 +145,8 @@ func (b *Builder) copyToOperand(union *plan.SetOperation, operand plan.Node, con
 	return copies
 }
 
-// compareAlike reports whether a conversion from a to b leaves the results of comparisons unchanged.
-func compareAlike(a, b *sqlvalue.Type) bool {
+// CompareAlike reports whether a conversion from a to b leaves the results of comparisons unchanged.
+func CompareAlike(a, b *sqlvalue.Type) bool {
 	return a.Collation == b.Collation && a.Scale == b.Scale &&
 		(a.Kind.IsInteger() && b.Kind.IsInteger() || a.Kind.IsString() && b.Kind.IsString() || a.Kind == b.Kind && a.Kind.IsTemporal())
 }
@@ -162,7 +162,7 @@ func (b *Builder) pushIntoJoin(join *plan.Join, above []plan.Expression) plan.No
 		}
 	}
 	kind, own := join.Kind, join.Conditions
-	if kind == plan.LeftJoin && slices.ContainsFunc(above, func(e plan.Expression) bool { return rejectsNulls(e, right) }) {
+	if kind == plan.LeftJoin && slices.ContainsFunc(above, func(e plan.Expression) bool { return RejectsNulls(e, right) }) {
 		kind = plan.InnerJoin
 	}
 	if kind == plan.LeftJoin && slices.ContainsFunc(above, func(e plan.Expression) bool { return b.requiresMissingRow(e, join.Right) }) {
@@ -179,9 +179,9 @@ func (b *Builder) pushIntoJoin(join *plan.Join, above []plan.Expression) plan.No
 	return plan.AddFilter(&plan.Join{Kind: kind, Left: b.pushConditions(join.Left, toLeft), Right: b.pushConditions(join.Right, toRight), Conditions: own}, above)
 }
 
-// rejectsNulls reports whether condition cannot be true if all of columns are NULL.
-func rejectsNulls(condition plan.Expression, columns expression.ColumnSet) bool {
-	rejects := func(operand plan.Expression) bool { return rejectsNulls(operand, columns) }
+// RejectsNulls reports whether condition cannot be true if all of columns are NULL.
+func RejectsNulls(condition plan.Expression, columns expression.ColumnSet) bool {
+	rejects := func(operand plan.Expression) bool { return RejectsNulls(operand, columns) }
 	if alternatives := matchCall(condition, "or"); alternatives != nil {
 		return isTrueForAll(alternatives, rejects)
 	}

@@ -126,16 +126,21 @@ func (r *restriction) addLike(target *keyrange.Conjunction, operands []plan.Expr
 	}
 }
 
-// addNegation adds NOT column, IS NOT NULL, <> and a short NOT IN.
+// addNegation adds NOT column, IS NOT NULL, a negated comparison, NOT BETWEEN of integers and a short NOT IN.
 func (r *restriction) addNegation(target *keyrange.Conjunction, negated plan.Expression) {
 	const maxExcludedCount = 16
+	comparison, left, right, isComparison := expression.MatchComparison(negated)
 	switch operands := negated.Operands(); {
 	case isColumn(negated) && negated.Type().Kind.IsInteger():
 		r.addComparison(target, expression.Equal, negated, expression.NewConstant(sqlvalue.TypeSigned, int64(0), "0"))
 	case matchCall(negated, "isnull") != nil:
 		r.addTerm(target, keyrange.IsNotNull, operands[0], expression.Null)
-	case matchCall(negated, string(expression.Equal)) != nil:
-		r.addComparison(target, expression.NotEqual, operands[0], operands[1])
+	case isComparison && comparison != expression.NullSafeEqual:
+		r.addComparison(target, comparison.Negate(), left, right)
+	case matchCall(negated, "between") != nil && isTrueForAll(operands, func(e plan.Expression) bool { return e.Type().Kind.IsInteger() }):
+		r.addDisjunction(target, 2, func(branch *keyrange.Conjunction, i int) {
+			r.addComparison(branch, [...]expression.Comparison{expression.Less, expression.Greater}[i], operands[0], operands[1+i])
+		})
 	case matchCall(negated, "in") != nil && len(operands) <= 1+maxExcludedCount:
 		// An excluded key must equal its member in the list too. A single comparison may round a date, a time or a year.
 		if kind := operands[0].Type().Kind; kind.IsInteger() || kind.IsString() || kind == catalog.KindEnum {

@@ -69,10 +69,18 @@ func (b *Builder) rewriteSubquery(query *expression.Subquery) plan.Node {
 func (b *Builder) buildQuantified(bound *expression.Quantified) plan.Expression {
 	planned, query := *bound, b.rewriteSubquery(bound.Query)
 	planned.Value, planned.Query = b.compile(bound.Value), b.buildSubquery(bound.Query, query, request{required: expression.NewColumnSet(bound.Query.Columns...)})
-	if bound.Comparison == expression.Equal && bound.Query.IsInvariant() && !bound.Query.MayHaveEffects && len(bound.Query.Columns) == 1 {
+	if bound.Comparison == expression.Equal && (bound.Query.IsInvariant() && !bound.Query.MayHaveEffects || b.isSeededSample(query)) && len(bound.Query.Columns) == 1 {
 		planned.Lookup = b.buildMemberLookup(query, bound.Query.Columns[0], b.NewColumn(bound.Value.Type()))
 	}
 	return &planned
+}
+
+// isSeededSample reports whether query filters one table by RAND(seed). MySQL draws a number only for the rows that it looks up.
+func (b *Builder) isSeededSample(query plan.Node) bool {
+	table, _ := b.matchTable(query)
+	return slices.ContainsFunc(table.conditions, func(condition plan.Expression) bool {
+		return expression.Contains(condition, func(e plan.Expression) bool { return len(matchCall(e, "rand")) == 1 })
+	})
 }
 
 // buildMemberLookup returns nil unless an index finds the rows of query in which member equals probe.

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/executor"
@@ -29,15 +28,9 @@ func (b *Builder) matchTable(node plan.Node) (table filteredTable, ok bool) {
 	return table, ok
 }
 
-func isUsable(scan *plan.Scan, index *catalog.Index) bool {
-	isNamed := func(name string) bool { return strings.EqualFold(name, index.Name) }
-	return !index.Invisible && !slices.ContainsFunc(scan.Options.IgnoredIndexes, isNamed) &&
-		(scan.Options.OnlyIndexes == nil || slices.ContainsFunc(scan.Options.OnlyIndexes, isNamed))
-}
-
 // listUsableIndexes returns those whose parts are columns.
 func listUsableIndexes(scan *plan.Scan) []*catalog.Index {
-	return slices.DeleteFunc(scan.Table.ListStoredIndexes(), func(index *catalog.Index) bool { return index.Kind != catalog.IndexOrdered || !isUsable(scan, index) })
+	return slices.DeleteFunc(scan.Table.ListStoredIndexes(), func(index *catalog.Index) bool { return index.Kind != catalog.IndexOrdered || !scan.CanUseIndex(index) })
 }
 
 func hasPart(parts []catalog.IndexPart, position int) bool {
@@ -60,10 +53,8 @@ func (t filteredTable) listPositions(columns expression.ColumnSet) (positions []
 }
 
 func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Operator, isOrdered bool) {
-	if table.Options.IsChanging {
-		if operator := b.buildHashedKeyLookup(table, above.required); operator != nil {
-			return operator, false
-		}
+	if hashed := b.findHashedKeys(table); hashed != nil {
+		return b.buildHashedKeyLookup(hashed, table.conditions, above.required), false
 	}
 	r := b.newRestriction(table)
 	r.groupKeys = above.groupKeys

@@ -9,20 +9,15 @@ from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT, b BIT(8))", "INSERT INTO t VALUES (1, 2, 1)",
           "CREATE TABLE u (id INT, created_at DATETIME)", "INSERT INTO u VALUES (1, '2024-01-01')",
           "CREATE TABLE child (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES t (id) ON DELETE CASCADE)", "INSERT INTO child VALUES (1, 1), (2, 1)",
-          "PREPARE delete_old FROM 'DELETE FROM u WHERE created_at < ?'", "SET @time = '2024-01-02 03:04:05 +0000 UTC'",
           "PREPARE delete_row FROM 'DELETE FROM t WHERE id = 77 + ?'", "SET @empty = ''",
           "SET @number = -3", "PREPARE compare_number FROM 'SELECT @number > 2'", "SET @number = 18446744073709551615"]
 STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
     # MySQL only warns while it computes the key of a lookup, and fails if that finds a row. Here the key itself fails.
     "EXECUTE delete_row USING @empty",
-    # MySQL ignores any suffix of a time that is compared with a column. Here only letters are ignored.
-    "EXECUTE delete_old USING @time",
     # MySQL compares in the signedness of PREPARE. keepsFirstType (internal/sql/engine/variable_types.go) takes the current one.
     "EXECUTE compare_number",
     # MySQL keeps the aggregate as an integer in its temporary table.
     "SELECT MAX(NULLIF(b, n)) FROM t GROUP BY n",
-    # MySQL counts the child that it has read before the cascade.
-    "DELETE t, child FROM t LEFT JOIN child ON parent = t.id WHERE t.id = 1; SELECT ROW_COUNT()",
     # MySQL gives a quotient of placeholders the type of the column, and so truncates it.
     "PREPARE p FROM 'UPDATE t SET n = ? / ?'; SET @a = '5', @b = '3'; EXECUTE p USING @a, @b; SELECT n FROM t",
     # The bytes of an ascii column are not checked (1366).
