@@ -259,7 +259,9 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 			return nil, 0, err
 		}
 		status := event.Schedule.Status
-		if lastTime = max(lastTime, progress.Cursor); !events.HasRemainingRuns(state, event, progress) {
+		// A restart of the source may have run the event since an interrupted call enabled it.
+		hasEndedOnSource := onSource.LastExecuted != 0 && !events.HasLaterTime(event.Schedule, onSource.LastExecuted)
+		if lastTime = max(lastTime, progress.Cursor); hasEndedOnSource || !events.HasRemainingRuns(state, event, progress) {
 			status = catalog.EventDisabled
 		}
 		if status != onSource.Status {

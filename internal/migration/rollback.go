@@ -255,6 +255,7 @@ func (t *term) finishRollback(ctx context.Context, current record) error {
 	if err := session.endReverseStream(ctx, current.Attempt.OriginalValues); err != nil {
 		return err
 	}
+	failpoint.Trigger("rollback-before-scheduler")
 	if err := session.waitForClock(ctx, lastEventTime); err != nil {
 		return err
 	}

@@ -373,3 +373,29 @@ func TestLateRunsSurviveALeaderCrash(t *testing.T) {
 		k.RunCLI("migrate", "verify")
 	})
 }
+
+func TestResumedRollbackDoesNotEnableAnEventThatTheSourceHasCompleted(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.execute("CREATE TABLE charges (id SERIAL)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	cluster := k.connect(k.Leader())
+	clustertest.Execute(t, cluster, "SET GLOBAL event_scheduler = OFF", "CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
+	// Whether MySQL repeats such an event depends on its position in the queue.
+	const eventCount = 12
+	for number := range eventCount {
+		clustertest.Execute(t, cluster, fmt.Sprintf("CREATE EVENT charge%d ON SCHEDULE AT NOW() + INTERVAL 1 SECOND ON COMPLETION PRESERVE DO INSERT INTO charges VALUES ()", number))
+	}
+	k.armFailpoint("rollback-before-scheduler", "")
+	k.startCLI("migrate", "rollback")
+	k.waitForFailpoint("rollback-before-scheduler")
+	server.Kill()
+	require.NoError(t, server.Restart(t.Context()))
+	k.source = server.Connect(t, database)
+	k.waitForCondition(k.source, fmt.Sprintf("COUNT(*) = %d FROM charges", eventCount))
+	k.StartNodes()
+	k.RunCLI("migrate", "rollback")
+	k.execute("DO SLEEP(1)")
+	require.Equal(t, fmt.Sprint(eventCount, " idle"), queryValue(t, k.source,
+		"SELECT CONCAT((SELECT COUNT(*) FROM charges), ' ', GROUP_CONCAT(EVENT_NAME)) FROM information_schema.EVENTS WHERE STATUS = 'ENABLED'"))
+}
