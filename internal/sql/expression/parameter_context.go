@@ -30,6 +30,8 @@ const (
 	contextComparedInteger
 	contextComparedDecimal
 	contextComparedDate
+	// contextComparedTime converts only a DATETIME.
+	contextComparedTime
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -165,9 +167,12 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 		return contextDecimal, c.operandList[:1]
 	case "hour", "minute", "second", "microsecond", "time":
 		return contextDateOrTime, c.operandList
-	case "=", "<=>", "<", "<=", ">", ">=", "between":
-		// builtin.Comparator converts a parameter beside a date or a TIME column.
-		if getTemporalContext(c.operandList) == contextTime && !slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn }) {
+	case "=", "<=>", "<>", "<", "<=", ">", ">=", "between":
+		// builtin.Comparator converts a string beside a date or a TIME column.
+		if getTemporalContext(c.operandList) == contextTime {
+			if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn }) {
+				return contextComparedTime, c.operandList
+			}
 			return contextTime, c.operandList
 		}
 	case "coalesce", "ifnull", "greatest", "least", "if", "case", "case of":
@@ -244,19 +249,19 @@ func (f *Facts) setContext(context parameterContext, operands []Expression) {
 	}
 }
 
-// Convert returns parameters with each string converted to the type of its context. It does not modify parameters.
+// Convert returns parameters with each string, and each DATETIME beside a TIME, converted to the type of its context. It does not modify parameters.
 func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (converted []sqlvalue.Value, isChanged bool) {
 	converted = parameters
 	for index, context := range p {
 		// A larger index is that of a variable of a stored program.
-		if index >= len(parameters) || parameters[index].Type.Class() != sqlvalue.ClassString {
+		if index >= len(parameters) {
 			continue
 		}
-		value, isValid := context.convertString(state, parameters[index])
+		value, isValid := context.convertValue(state, parameters[index])
 		if !isValid {
 			value.Type = invalidParameterTypes[value.Type]
 		}
-		if value.Type == parameters[index].Type && value.Datum == parameters[index].Datum {
+		if value.Type == parameters[index].Type && (value.Type.Class() != sqlvalue.ClassString || value.Datum == parameters[index].Datum) {
 			continue
 		}
 		if !isChanged {
@@ -265,6 +270,20 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 		converted[index] = value
 	}
 	return converted, isChanged
+}
+
+func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	switch {
+	case v.Type.Class() == sqlvalue.ClassString && c != contextComparedTime:
+		return c.convertString(state, v)
+	case v.Type.Kind == catalog.KindDateTime && (c == contextTime || c == contextComparedTime):
+		converted := sqlvalue.Value{Type: timeParameterTypes[1]}
+		if !v.IsNull() {
+			converted.Datum, _ = state.ToTime(v) // Every DATETIME has a time.
+		}
+		return converted, true
+	}
+	return v, true
 }
 
 func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {

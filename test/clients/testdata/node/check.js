@@ -24,6 +24,8 @@ async function main() {
   }
   const [[exact]] = await pool.execute('SELECT big + ? + ? AS total, IFNULL(big, ?) AS big FROM item', [1, 1, 0]);
   assert.deepEqual(exact, { total: '9007199254740995', big: item.big });
+  await pool.query("CREATE TABLE slot (opens TIME); INSERT INTO slot VALUES ('10:20:30'), ('12:00')");
+  assert.deepEqual((await pool.execute('SELECT * FROM slot WHERE opens <= ?', [new Date('1970-01-01T10:20:30Z')]))[0], [{ opens: '10:20:30' }]);
   await assert.rejects(pool.query('INSERT INTO item SET ?', { name: item.name }), { code: 'ER_DUP_ENTRY', sqlState: '23000' });
   const [unchanged] = await pool.query('UPDATE item SET stock = 0');
   assert.deepEqual([unchanged.affectedRows, unchanged.changedRows], [1, 0]);
