@@ -36,9 +36,16 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Cutov
 // markExecuted adds set to the source's gtid_executed. It commits empty transactions, which super_read_only allows, because
 // the source refuses each replica that lacks a part of its gtid_purged. MySQL 5.7 cannot extend that variable.
 func (s controlSession) markExecuted(ctx context.Context, set gtid.Set) error {
-	const maxEmptyTransactionCount = 10_000 // Each may need a sync.
-	if s.Dialect() != source.MySQL57 && set.Count() > maxEmptyTransactionCount {
-		return s.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+set.String()))
+	// Each needs three round trips and a sync, which delay the reverse stream.
+	const maxCountWithoutReplicas, maxCountWithReplicas = 100, 10_000
+	if s.Dialect() != source.MySQL57 && set.Count() > maxCountWithoutReplicas {
+		replicas, err := s.Query(ctx, "SHOW REPLICAS")
+		if err != nil && !isRefusal(err) {
+			return err
+		}
+		if len(replicas) == 0 || set.Count() > maxCountWithReplicas {
+			return s.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+set.String()))
+		}
 	}
 	for origin, interval := range set.Intervals() {
 		for id := (gtid.GTID{Source: origin, Number: interval.First}); id.Number <= interval.Last; id.Number++ {

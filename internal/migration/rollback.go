@@ -99,7 +99,7 @@ func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout
 		var measurementError, lockError error
 		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
 			if _, measurementError = t.measureReverseStream(sessionContext, session); measurementError == nil {
-				lockError = t.endStaleLockHolders(sessionContext, session)
+				lockError = t.endStaleLockHolders(sessionContext, session, false)
 			}
 			return measurementError
 		})
@@ -176,6 +176,9 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 			return err
 		case status.LagTransactions == 0:
 			if err := checkUnfencePrivileges(ctx, current); err != nil {
+				return err
+			}
+			if err := t.endStaleLockHolders(ctx, session, true); err != nil {
 				return err
 			}
 			return t.confirmReverseStreamEnd(ctx, session)

@@ -78,33 +78,48 @@ func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
 	t.endMetadataLockBlockers(ctx, session)
 }
 
-// endMetadataLockBlockers ends the idle sessions that keep the applier from executing DDL that is at least 3 s old.
+// endMetadataLockBlockers ends the idle sessions for whose metadata locks the applier waits. A backup is idle only briefly.
 func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSession) {
-	const isWaiting = "waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND waiter.PROCESSLIST_STATE LIKE 'Waiting for%metadata lock' AND waiter.PROCESSLIST_TIME >= 3"
+	const isWaiting = "waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND waiter.PROCESSLIST_STATE LIKE 'Waiting for%metadata lock'"
+	const idleSecondsInRollback, idleSecondsOtherwise = 3, 300
+	current, _ := readRecord(t.machine.State()) // The caller reports this error.
+	isRollingBack, idleSeconds := t.rollbackWaiterCount.Load() > 0 || current.Phase == PhaseRollingBack, idleSecondsOtherwise
+	if isRollingBack {
+		idleSeconds = idleSecondsInRollback
+	}
 	holders := "performance_schema.metadata_locks held ON held.OWNER_THREAD_ID = holder.THREAD_ID JOIN performance_schema.metadata_locks pending " +
 		"USING (OBJECT_TYPE, OBJECT_SCHEMA, OBJECT_NAME) JOIN performance_schema.threads waiter ON waiter.THREAD_ID = pending.OWNER_THREAD_ID " +
 		"AND pending.LOCK_STATUS = 'PENDING' AND " + isWaiting
 	if session.Dialect() == source.MySQL57 {
 		// It does not show metadata locks by default. Only a rollback justifies ending every idle transaction.
-		if current, _ := readRecord(t.machine.State()); t.rollbackWaiterCount.Load() == 0 && current.Phase != PhaseRollingBack {
+		if !isRollingBack {
 			return
 		}
 		holders = "information_schema.INNODB_TRX ON trx_mysql_thread_id = holder.PROCESSLIST_ID"
 	}
 	if rows, _ := session.Query(ctx, "SELECT 1 FROM performance_schema.threads waiter WHERE "+isWaiting); len(rows) > 0 {
 		_ = t.endClientSessions(ctx, session, "a metadata lock that blocks the reverse stream",
-			"SELECT holder.PROCESSLIST_ID FROM performance_schema.threads holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep'")
+			"SELECT holder.PROCESSLIST_ID FROM performance_schema.threads holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND holder.PROCESSLIST_TIME >= "+strconv.Itoa(idleSeconds))
 	}
 }
 
 // endStaleLockHolders precedes the unfencing of a rollback. The cluster has ignored the row locks and named locks of the source's
 // sessions, so a later write of their holders could overwrite its commits. Under the fence, no session takes an exclusive row lock.
-func (t *term) endStaleLockHolders(ctx context.Context, session controlSession) error {
+// It can take a named lock, so a second call, with isInFreeze, follows the source's last transaction from the cluster.
+func (t *term) endStaleLockHolders(ctx context.Context, session controlSession, isInFreeze bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
+	isInstrumented, err := session.ReadVariable(ctx, "performance_schema")
+	if err != nil {
+		return err
+	}
 	query := "SELECT PROCESSLIST_ID FROM performance_schema.threads JOIN (SELECT THREAD_ID FROM performance_schema.data_locks WHERE LOCK_TYPE = 'TABLE' " +
-		"UNION SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'USER LEVEL LOCK') holders USING (THREAD_ID)"
-	if session.Dialect() == source.MySQL57 {
+		"UNION SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'USER LEVEL LOCK') holders USING (THREAD_ID) " +
+		"WHERE PROCESSLIST_ID <> CONNECTION_ID()"
+	if session.Dialect() == source.MySQL57 || isInstrumented != "1" {
+		if isInFreeze {
+			return nil // Such a source shows no named lock.
+		}
 		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_lock_structs > 0"
 		if err := poll.Sleep(ctx, transactionCacheIdleTime); err != nil {
 			return err
@@ -126,6 +141,10 @@ func (t *term) endClientSessions(ctx context.Context, session controlSession, he
 		return err
 	}
 	clients, err := mysqlServer{session.Conn}.listClients(ctx, current.Source.User, nil)
+	if isInstrumented, _ := session.ReadVariable(ctx, "performance_schema"); isInstrumented != "1" {
+		// This includes the migration's sessions, which hold no row lock.
+		clients, err = queryClients(ctx, session.Conn, "SELECT ID, USER, HOST, '', '' FROM information_schema.PROCESSLIST WHERE USER <> 'system user'", current.Source.User)
+	}
 	holderIDs := slices.Concat(rows...)
 	for _, client := range clients {
 		if !slices.Contains(holderIDs, strconv.FormatUint(client.connectionID, 10)) {

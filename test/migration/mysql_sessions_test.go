@@ -59,3 +59,25 @@ func TestIdleReaderOfTheOldSourceDoesNotBlockTheRollback(t *testing.T) {
 		require.Equal(t, "2", queryValue(t, k.source, "SELECT id FROM notes"))
 	})
 }
+
+func TestRollbackEndsLockHoldersWithoutThePerformanceSchema(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1, "--performance-schema=OFF")
+	k.follow()
+	writer := k.openSession(k.source)
+	clustertest.Execute(t, writer, "BEGIN", "INSERT INTO entries (note) VALUES ('before the cutover')")
+	k.RunCLI("migrate", "cutover")
+	k.RunCLI("migrate", "rollback")
+	_, err := writer.ExecContext(t.Context(), "COMMIT")
+	require.Error(t, err)
+}
+
+func TestRollbackEndsANamedLockThatIsTakenAfterItsChecks(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1)
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	locker := k.openSession(k.source)
+	output, err := k.pauseAtFailpoint("rollback-before-drain", func() { clustertest.Execute(t, locker, "DO GET_LOCK('job', 0)") }, "migrate", "rollback")
+	require.NoError(t, err, output)
+	_, err = locker.ExecContext(t.Context(), "DO 1")
+	require.Error(t, err)
+}
