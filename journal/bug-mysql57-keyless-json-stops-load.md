@@ -11,3 +11,5 @@ Found by a developer, as a gap in [the fix for tables with a key](bug-json-read-
 **Cost and limit.** Each of those queries skips all earlier rows. So the method starts at 1 MiB and 250,000 values in tables up to 256 MiB, and wherever 5.7 cannot list the types. On MySQL 8, a larger table keeps the query that delays DDL for about 3 s per million values of one document.
 
 **Test.** `TestLargeDocumentsWithoutKeyKeepTheirTypes`.
+
+`test/repro/open/progress/large_keyless_json_delays_ddl.py` shows that delay.
