@@ -14,4 +14,4 @@ Found by an independent model's test.
 
 **Test.** `TestWriteThatOutlastsTheDrainEndsOnlyOldTransactions`. The first script passes too, but depends on timing.
 
-**Cost.** Those transactions end even if the attempt is then aborted, or the write was only slow.
+**Cost.** Those transactions end even if the attempt is then aborted, or the write was only slow. An independent model's test showed that: `test/repro/open/progress/aborted_cutover_ends_unrelated_transaction.py`. No fix was tried.
