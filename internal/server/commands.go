@@ -20,6 +20,9 @@ import (
 func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	command, arguments := byte(decoder.ReadUint(1)), decoder.ReadRemaining()
+	if c.login.Capabilities.Has(mysql.CLIENT_SESSION_TRACK) {
+		c.session.engine.EnableStateTracking() // The state that a login or reset has left is not a change.
+	}
 	switch command {
 	case mysql.COM_QUERY:
 		return c.runQuery(ctx, arguments)
@@ -164,6 +167,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	if c.encoder.Started {
 		return wire.WriteEnd(c.writer, c.login.Capabilities, completion)
 	}
+	completion.StateChanges = c.session.engine.TakeStateChanges()
 	return wire.WriteOK(c.writer, completion)
 }
 

@@ -197,7 +197,7 @@ func (c *connection) reply(err error) bool {
 }
 
 func (c *connection) writeOK() error {
-	return wire.WriteOK(c.writer, wire.Completion{Status: c.getStatusFlags()})
+	return wire.WriteOK(c.writer, wire.Completion{Status: c.getStatusFlags(), StateChanges: c.session.engine.TakeStateChanges()})
 }
 
 func (c *connection) getStatusFlags() uint16 {

@@ -234,3 +234,14 @@ func TestProtocolThroughTheProxy(t *testing.T) {
 		{"charsets", testCharacterSets}, {"prepared_settings", testPreparedSettings}, {"named_locks", testNamedLocks},
 	})
 }
+
+func TestSessionTrackingThroughTheProxy(t *testing.T) {
+	t.Parallel()
+	p := startProxiedCluster(t, mysqltest.Start(t).Endpoint)
+	requireReports := openTrackingSession(t, getApplicationEndpoint(p.Followers()[0]), proxiedDatabase)
+	requireReports()
+	for _, command := range []string{"cutover", "rollback"} {
+		p.RunCLI("migrate", command)
+		requireReports()
+	}
+}

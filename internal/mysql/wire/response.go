@@ -22,6 +22,7 @@ type Completion struct {
 	Status       uint16
 	WarningCount uint16
 	Info         string
+	StateChanges StateChanges
 }
 
 // WriteOK writes an OK packet.
@@ -30,11 +31,18 @@ func WriteOK(packets PacketWriter, completion Completion) error {
 }
 
 func writeCompletion(packets PacketWriter, header byte, completion Completion) error {
+	hasChanges := len(completion.StateChanges) > 0
+	if hasChanges {
+		completion.Status |= mysql.SERVER_SESSION_STATE_CHANGED
+	}
 	payload := AppendLength(append(packets.BeginPacket(), header), completion.AffectedRows)
 	payload = binary.LittleEndian.AppendUint16(AppendLength(payload, completion.LastInsertID), completion.Status)
 	payload = binary.LittleEndian.AppendUint16(payload, completion.WarningCount)
-	if completion.Info != "" {
+	if completion.Info != "" || hasChanges {
 		payload = AppendString(payload, completion.Info)
+	}
+	if hasChanges {
+		payload = AppendString(payload, []byte(completion.StateChanges))
 	}
 	return packets.EndPacket(payload)
 }

@@ -53,7 +53,7 @@ func (b clusterBackend) exchange(ctx context.Context, payload []byte, visit pack
 		return err
 	}
 	_ = output.Flush() // A bytes.Buffer accepts every write.
-	reader := responseReader{reader: wire.NewReader(&response), capabilities: b.capabilities}
+	reader := responseReader{reader: wire.NewReader(&response), capabilities: b.capabilities, changedVariables: map[string]string{}}
 	return reader.readResponse(payload[0], visit)
 }
 

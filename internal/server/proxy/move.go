@@ -222,6 +222,9 @@ func (s *Session) exportState() error {
 		namedStatements: inventory.NamedStatements, namedSettings: inventory.NamedSettings, includesRole: s.tracked.mayHaveRole, classifiesZone: s.side == Source && !s.source.isTransload,
 		requiresDatabase: s.database != "", requiresTracking: s.side == Source && s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK),
 	})
+	if err == nil && s.tracked.hasTrackingList {
+		s.exported = append(s.exported, "SET SESSION session_track_system_variables = '*'")
+	}
 	return err
 }
 

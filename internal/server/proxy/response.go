@@ -38,6 +38,8 @@ type packetVisitor func(kind packetKind, payload []byte) error
 type responseReader struct {
 	reader       *wire.Reader
 	capabilities wire.Capabilities
+	// relaysChanges says that the client has CLIENT_SESSION_TRACK.
+	relaysChanges bool
 	// status holds the flags of the last completion.
 	status uint16
 	// hasOutputParameters is true after a result set of OUT values. An OK packet follows it, although its last EOF packet may not say so.
@@ -68,7 +70,7 @@ func (r *responseReader) readPacket() ([]byte, error) {
 	return nil, failure
 }
 
-// readResponse visits the response to command, as a client without session tracking would receive it.
+// readResponse visits the response to command, as the client must receive it.
 func (r *responseReader) readResponse(command byte, visit packetVisitor) error {
 	if command == mysql.COM_FIELD_LIST {
 		return r.readRows(visit)
@@ -164,7 +166,7 @@ func (r *responseReader) readRows(visit packetVisitor) error {
 	}
 }
 
-// consumeCompletion records the status and the state changes of payload, and returns it without the latter.
+// consumeCompletion records the status and the state changes of payload, and returns it with only the changes for the client.
 func (r *responseReader) consumeCompletion(payload []byte) []byte {
 	decoder := wire.NewDecoder(payload[1:])
 	isShort := payload[0] == mysql.EOF_HEADER && !r.capabilities.Has(mysql.CLIENT_DEPRECATE_EOF)
@@ -185,25 +187,32 @@ func (r *responseReader) consumeCompletion(payload []byte) []byte {
 	}
 	decoder.ReadUint(2) // warning count
 	info, changes := decoder.ReadString(), decoder.ReadRemaining()
-	r.recordChanges(changes)
+	if relayed := r.recordChanges(changes); r.relaysChanges && len(relayed) > 0 {
+		binary.LittleEndian.PutUint16(tail, r.status)
+		return wire.AppendString(slices.Clip(payload[:len(payload)-len(changes)]), []byte(relayed))
+	}
 	if len(info) == 0 && decoder.Err() == nil {
 		return payload[:len(payload)-len(changes)-1]
 	}
 	return payload[:len(payload)-len(changes)]
 }
 
-func (r *responseReader) recordChanges(encoded []byte) {
+// recordChanges returns the kinds of change that the cluster reports too.
+func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChanges) {
 	const systemVariableChange, characteristicsChange = 0, 4
 	decoder := wire.NewDecoder(encoded)
 	for decoder = wire.NewDecoder(decoder.ReadString()); ; {
 		kind, change := decoder.ReadUint(1), wire.NewDecoder(decoder.ReadString())
 		if decoder.Err() != nil {
-			return
+			return relayed
 		}
 		switch text := change.ReadString(); {
 		case kind == systemVariableChange && string(text) != "statement_id":
 			r.changedVariables[string(text)] = string(change.ReadString())
 			r.hasChangedParsing = r.hasChangedParsing || slices.Contains(parsingVariables, string(text))
+			relayed = relayed.AppendVariable(string(text), r.changedVariables[string(text)])
+		case kind == mysql.SESSION_TRACK_SCHEMA:
+			relayed = relayed.AppendDatabase(string(text))
 		case kind == characteristicsChange && len(text) > 0:
 			r.nextTransaction = set
 		case kind == characteristicsChange:

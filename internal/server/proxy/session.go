@@ -353,6 +353,7 @@ func (s *Session) applySourceReports(found *effects) {
 	s.tracked.applyEffects(&effects{nextTransaction: s.source.nextTransaction, changesParsing: s.source.hasChangedParsing && found.executesByName}, false)
 	if slices.ContainsFunc(found.systemVariables, isTrackingVariable) {
 		s.tracked.systemVariables.add(found.systemVariables...)
+		s.tracked.hasTrackingList = s.tracked.hasTrackingList || slices.Contains(found.systemVariables, "session_track_system_variables")
 		_ = s.source.enableTracking(s.ctx) // A broken connection shows in the next command.
 	}
 }

@@ -82,7 +82,7 @@ func (c *sourceConn) enableTracking(ctx context.Context) error {
 	if !c.capabilities.Has(mysql.CLIENT_SESSION_TRACK) {
 		return nil
 	}
-	return executeStatements(ctx, c, "SET SESSION session_track_system_variables = '*', session_track_transaction_info = 'CHARACTERISTICS'")
+	return executeStatements(ctx, c, "SET SESSION session_track_system_variables = '*', session_track_schema = ON, session_track_transaction_info = 'CHARACTERISTICS'")
 }
 
 // connectToSource returns a session whose account has the privileges of the client's.

@@ -101,6 +101,7 @@ func (c *sourceConn) readGreeting(requested wire.Capabilities) (nonce []byte, er
 	decoder.ReadBytes(11)
 	nonce = append(nonce, decoder.ReadBytes(12)...)
 	c.capabilities = ownCapabilities | requested&relayedCapabilities | offered&wire.Capabilities(mysql.CLIENT_SESSION_TRACK)
+	c.relaysChanges = requested.Has(mysql.CLIENT_SESSION_TRACK)
 	if missing := c.capabilities &^ offered; missing != 0 {
 		return nil, fmt.Errorf("the source lacks the protocol capabilities %#x", missing)
 	}

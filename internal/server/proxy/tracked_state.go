@@ -30,6 +30,8 @@ type trackedState struct {
 	hasRandomSeed bool
 	// hasDatabaseCollation says that the client has assigned character_set_database or collation_database, which otherwise follow USE.
 	hasDatabaseCollation bool
+	// hasTrackingList says that the client has assigned session_track_system_variables on the source, where enableTracking replaces it.
+	hasTrackingList bool
 	// mayHaveDroppedTables says that CALL, EXECUTE, RENAME or an ambiguous DROP has run since the last of temporaryTables was created.
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.

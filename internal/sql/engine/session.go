@@ -55,7 +55,9 @@ type Session struct {
 	counters              Counters
 	diagnostics           diagnostics
 	stateVersion          uint64
-	unconfirmed           *unconfirmedDefaults
+	// reported is nil without session tracking.
+	reported    *reportedState
+	unconfirmed *unconfirmedDefaults
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool
 	// hasCommitted is true once the client's statement has committed a change.

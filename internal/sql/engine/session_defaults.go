@@ -64,6 +64,9 @@ func (s *Session) storeVariable(name string, value any) {
 	if s.variables[name] = value; s.unconfirmed != nil {
 		s.unconfirmed.isAssigned[name] = true
 	}
+	if s.reported != nil {
+		s.reported.variables[name] = assignedMarker{}
+	}
 }
 
 // readSessionDefault returns the value of SET SESSION ... = DEFAULT.

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/sysvar"
+)
+
+// reportedState is the state of a session at its last TakeStateChanges. Comparing with it also finds what a leader has changed,
+// whatever the leader's release.
+type reportedState struct {
+	version   uint64
+	database  string
+	variables map[string]any
+}
+
+// assignedMarker in reportedState.variables differs from every value, so that an assignment of the current value is reported too.
+type assignedMarker struct{}
+
+// EnableStateTracking makes TakeStateChanges report later changes. A repeated call has no effect.
+func (s *Session) EnableStateTracking() {
+	if s.reported == nil {
+		s.reported = &reportedState{version: s.stateVersion, database: s.database, variables: maps.Clone(s.variables)}
+	}
+}
+
+// TakeStateChanges returns the changes since its last call that session_track_system_variables and session_track_schema select.
+func (s *Session) TakeStateChanges() (changes wire.StateChanges) {
+	reported := s.reported
+	if reported == nil || reported.version == s.stateVersion {
+		return nil
+	}
+	if !maps.Equal(reported.variables, s.variables) {
+		names := slices.AppendSeq(slices.Collect(maps.Keys(s.variables)), maps.Keys(reported.variables))
+		names = slices.DeleteFunc(names, func(name string) bool {
+			previous, wasSet := reported.variables[name]
+			current, isSet := s.variables[name]
+			return wasSet == isSet && previous == current || !s.isTrackedVariable(name)
+		})
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			changes = changes.AppendVariable(name, sysvar.Lookup(name).Format(s.getVariable(name)))
+		}
+		reported.variables = maps.Clone(s.variables)
+	}
+	if reported.database != s.database && s.getNumber("session_track_schema") != 0 {
+		changes = changes.AppendDatabase(s.database)
+	}
+	reported.version, reported.database = s.stateVersion, s.database
+	return changes
+}
+
+func (s *Session) isTrackedVariable(name string) bool {
+	for listed := range strings.SplitSeq(s.getText("session_track_system_variables"), ",") {
+		if listed = strings.TrimSpace(listed); listed == "*" || strings.EqualFold(listed, name) {
+			return sysvar.Lookup(name) != nil
+		}
+	}
+	return false
+}
