@@ -11,3 +11,5 @@ Asking for the follower's [metadata locks](bug-reads-take-no-metadata-lock.md) i
 **Cost.** One byte in each forwarded request, and the names.
 
 **Test.** `TestPlainReadsTakeMetadataLocks/shared_snapshot/replaced_object`.
+
+**What failed.** At first the follower kept the metadata locks of the read that it forwarded. The leader took them for an earlier read, and answered from a table that a view had replaced. `test/repro/regression/repeated_read_after_ddl.py` caught that.

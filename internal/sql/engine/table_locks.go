@@ -13,7 +13,6 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
-	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -221,7 +220,7 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 		}
 	}
 	if errors.Is(err, txn.ErrSnapshotTooOld) && s.locks.IsUsingSnapshot() && !s.statement.hasOutput {
-		return commit.ErrNotLeader // Only the leader knows of all earlier reads.
+		return s.transaction.CheckRepeatedRead(ctx, planned.tables, planned.objects) // It releases the locks of this read, and forwards it.
 	}
 	return err
 }
