@@ -11,7 +11,7 @@ ARCHIVE := transload-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM)
 
-.PHONY: build install dist demo test test-mysql test-repro test-faults lint bench clean
+.PHONY: build install dist demo test test-race test-mysql test-repro test-faults lint bench clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -33,11 +33,16 @@ demo: build
 test:
 	go test $(TEST_FLAGS) ./...
 
-# Runs the packages that have a test file with the build tag "mysql".
+# The race detector needs cgo.
+test-race:
+	CGO_ENABLED=1 go test $(TEST_FLAGS) -race ./internal/...
+
+# Runs only the tests in files with the build tag "mysql".
+MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)
 test-mysql:
 	@test -x "$(MYSQL_PREFIX)/bin/mysqld" || { echo "MYSQL_PREFIX must contain bin/mysqld, got '$(MYSQL_PREFIX)'" >&2; exit 1; }
-	go test $(TEST_FLAGS) -tags $(MYSQL_TAGS) \
-		$$(grep -rlE '^//go:build.*mysql' --include='*_test.go' . | xargs -n 1 dirname | sort -u)
+	@go test $(TEST_FLAGS) -tags $(MYSQL_TAGS) -run "^($$(grep -hoP '^func \KTest\w+' $(MYSQL_TEST_FILES) | paste -sd '|'))$$" \
+		$(addprefix ./,$(sort $(dir $(MYSQL_TEST_FILES))))
 
 # The scripts mostly wait, so more of them run at once. The test cache does not see changes of a script.
 test-repro:

@@ -55,7 +55,7 @@ func TestRegression(t *testing.T) {
 	runScripts(t, "regression/*.py", func(t *testing.T, output string, err error) { require.NoError(t, err, output) })
 }
 
-// Many open bugs depend on timing, so another outcome than the expected failure is reported, but does not fail the test.
+// Many open bugs depend on timing, so an unexpected pass is only reported. A script that cannot run fails the test.
 func TestOpenBug(t *testing.T) {
 	runScripts(t, "open/*/*.py", func(t *testing.T, output string, err error) {
 		_, violation, isViolated := strings.Cut("\n"+output, "\nBUG: ")
@@ -65,7 +65,7 @@ func TestOpenBug(t *testing.T) {
 		case isViolated:
 			t.Skipf("expected failure: %.300s", violation)
 		default:
-			t.Skipf("could not run: %v\n%s", err, output)
+			t.Errorf("could not run: %v\n%s", err, output)
 		}
 	})
 }

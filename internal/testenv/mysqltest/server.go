@@ -165,33 +165,6 @@ func (s *Server) signalAndWait(signal syscall.Signal) {
 	}
 }
 
-func (s *Server) initialize(ctx context.Context) error {
-	if _, err := os.Stat(s.DataDirectory()); err == nil {
-		return nil
-	}
-	if err := os.MkdirAll(s.Directory, 0o700); err != nil {
-		return err
-	}
-	// Initialization writes no binlog, so gtid_executed starts empty.
-	scriptPath := filepath.Join(s.Directory, "initialize.sql")
-	script := fmt.Sprintf("CREATE USER root@'%%' IDENTIFIED BY '%s';\nGRANT ALL ON *.* TO root@'%%' WITH GRANT OPTION;\n", Password)
-	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
-		return err
-	}
-	options := []string{"--initialize-insecure", "--init-file=" + scriptPath, "--innodb-use-native-aio=OFF"}
-	if slices.Contains(s.options, LowerCaseTableNames) {
-		options = append(options, LowerCaseTableNames)
-	}
-	command, err := s.buildCommand(ctx, options...)
-	if err != nil {
-		return err
-	}
-	if err := command.Run(); err != nil {
-		return s.describeFailure("initialize mysqld", err)
-	}
-	return nil
-}
-
 func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd, error) {
 	account, err := user.Current()
 	if err != nil {
