@@ -165,7 +165,7 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		if !isRecord {
 			return fmt.Errorf("unknown metadata key %q", key)
 		}
-		s.records = append(s.records, logentry.RecordWrite{Name: name, Value: append([]byte{}, value...)})
+		s.records.Set(name, append([]byte{}, value...))
 	}
 	return err
 }

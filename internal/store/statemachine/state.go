@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"strings"
+
+	"github.com/tidwall/btree"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -58,8 +58,8 @@ type State struct {
 	upstream gtid.Set
 	// formerGTIDs are the own GTIDs of earlier identities.
 	formerGTIDs gtid.Set
-	// records are sorted by name.
-	records []logentry.RecordWrite
+	// records share their unchanged nodes with other States.
+	records btree.Map[string, []byte]
 }
 
 // UpstreamGTIDSet returns the stored upstream set, which during a load is the load position.
@@ -88,32 +88,6 @@ func (s *State) OwnGTIDSet() gtid.Set {
 // LastClientGTID returns the GTID of the last transaction of OriginClient.
 func (s *State) LastClientGTID() gtid.GTID {
 	return gtid.GTID{Source: gtid.Source{UUID: s.ServerUUID}, Number: s.ClientTransactionCount}
-}
-
-func (s *State) findRecord(name string) (int, bool) {
-	return slices.BinarySearchFunc(s.records, name, func(record logentry.RecordWrite, name string) int {
-		return strings.Compare(record.Name, name)
-	})
-}
-
-// Record returns the value of the named record, or nil.
-func (s *State) Record(name string) []byte {
-	if index, found := s.findRecord(name); found {
-		return s.records[index].Value
-	}
-	return nil
-}
-
-// ScanRecords yields the name and value of each record whose name starts with prefix, in name order.
-func (s *State) ScanRecords(prefix string) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		first, _ := s.findRecord(prefix)
-		for _, record := range s.records[first:] {
-			if !strings.HasPrefix(record.Name, prefix) || !yield(record.Name, record.Value) {
-				return
-			}
-		}
-	}
 }
 
 // Advance returns the state after t, or the reason for which t is refused. It is deterministic and
@@ -161,22 +135,6 @@ func (s *State) Advance(t *logentry.Transaction) (*State, error) {
 		next.writeRecords(t.Records)
 	}
 	return &next, nil
-}
-
-func (s *State) writeRecords(writes []logentry.RecordWrite) {
-	s.RecordsIndex++
-	s.records = append(make([]logentry.RecordWrite, 0, len(s.records)+len(writes)), s.records...)
-	for _, write := range writes {
-		write.Value = bytes.Clone(write.Value)
-		switch index, found := s.findRecord(write.Name); {
-		case found && write.Value == nil:
-			s.records = slices.Delete(s.records, index, index+1)
-		case found:
-			s.records[index] = write
-		case write.Value != nil:
-			s.records = slices.Insert(s.records, index, write)
-		}
-	}
 }
 
 func (s *State) checkConditions(conditions logentry.Conditions) error {
