@@ -7,7 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/transload/transload/internal/catalog"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // Kind says how a transaction ends.
@@ -35,6 +39,8 @@ type Transaction struct {
 	FileName string
 	// ServerVersion is ParseServerVersion of the server that wrote that file. Only the first part has it.
 	ServerVersion int
+	// Digest covers the first digestedSize bytes of the transaction's events, with their file offsets. Every part has it.
+	Digest uint64
 	// Kind is meaningful only if HasMore is false.
 	Kind Kind
 	// XID identifies an XA transaction, as in XA COMMIT. Every part has it.
@@ -50,6 +56,19 @@ type Transaction struct {
 	// one does: nothing may be committed before the last part has been read.
 	IsContinuation, HasMore bool
 }
+
+// IncompleteError is an error within a transaction.
+type IncompleteError struct {
+	GTID  gtid.GTID
+	Cause error
+}
+
+func (e *IncompleteError) Error() string { return fmt.Sprintf("transaction %s: %v", e.GTID, e.Cause) }
+
+func (e *IncompleteError) Unwrap() error { return e.Cause }
+
+// digestedSize must not exceed the size of a part, so that the first part has the final Transaction.Digest.
+const digestedSize = 1 << 20
 
 // maxTableMapCount bounds the cache of table maps, which is emptied between transactions.
 const maxTableMapCount = 4096
@@ -71,6 +90,7 @@ type Reader struct {
 	hasBegun       bool         // BEGIN or XA START was read
 	savepoints     []savepoint
 	partStartIndex int // number of rows events in earlier parts
+	readSize       int // number of bytes that current.Digest covers
 }
 
 type savepoint struct {
@@ -92,7 +112,7 @@ func (r *Reader) Next() (*Transaction, error) {
 	for r.err == nil {
 		transaction, err := r.processEvent()
 		if err != nil && r.current != nil {
-			err = fmt.Errorf("transaction %s: %w", r.current.GTID, convertEOF(err))
+			err = &IncompleteError{r.current.GTID, convertEOF(err)}
 		}
 		if r.err = err; err == nil && transaction != nil {
 			return transaction, nil
@@ -106,6 +126,9 @@ func (r *Reader) processEvent() (*Transaction, error) {
 	header, body, err := r.events.readEvent()
 	if err != nil {
 		return nil, err
+	}
+	if r.current != nil && header.Type != EventHeartbeat && header.Type != EventHeartbeatV2 {
+		r.addToDigest(header, body)
 	}
 	switch header.Type {
 	case EventGTID, EventTaggedGTID:
@@ -142,6 +165,13 @@ func (r *Reader) processEvent() (*Transaction, error) {
 	return nil, newUnsupportedError("unknown event type %d", header.Type)
 }
 
+func (r *Reader) addToDigest(header Header, body []byte) {
+	if r.readSize < digestedSize {
+		r.readSize += int(header.Size)
+		r.current.Digest = r.current.Digest*31 + xxhash.Sum64(body) + uint64(header.NextPosition)
+	}
+}
+
 func (r *Reader) startTransaction(header Header, body []byte) error {
 	event, err := ParseGTIDEvent(header, body)
 	if err != nil {
@@ -154,6 +184,8 @@ func (r *Reader) startTransaction(header Header, body []byte) error {
 		clear(r.tableMaps)
 	}
 	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName, ServerVersion: r.events.serverVersion}
+	r.readSize = 0
+	r.addToDigest(header, body)
 	r.resetStatementTables()
 	return nil
 }
@@ -237,18 +269,27 @@ func (r *Reader) splitBefore(eventSize int) *Transaction {
 	if part.Size == 0 || part.Size+eventSize <= r.partSize {
 		return nil
 	}
-	r.current = &Transaction{GTIDEvent: part.GTIDEvent, XID: part.XID, IsContinuation: true}
+	r.current = &Transaction{GTIDEvent: part.GTIDEvent, Digest: part.Digest, XID: part.XID, IsContinuation: true}
 	r.partStartIndex += len(part.RowsEvents)
 	part.HasMore = true
 	r.releaseSlab(part)
 	return part
 }
 
-// addStatementWrite keeps a write even if it is rolled back later, because it may have changed a non-transactional table.
-func (r *Reader) addStatementWrite(event queryEvent) (*Transaction, error) {
+// addStatementInTransaction takes a table's definition, if isFirstChange, or a write in statement format. It keeps
+// a write even if it is rolled back later, because it may have changed a non-transactional table.
+func (r *Reader) addStatementInTransaction(event queryEvent, isFirstChange bool) (*Transaction, error) {
 	statement, err := event.decodeStatement()
 	if err != nil {
 		return nil, err
+	}
+	mode := statement.GetLexerMode(r.events.serverVersion)
+	if isFirstChange && convertTransactionalCreate(statement, mode) {
+		r.current.Statement = statement
+		return nil, nil
+	}
+	if !statement.isWrite(mode) {
+		return nil, newUnsupportedError("statement %q is inside a transaction, but is not a write", lexer.Redact(statement.SQL, mode, lexer.ErrorContextLength))
 	}
 	size := len(event.statusVariables) + len(event.text)
 	part := r.splitBefore(size)
@@ -321,7 +362,6 @@ func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, erro
 	if name, found := strings.CutPrefix(text, "ROLLBACK TO "); found {
 		return nil, r.rollBackToSavepoint(name)
 	}
-	const createSuffix = " START TRANSACTION"
 	switch {
 	case text == "COMMIT":
 		return r.finishTransaction(KindCommit)
@@ -331,25 +371,21 @@ func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, erro
 		return nil, newUnsupportedError("the source logged rows and then a ROLLBACK")
 	case strings.HasPrefix(text, "XA END "):
 		return nil, nil
-	case strings.HasPrefix(text, "CREATE TABLE ") && strings.HasSuffix(text, createSuffix) && rowsEventCount == 0 && r.current.Statement == nil:
-		// CREATE TABLE ... SELECT is logged as the table's definition and then its rows.
-		event.text = event.text[:len(event.text)-len(createSuffix)]
-		var err error
-		if r.current.Statement, err = event.decodeStatement(); err == nil {
-			// The server generates this text in UTF-8 and with backslash escapes, whatever the session's settings are.
-			const noBackslashEscapes = 1 << 20
-			r.current.Statement.ClientCollation, r.current.Statement.IsGenerated = uint16(catalog.CollationDefault), true
-			r.current.Statement.SQLMode &^= noBackslashEscapes
-		}
-		return nil, err
 	default:
-		return r.addStatementWrite(event)
+		return r.addStatementInTransaction(event, rowsEventCount == 0 && r.current.Statement == nil)
 	}
 }
 
+// findSavepoint compares names as MySQL does, without their quotes, case and accents.
 func (r *Reader) findSavepoint(name string) int {
+	getSortKey := func(name string) []byte {
+		const utf8mb4GeneralCI = 45
+		mode := lexer.Mode{ANSIQuotes: true}
+		return rowcodec.GetTextSortKey(utf8mb4GeneralCI, []byte(lexer.NewCursor(name, mode).Token.Unquote(mode)))
+	}
+	key := getSortKey(name)
 	for i, candidate := range slices.Backward(r.savepoints) {
-		if strings.EqualFold(candidate.name, name) {
+		if bytes.Equal(getSortKey(candidate.name), key) {
 			return i
 		}
 	}

@@ -174,6 +174,8 @@ func TestUnknownInputStopsTheStream(t *testing.T) {
 		"unknown type":  encodeEvent(99, 0, nil),
 		"incident":      encodeEvent(EventIncident, 0, nil),
 		"late rollback": encodeQuery("ROLLBACK"),
+		"DDL":           encodeQuery("ALTER TABLE orders DROP note"),
+		"late CREATE":   encodeQuery("CREATE TABLE t (id INT) START TRANSACTION"),
 		"no savepoint":  encodeQuery("ROLLBACK TO `a`"),
 	} {
 		_, err := newTestReader(1<<20, slices.Insert(slices.Clone(events), 4, event)...).Next()
@@ -190,6 +192,48 @@ func TestRollbackToSavepointDiscardsRows(t *testing.T) {
 	transaction, err := newTestReader(1<<20, stream...).Next()
 	require.NoError(t, err)
 	require.Equal(t, []rowcodec.Row{buildRow(1, "")}, decodeInsertedRows(t, transaction.RowsEvents))
+}
+
+func TestSavepointNamesIgnoreQuotesAndAccents(t *testing.T) {
+	kept, discarded := encodeInserts(1, buildRow(1, "")), encodeInserts(1, buildRow(2, ""))
+	stream := slices.Insert(kept, 4, encodeQuery(`SAVEPOINT "é"`), discarded[3], encodeQuery("ROLLBACK TO `e`"))
+	transaction, err := newTestReader(1<<20, slices.Insert(stream, 2, encodeQuery("SAVEPOINT `e`"))...).Next()
+	require.NoError(t, err)
+	require.Equal(t, []rowcodec.Row{buildRow(1, "")}, decodeInsertedRows(t, transaction.RowsEvents))
+}
+
+func TestCreateTableInTransactionIsAStatement(t *testing.T) {
+	for _, test := range []struct {
+		logged, expected string
+		isGenerated      bool
+	}{
+		{"CREATE TABLE `t` (\n  `id` int\n) START TRANSACTION", "CREATE TABLE `t` (\n  `id` int\n)", true},
+		{"CREATE TABLE `t` (\n  `id` int\n) START TRANSACTION ENGINE=InnoDB", "CREATE TABLE `t` (\n  `id` int\n)  ENGINE=InnoDB", true},
+		{"CREATE TABLE `\n) START TRANSACTION` (\n  `id` int\n) START TRANSACTION /*!50100 TABLESPACE `s` */", "CREATE TABLE `\n) START TRANSACTION` (\n  `id` int\n)  /*!50100 TABLESPACE `s` */", true},
+		{"/* client */ create table t (id INT) engine InnoDB, start transaction, comment 'a'", "/* client */ create table t (id INT) engine InnoDB comment 'a'", false},
+	} {
+		transaction, err := newTestReader(1<<20, slices.Insert(encodeInserts(1, buildRow(1, "")), 2, encodeQuery(test.logged))...).Next()
+		require.NoError(t, err, test.logged)
+		require.Empty(t, transaction.StatementWrites, test.logged)
+		require.Equal(t, test.expected, transaction.Statement.SQL)
+		require.Equal(t, test.isGenerated, transaction.Statement.IsGenerated, test.logged)
+	}
+}
+
+func TestDigestDependsOnRowsAndIsEqualInAllParts(t *testing.T) {
+	large := buildRow(2, strings.Repeat("x", digestedSize))
+	var digests []uint64
+	for _, note := range []string{"a", "a", "b"} {
+		reader := newTestReader(digestedSize, encodeInserts(1, buildRow(1, note), large, large)...)
+		first, err := reader.Next()
+		require.NoError(t, err)
+		second, err := reader.Next()
+		require.NoError(t, err)
+		require.Equal(t, first.Digest, second.Digest)
+		digests = append(digests, first.Digest)
+	}
+	require.Equal(t, digests[0], digests[1])
+	require.NotEqual(t, digests[0], digests[2])
 }
 
 func TestLargeCompressedTransactionIsReadInBoundedMemory(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 	"time"
+
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // Statement is a statement that is logged as text, with the session settings that it ran under.
@@ -159,4 +161,18 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 // MySQL 5.7 logs both in row format and under super_read_only. They change no stored table.
 func (s *Statement) IsTemporaryTableDrop() bool {
 	return strings.HasPrefix(s.SQL, "DROP TEMPORARY TABLE ") || strings.HasPrefix(s.SQL, "DROP /*!40005 TEMPORARY */ TABLE ")
+}
+
+// GetLexerMode returns the mode in which a server of serverVersion has read SQL.
+func (s *Statement) GetLexerMode(serverVersion int) lexer.Mode {
+	mode := lexer.ParseMode(FormatSQLMode(s.SQLMode))
+	mode.Version = serverVersion
+	return mode
+}
+
+// isWrite reports whether SQL can change only rows and temporary tables. A query is logged if it calls a function that writes.
+func (s *Statement) isWrite(mode lexer.Mode) bool {
+	tokens := lexer.NewCursor(s.SQL, mode)
+	return tokens.IsAt("INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD", "TRUNCATE", "WITH", "SELECT", "DO") ||
+		tokens.Accept("CREATE", "TEMPORARY") || tokens.Accept("DROP", "TEMPORARY")
 }
