@@ -6,7 +6,9 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // SourceConfirmation is the result of ConfirmSource.
@@ -39,4 +41,10 @@ func (t *term) refuseOwnCluster(ctx context.Context, conn *source.Conn) error {
 		return fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
 	}
 	return err
+}
+
+// detectSourceRestore fails if the source has reused applied GTIDs. The stream notices that only at its next connection.
+func (t *term) detectSourceRestore(ctx context.Context, current record) error {
+	follower := stream.New(t.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: t.logger})
+	return retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func TestBinlogResetStopsStreamOnlyIfGTIDsAreReused(t *testing.T) {
@@ -111,29 +112,60 @@ func TestBinlogResetStopsConnectedStream(t *testing.T) {
 	require.Contains(t, k.waitForStatus(func(status migration.Status) bool { return status.Failure != "" }).Failure, "has diverged")
 }
 
-func TestSourceThatReturnsFromACopyOfItsDiskStopsStream(t *testing.T) {
-	k, server := newRestartableTakeover(t, 1)
-	restartSource := func() {
-		require.NoError(t, server.Restart(t.Context()))
-		k.source = server.Connect(t, database)
-	}
+// restorableSource is a followed source with a copy of its disk.
+type restorableSource struct {
+	*takeover
+	server *mysqltest.Server
+}
+
+func followRestorableSource(t *testing.T, mysqldOptions ...string) restorableSource {
+	k, server := newRestartableTakeover(t, 1, mysqldOptions...)
+	s := restorableSource{k, server}
 	k.follow()
 	k.writeEntries(k.source, 1)
 	k.requireCaughtUp()
 	server.Shutdown()
-	copyDirectory := server.DataDirectory() + "-copy"
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(server.DataDirectory())))
-	restartSource()
-	k.writeEntries(k.source, 2)
-	k.requireCaughtUp()
+	require.NoError(t, os.CopyFS(server.DataDirectory()+"-copy", os.DirFS(server.DataDirectory())))
+	s.restartSource()
+	k.waitForStatus(func(status migration.Status) bool { return len(status.UncheckedTables) == 0 })
+	return s
+}
 
-	server.Kill()
-	k.waitForStatus(func(status migration.Status) bool { return status.RetryError != "" && !status.Stream.Connected })
-	k.RunCLI("migrate", "pause")
-	require.NoError(t, os.RemoveAll(server.DataDirectory()))
-	require.NoError(t, os.Rename(copyDirectory, server.DataDirectory()))
-	restartSource()
-	k.writeEntries(k.source, 2)
-	k.RunCLI("migrate", "resume")
-	k.waitForFailure("restarted without the end of its binlog")
+func (s restorableSource) restartSource() {
+	require.NoError(s.t, s.server.Restart(s.t.Context()))
+	s.source = s.server.Connect(s.t, database)
+}
+
+// pauseAndRestore leaves the stream no time after its last transaction.
+func (s restorableSource) pauseAndRestore() {
+	s.waitUntilApplied()
+	s.RunCLI("migrate", "pause")
+	s.server.Kill()
+	require.NoError(s.t, os.RemoveAll(s.server.DataDirectory()))
+	require.NoError(s.t, os.Rename(s.server.DataDirectory()+"-copy", s.server.DataDirectory()))
+	s.restartSource()
+}
+
+func TestSourceThatReturnsFromACopyOfItsDiskStopsStream(t *testing.T) {
+	for name, options := range map[string][]string{"8.4": nil, "5.7": {mysqltest.MySQL57}} {
+		t.Run(name, func(t *testing.T) {
+			s := followRestorableSource(t, options...)
+			// On 5.7, only the rows of the two transactions differ.
+			const setTime = "SET timestamp = 1700000000"
+			s.execute(setTime, "INSERT INTO entries (note) VALUES ('old')")
+			s.pauseAndRestore()
+			s.execute(setTime, "INSERT INTO entries (note) VALUES ('new')")
+			s.RunCLI("migrate", "resume")
+			s.waitForFailure("restarted without the end of its binlog")
+		})
+	}
+}
+
+func TestRestoredSourceThatHasPurgedReusedGTIDsIsCompared(t *testing.T) {
+	s := followRestorableSource(t)
+	s.execute("INSERT INTO entries (note) VALUES ('old')")
+	s.pauseAndRestore()
+	s.execute("INSERT INTO entries (note) VALUES ('new')", "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
+	s.RunCLI("migrate", "resume")
+	s.requireRefusal("entries", "migrate", "cutover")
 }

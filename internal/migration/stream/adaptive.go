@@ -26,12 +26,16 @@ type adaptiveStream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	options *Options
+	server  serverProcess
 
 	// Only the caller of Next uses these.
 	current         transactionStream
 	beforeWait      func()
 	isInTransaction bool
 	serverVersion   int
+	// lastEvent and lastDigest describe the last returned transaction, if any.
+	lastEvent  binlog.GTIDEvent
+	lastDigest uint64
 	// dispatchTime is what the running call of Next has spent in beforeWait.
 	dispatchTime time.Duration
 
@@ -52,8 +56,8 @@ type readCounters struct {
 	waitTime time.Duration
 }
 
-func openAdaptiveStream(ctx context.Context, options *Options, position gtid.Set) (*adaptiveStream, error) {
-	s := &adaptiveStream{options: options, position: position.Clone()}
+func openAdaptiveStream(ctx context.Context, options *Options, server serverProcess, position gtid.Set) (*adaptiveStream, error) {
+	s := &adaptiveStream{options: options, server: server, position: position.Clone()}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openConnections(options.Source.StreamConnectionCount); err != nil {
 		s.cancel()
@@ -103,10 +107,14 @@ func (s *adaptiveStream) replaceStream(opened transactionStream, connectionCount
 
 // changeConnections leaves every failure to the Follower, which reconnects from the committed set and reports a lasting cause.
 func (s *adaptiveStream) changeConnections(connectionCount int) error {
+	previous := s.current
 	// The address may lead to another server by now.
 	err := CheckPosition(s.ctx, s.options.Source, s.position)
 	if err == nil {
 		err = s.openConnections(connectionCount)
+	}
+	if err == nil && s.current != previous {
+		err = s.checkLastTransaction()
 	}
 	if err == nil && s.current.ServerVersion() != s.serverVersion {
 		err = fmt.Errorf("the source has version %d, expected %d", s.current.ServerVersion(), s.serverVersion)
@@ -115,6 +123,19 @@ func (s *adaptiveStream) changeConnections(connectionCount int) error {
 		return fmt.Errorf("change the stream's connections: %s: %w", err.Error(), source.ErrRetry)
 	}
 	return nil
+}
+
+// checkLastTransaction is Follower.checkBinlogEnd for new connections that continue after returned transactions.
+func (s *adaptiveStream) checkLastTransaction() error {
+	if s.lastEvent.GTID.Number == 0 {
+		return errors.New("the previous connections have returned no transaction")
+	}
+	last := s.server.newBinlogEnd(s.lastEvent, s.lastDigest)
+	current, err := readBinlogEnd(s.ctx, s.options.Source, s.server, last.GTID)
+	if err == nil && current.transactionIdentity != last.transactionIdentity {
+		return fmt.Errorf("the source's binlog no longer has transaction %s", last.Description)
+	}
+	return err
 }
 
 func (s *adaptiveStream) Next() (*binlog.Transaction, error) {
@@ -131,6 +152,7 @@ func (s *adaptiveStream) Next() (*binlog.Transaction, error) {
 	if s.isInTransaction = transaction.HasMore; !transaction.HasMore {
 		s.counters.transactionCount++
 		s.position.Add(transaction.GTID)
+		s.lastEvent, s.lastDigest = transaction.GTIDEvent, transaction.Digest
 	}
 	return transaction, nil
 }

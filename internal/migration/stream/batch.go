@@ -33,11 +33,12 @@ type batch struct {
 	sequence         uint64
 	gtids            gtid.Set
 	transactionCount int
-	// firstCommitTime and commitTime are those of the first and the last transaction.
-	firstCommitTime, commitTime time.Time
-	lastGTID                    gtid.GTID
-	changes                     []logentry.RowChange
-	records                     []logentry.RecordWrite
+	// firstCommitTime is that of the first transaction. lastEvent and lastDigest describe the last one.
+	firstCommitTime time.Time
+	lastEvent       binlog.GTIDEvent
+	lastDigest      uint64
+	changes         []logentry.RowChange
+	records         []logentry.RecordWrite
 	// size counts the memory of changes and records, and binlogSize the bytes read from the source.
 	size, binlogSize int
 	// indexKeys are the keys that the batch added to pendingRows.entries.
@@ -51,9 +52,9 @@ type batch struct {
 // addTransaction completes a transaction whose row changes are already in b.
 func (b *batch) addTransaction(transaction *binlog.Transaction, records []logentry.RecordWrite) {
 	b.gtids.Add(transaction.GTID)
-	b.lastGTID = transaction.GTID
+	b.lastEvent, b.lastDigest = transaction.GTIDEvent, transaction.Digest
 	b.transactionCount++
-	b.firstCommitTime, b.commitTime = cmp.Or(b.firstCommitTime, transaction.CommitTime), transaction.CommitTime
+	b.firstCommitTime = cmp.Or(b.firstCommitTime, transaction.CommitTime)
 	b.binlogSize += max(int(transaction.Length), transaction.Size)
 	for _, record := range records {
 		b.records = append(b.records, record)
@@ -64,12 +65,16 @@ func (b *batch) addTransaction(transaction *binlog.Transaction, records []logent
 // newCommand returns the command that records the batch's transactions. Its condition makes it
 // fail if its predecessor did, so the committed transactions are always a prefix of the stream.
 func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
+	records := committed.records
+	if r.options.replay == nil {
+		records = append(slices.Clip(records), r.server.newBinlogEnd(committed.lastEvent, committed.lastDigest).encode())
+	}
 	return &logentry.Transaction{
 		Origin:     logentry.OriginUpstream,
 		GTIDs:      committed.gtids,
-		CommitTime: committed.commitTime,
+		CommitTime: committed.lastEvent.CommitTime,
 		Conditions: logentry.Conditions{UpstreamGTIDs: new(r.submitted)},
-		Records:    committed.records,
+		Records:    records,
 		Counters:   r.rows.takeCounters(),
 	}
 }
@@ -151,13 +156,8 @@ func (r *resolver) retireOldestBatch() error {
 	}
 	r.inFlight = slices.Delete(r.inFlight, 0, 1)
 	r.prefetchVersion.appliedSequence.Store(oldest.sequence)
-	r.reportCommitted(oldest)
+	r.options.Progress.addCommitted(oldest)
 	return nil
-}
-
-func (r *resolver) reportCommitted(committed *batch) {
-	r.lastCommittedGTID, r.lastCommitTime = committed.lastGTID, committed.commitTime
-	r.options.Progress.addCommitted(committed)
 }
 
 // drain returns when every resolved transaction is applied.
@@ -178,6 +178,6 @@ func (r *resolver) commitAlone(ctx context.Context, transaction *binlog.Transact
 		return err
 	}
 	r.submitted = r.submitted.Union(committed.gtids)
-	r.reportCommitted(&committed)
+	r.options.Progress.addCommitted(&committed)
 	return r.resetPending(ctx)
 }

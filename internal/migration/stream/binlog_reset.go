@@ -7,7 +7,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
@@ -39,14 +38,17 @@ func (s binlogStart) isResetOf(previous binlogStart) bool {
 
 // CheckSource fails if the source has reused GTIDs of the committed position. No Follower may be running.
 func (f *Follower) CheckSource(ctx context.Context) error {
-	_, err := f.inspectServer(ctx, f.epoch.State().UpstreamGTIDSet())
-	return err
+	server, err := f.inspectServer(ctx, f.epoch.State().UpstreamGTIDSet())
+	if err != nil {
+		return err
+	}
+	return f.checkBinlogEnd(ctx, server)
 }
 
 // checkBinlogReset fails if the source has reused GTIDs of position, and otherwise updates the record. It precedes the connection's first transaction.
 func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, position gtid.Set) (err error) {
 	var previous binlogStart
-	if err := f.decodeRecord(binlogStartRecordName, &previous); err != nil {
+	if err := decodeRecord(f.epoch.State(), binlogStartRecordName, &previous); err != nil {
 		return err
 	}
 	current := binlogStart{ServerUUID: serverUUID}
@@ -117,11 +119,11 @@ func (f *Follower) describeFirstTransaction(ctx context.Context, conn *source.Co
 	if transaction == nil {
 		return "", err
 	}
-	return describeTransaction(transaction.GTID, transaction.CommitTime), nil
+	return describeTransaction(transaction.GTIDEvent), nil
 }
 
-func describeTransaction(id gtid.GTID, commitTime time.Time) string {
-	return fmt.Sprint(id, " ", commitTime.UnixMicro())
+func describeTransaction(event binlog.GTIDEvent) string {
+	return fmt.Sprint(event.GTID, " ", event.CommitTime.UnixMicro())
 }
 
 // readFirstTransaction returns the oldest transaction that position lacks, or nil if the source refuses or sends none.

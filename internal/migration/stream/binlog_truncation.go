@@ -1,131 +1,160 @@
 package stream
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
+// A server that returns from an older copy of its disk or memory gives other transactions the numbers of applied ones, which neither
+// a GTID set nor binlogStart shows. So each batch records its last transaction, and each new connection reads that one again.
+
 // binlogEndRecordName has a binlogEnd.
 const binlogEndRecordName = "migration/binlog_end"
 
-// binlogEnd identifies a recently applied transaction. A server that restarts without the end of its binlog, as from a copy
-// of its disk, gives other transactions the numbers of applied ones, which neither a GTID set nor binlogStart shows.
+// transactionIdentity tells apart two transactions with the same GTID.
+type transactionIdentity struct {
+	// Description is the result of describeTransaction. It is empty if the server cannot send the transaction.
+	Description string `json:"transaction"`
+	// Digest is binlog.Transaction.Digest, or 0 if it is unknown.
+	Digest uint64 `json:"digest,omitempty"`
+}
+
+// binlogEnd identifies the last applied transaction in the binlog of one server.
 type binlogEnd struct {
 	ServerUUID string `json:"server_uuid"`
 	// ServerStartTime is serverProcess.startTime of the last process that had the transaction.
 	ServerStartTime int64 `json:"server_start_time"`
-	// GTID has one member, and Transaction is the result of describeTransaction for it.
-	GTID        gtid.Set `json:"gtid"`
-	Transaction string   `json:"transaction"`
+	// GTID has one member if Description is not empty.
+	GTID gtid.Set `json:"gtid"`
+	transactionIdentity
 }
 
-// decodeRecord leaves value unchanged if the record does not exist.
-func (f *Follower) decodeRecord(name string, value any) error {
-	if recorded := f.epoch.State().Record(name); recorded != nil {
-		if err := json.Unmarshal(recorded, value); err != nil {
-			return fmt.Errorf("decode record %s: %w", name, err)
-		}
+func (s serverProcess) newBinlogEnd(event binlog.GTIDEvent, digest uint64) binlogEnd {
+	end := binlogEnd{ServerUUID: s.uuid, ServerStartTime: s.startTime}
+	end.GTID.Add(event.GTID)
+	// The nodes of a cluster share a UUID, but may have a transaction at different file offsets.
+	if end.Description = describeTransaction(event); s.isMySQL {
+		end.Digest = digest
 	}
-	return nil
+	return end
 }
 
-// updateRecord commits value unless the record has it.
-func (f *Follower) updateRecord(ctx context.Context, name string, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil || bytes.Equal(encoded, f.epoch.State().Record(name)) {
-		return err
-	}
-	return f.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: name, Value: encoded}}})
+func (e binlogEnd) encode() logentry.RecordWrite {
+	encoded, _ := json.Marshal(e) // Strings, integers and GTID sets always encode.
+	return logentry.RecordWrite{Name: binlogEndRecordName, Value: encoded}
 }
 
-// checkBinlogTruncation fails if server has restarted and now has another transaction under the recorded GTID.
-func (f *Follower) checkBinlogTruncation(ctx context.Context, conn *source.Conn, server serverProcess, position gtid.Set) error {
-	var end binlogEnd
-	if err := f.decodeRecord(binlogEndRecordName, &end); err != nil {
-		return err
-	}
-	if !position.ContainsSet(end.GTID) { // Its load was discarded.
-		return f.updateRecord(ctx, binlogEndRecordName, binlogEnd{})
-	}
-	if end.ServerUUID != server.uuid || (end.ServerStartTime == server.startTime && server.startTime != 0) {
+// validateAgainst fails if current, the result of readBinlogEnd for e.GTID, is another transaction.
+func (e binlogEnd) validateAgainst(current binlogEnd) error {
+	if e.Description == "" || current.Description == "" || (e.Description == current.Description && (e.Digest == 0 || e.Digest == current.Digest)) {
 		return nil
+	}
+	return fmt.Errorf("%w: it was restored, or has restarted without the end of its binlog, and another transaction now has the applied GTID %s; %s",
+		ErrDiverged, e.GTID, restartRemedy)
+}
+
+// CheckBinlogEnd fails if the source has another transaction under the last applied GTID. It may be called while f runs.
+func (f *Follower) CheckBinlogEnd(ctx context.Context) error {
+	conn, err := source.Connect(ctx, f.options.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	server, err := readServerProcess(ctx, conn)
+	if err != nil {
+		return err
+	}
+	return f.checkBinlogEnd(ctx, server)
+}
+
+// checkBinlogEnd is CheckBinlogEnd for server. If that cannot send the transaction, it has all rows compared before a cutover.
+func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) error {
+	state := f.epoch.Machine().State()
+	position := state.UpstreamGTIDSet()
+	var recorded binlogEnd
+	if err := decodeRecord(state, binlogEndRecordName, &recorded); err != nil || f.options.replay != nil {
+		return err
+	}
+	// The many short connections of a copy leave an unchanged process to CheckSource, which precedes each attempt.
+	isRecorded := recorded.ServerUUID == server.uuid && position.ContainsSet(recorded.GTID)
+	if f.options.Until != nil && (!isRecorded || recorded.ServerStartTime == server.startTime) {
+		return nil
+	}
+	if !isRecorded { // The position is that of a load, or of another server. A comparison follows either.
+		if recorded = (binlogEnd{ServerStartTime: server.startTime, GTID: selectLastGTIDs(position, server.uuid)}); recorded.GTID.IsEmpty() {
+			return nil
+		}
 	}
 	// A source that lacks the GTID could reuse it at any later time.
-	if err := CheckPosition(ctx, f.options.Source, position); err != nil {
-		return err
-	}
-	current, err := f.readTransactionDescription(ctx, conn, end.GTID)
+	current, err := readBinlogEnd(ctx, f.options.Source, server, recorded.GTID)
 	if err != nil {
 		return err
 	}
-	if current != "" && current != end.Transaction {
-		return fmt.Errorf("%w: it has restarted without the end of its binlog, and another transaction now has the applied GTID %s; %s",
-			ErrDiverged, end.GTID, restartRemedy)
+	if err := recorded.validateAgainst(current); err != nil {
+		return err
 	}
-	end.ServerStartTime = server.startTime
-	return f.updateRecord(ctx, binlogEndRecordName, end)
+	if isRecorded && current.transactionIdentity == recorded.transactionIdentity && current.ServerStartTime == recorded.ServerStartTime {
+		return nil
+	}
+	transaction := &logentry.Transaction{Records: []logentry.RecordWrite{current.encode()}}
+	transaction.Conditions.Records = []logentry.RecordWrite{{Name: binlogEndRecordName, Value: state.Record(binlogEndRecordName)}}
+	if isRecorded && current.Description == "" {
+		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", "the source has purged the last applied transaction", "gtid", recorded.GTID.String())
+		revision := fmt.Sprint(recorded.GTID, " index:", state.AppliedIndex)
+		transaction.Records = append(transaction.Records, NewComparisonRequests(state.Catalog, f.options.Selection, revision)...)
+	}
+	return f.epoch.Commit(ctx, transaction)
 }
 
-// readTransactionDescription returns describeTransaction of the only member of id, or "" if the source cannot send it.
-func (f *Follower) readTransactionDescription(ctx context.Context, conn *source.Conn, id gtid.Set) (string, error) {
-	if purged, err := conn.ReadPurgedGTIDSet(ctx); err != nil || purged.ContainsSet(id) {
-		return "", err
+// selectLastGTIDs returns the largest GTID of serverUUID in position, for each tag.
+func selectLastGTIDs(position gtid.Set, serverUUID string) (last gtid.Set) {
+	lastNumbers := map[gtid.Source]uint64{}
+	for origin, interval := range position.Intervals() {
+		if gtid.FormatUUID(origin.UUID) == serverUUID {
+			lastNumbers[origin] = interval.Last
+		}
 	}
-	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	for origin, number := range lastNumbers {
+		last.Add(gtid.GTID{Source: origin, Number: number})
+	}
+	return last
+}
+
+// readBinlogEnd returns the latest transaction of ids in the binlog of server, or a binlogEnd without a description if it sends none.
+// It fails if server has not executed ids.
+func readBinlogEnd(ctx context.Context, config source.Config, server serverProcess, ids gtid.Set) (end binlogEnd, err error) {
+	end = binlogEnd{ServerUUID: server.uuid, ServerStartTime: server.startTime, GTID: ids}
+	executed, purged, err := readGTIDSetsAfter(ctx, config, ids)
+	unread := ids.Subtract(purged)
+	if err != nil || unread.IsEmpty() {
+		return end, err
+	}
+	stream, err := source.OpenBinlogStream(ctx, config, executed.Subtract(unread))
 	if err != nil {
-		return "", err
+		return end, err
 	}
+	defer stream.Close()
 	// The source also sends heartbeats while it searches a file.
 	const maxHeartbeatCount = 240
-	transaction, err := f.readFirstTransaction(ctx, executed.Subtract(id), maxHeartbeatCount)
-	if transaction == nil || !id.Contains(transaction.GTID) {
-		return "", err
-	}
-	return describeTransaction(transaction.GTID, transaction.CommitTime), nil
-}
-
-// recordBinlogEnd records the last transaction that the connection has committed, if any.
-func (r *resolver) recordBinlogEnd(ctx context.Context) error {
-	if r.lastCommittedGTID == (gtid.GTID{}) || !r.server.hasCheckedBinlog {
-		return nil
-	}
-	end := binlogEnd{ServerUUID: r.server.uuid, ServerStartTime: r.server.startTime, Transaction: describeTransaction(r.lastCommittedGTID, r.lastCommitTime)}
-	end.GTID.Add(r.lastCommittedGTID)
-	return r.updateRecord(ctx, binlogEndRecordName, end)
-}
-
-// recordLoadedBinlogEnd records the server's last transaction in the position of a load, if the stream has applied nothing since.
-func (r *resolver) recordLoadedBinlogEnd(ctx context.Context) error {
-	if r.hasSearchedBinlogEnd || !r.server.hasCheckedBinlog || r.options.Until != nil || !r.submitted.Equal(r.initialPosition) {
-		return nil
-	}
-	r.hasSearchedBinlogEnd = true
-	var recorded binlogEnd
-	if err := r.decodeRecord(binlogEndRecordName, &recorded); err != nil || recorded.ServerUUID == r.server.uuid {
-		return err
-	}
-	end := binlogEnd{ServerUUID: r.server.uuid, ServerStartTime: r.server.startTime}
-	for origin, interval := range r.submitted.Intervals() {
-		if gtid.FormatUUID(origin.UUID) == r.server.uuid {
-			end.GTID = gtid.Set{}
-			end.GTID.Add(gtid.GTID{Source: origin, Number: interval.Last})
+	for remainingCount, heartbeatCount := unread.Count(), 0; remainingCount > 0 && heartbeatCount < maxHeartbeatCount; {
+		switch transaction, err := stream.Next(); {
+		case source.IsTransient(err):
+			return end, err
+		case err != nil:
+			return end, context.Cause(ctx)
+		case transaction.Kind == binlog.KindHeartbeat:
+			heartbeatCount++
+		case !unread.Contains(transaction.GTID):
+			return end, nil
+		case !transaction.IsContinuation:
+			end, remainingCount = server.newBinlogEnd(transaction.GTIDEvent, transaction.Digest), remainingCount-1
 		}
 	}
-	// A failure of the source only leaves the record to the next transaction or connection.
-	if conn, err := source.Connect(ctx, r.options.Source); err == nil {
-		defer conn.Close()
-		if uuid, _ := conn.ReadVariable(ctx, "server_uuid"); uuid == r.server.uuid {
-			end.Transaction, _ = r.readTransactionDescription(ctx, conn, end.GTID)
-		}
-	}
-	if end.Transaction == "" {
-		return nil
-	}
-	return r.updateRecord(ctx, binlogEndRecordName, end)
+	return end, nil
 }

@@ -124,7 +124,7 @@ func IsTransient(err error) bool {
 		storage.IsCorruption(err) // The next attempt writes its temporary files again.
 }
 
-func (f *Follower) openStream(streamContext context.Context, position gtid.Set) (transactionStream, error) {
+func (f *Follower) openStream(streamContext context.Context, server serverProcess, position gtid.Set) (transactionStream, error) {
 	if received := f.options.Received.Take(position); received != nil {
 		return received, nil
 	}
@@ -136,25 +136,19 @@ func (f *Follower) openStream(streamContext context.Context, position gtid.Set) 
 	if err := CheckPosition(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
-	return openAdaptiveStream(streamContext, &f.options, position)
+	return openAdaptiveStream(streamContext, &f.options, server, position)
 }
 
 // serverProcess identifies the source of one connection. startTime is in Unix seconds, or 0 if it is unknown.
 type serverProcess struct {
 	uuid      string
 	startTime int64
-	// hasCheckedBinlog is false for a source that cannot reuse GTIDs.
-	hasCheckedBinlog bool
+	isMySQL   bool
 }
 
-// inspectServer fails if the server that the source's address leads to has reused GTIDs of position.
-func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server serverProcess, err error) {
-	conn, err := source.Connect(ctx, f.options.Source)
-	if err != nil {
-		return server, err
-	}
-	defer conn.Close()
-	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !conn.Capabilities().HasReplication || f.options.replay != nil {
+func readServerProcess(ctx context.Context, conn *source.Conn) (server serverProcess, err error) {
+	server.isMySQL = conn.Capabilities().HasReplication
+	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !server.isMySQL {
 		return server, err
 	}
 	start, err := conn.ReadServerStart(ctx)
@@ -162,11 +156,20 @@ func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server
 		return server, err
 	}
 	server.startTime, _ = strconv.ParseInt(start, 10, 64)
-	server.hasCheckedBinlog = true
-	if err := f.checkBinlogReset(ctx, conn, server.uuid, position); err != nil {
+	return server, nil
+}
+
+// inspectServer fails if the server that the source's address leads to has reused GTIDs of position after a reset of its binlog.
+func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server serverProcess, err error) {
+	conn, err := source.Connect(ctx, f.options.Source)
+	if err != nil {
 		return server, err
 	}
-	return server, f.checkBinlogTruncation(ctx, conn, server, position)
+	defer conn.Close()
+	if server, err = readServerProcess(ctx, conn); err != nil || !server.isMySQL {
+		return server, err
+	}
+	return server, f.checkBinlogReset(ctx, conn, server.uuid, position)
 }
 
 func (f *Follower) runConnection(ctx context.Context) error {
@@ -186,11 +189,15 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	f.options.Progress.streamUUID.Store(&server.uuid)
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := f.openStream(streamContext, position)
+	stream, err := f.openStream(streamContext, server, position)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
+	// The check follows the request, so that it also covers a restore between the two.
+	if err := f.checkBinlogEnd(ctx, server); err != nil {
+		return err
+	}
 
 	resolver := newResolver(f, position)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext

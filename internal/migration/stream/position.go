@@ -28,33 +28,37 @@ var ErrDiverged = errors.New("the cluster has diverged from the source")
 // CheckPosition returns an error unless the source has executed all of position and can send the rest.
 // The source itself checks only the GTIDs of its own UUID.
 func CheckPosition(ctx context.Context, config source.Config, position gtid.Set) error {
-	conn, err := source.Connect(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	for deadline := time.Now().Add(divergenceTimeout); ; {
-		executed, err := conn.ReadExecutedGTIDSet(ctx)
-		if err != nil {
-			return err
-		}
-		if executed.ContainsSet(position) {
-			break
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: %s lacks the applied transactions %s. If it is a replica, let it catch up and run "+
-				"`transload migrate resume`; otherwise %s", ErrDiverged, config, position.Subtract(executed), restartRemedy)
-		}
-		if err := poll.Sleep(ctx, divergenceTimeout/100); err != nil {
-			return err
-		}
-	}
-	purged, err := conn.ReadPurgedGTIDSet(ctx)
+	_, purged, err := readGTIDSetsAfter(ctx, config, position)
 	if err != nil || position.ContainsSet(purged) {
 		return err
 	}
 	return fmt.Errorf("%w (error %d): missing %s. If a replica still has them, run `transload migrate resume --source URL` with its address; "+
 		"otherwise raise the source's binlog retention, %s", ErrPurged, binlog.ErrorNumberFatal, purged.Subtract(position), restartRemedy)
+}
+
+// readGTIDSetsAfter returns the source's sets once it has executed applied.
+func readGTIDSetsAfter(ctx context.Context, config source.Config, applied gtid.Set) (executed, purged gtid.Set, err error) {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return executed, purged, err
+	}
+	defer conn.Close()
+	for deadline := time.Now().Add(divergenceTimeout); ; {
+		if executed, err = conn.ReadExecutedGTIDSet(ctx); err != nil {
+			return executed, purged, err
+		}
+		if executed.ContainsSet(applied) {
+			purged, err = conn.ReadPurgedGTIDSet(ctx)
+			return executed, purged, err
+		}
+		if time.Now().After(deadline) {
+			return executed, purged, fmt.Errorf("%w: %s lacks the applied transactions %s. If it is a replica, let it catch up and run "+
+				"`transload migrate resume`; otherwise %s", ErrDiverged, config, applied.Subtract(executed), restartRemedy)
+		}
+		if err := poll.Sleep(ctx, divergenceTimeout/100); err != nil {
+			return executed, purged, err
+		}
+	}
 }
 
 const gapCheckInterval = 2 * time.Second

@@ -104,7 +104,7 @@ func (p *Progress) setConnected() {
 func (p *Progress) addCommitted(committed *batch) {
 	p.transactionCount.Add(uint64(committed.transactionCount))
 	p.byteCount.Add(uint64(committed.binlogSize))
-	p.commitTimeMicros.Store(committed.commitTime.UnixMicro())
+	p.commitTimeMicros.Store(committed.lastEvent.CommitTime.UnixMicro())
 }
 
 // SetSourceUUID reports the server_uuid of a new connection to the source.

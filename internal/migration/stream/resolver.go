@@ -50,10 +50,6 @@ type resolver struct {
 	// These are the state of completeBinlogStart.
 	initialPosition       gtid.Set
 	isBinlogStartComplete bool
-	// These are the state of recordBinlogEnd and recordLoadedBinlogEnd.
-	lastCommittedGTID    gtid.GTID
-	lastCommitTime       time.Time
-	hasSearchedBinlogEnd bool
 	// server is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
 	server        serverProcess
 	monitoredUUID *string
@@ -102,10 +98,7 @@ func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	for _, abandoned := range r.inFlight {
 		<-abandoned.done
 	}
-	if ctx.Err() != nil {
-		return err
-	}
-	return cmp.Or(err, r.recordBinlogEnd(ctx))
+	return err
 }
 
 func (r *resolver) hasReachedUntil() bool { return r.options.Until != nil && r.remainingCount == 0 }
@@ -138,7 +131,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
 			r.rows.cascadeChecks.closeConnection()
-			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader), r.recordBinlogEnd(ctx), r.recordLoadedBinlogEnd(ctx))
+			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:

@@ -134,7 +134,5 @@ func (r *resolver) requestComparisonAfterDDL(ctx context.Context, id gtid.GTID, 
 }
 
 func (r *resolver) getLexerMode(statement *binlog.Statement) lexer.Mode {
-	mode := lexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
-	mode.Version = r.serverVersion
-	return mode
+	return statement.GetLexerMode(r.serverVersion)
 }

@@ -112,7 +112,7 @@ func (r *resolver) resolveReferencedXACommit(ctx context.Context, commit *binlog
 			return fmt.Errorf("%w: the source sent %s, expected prepared XA transaction %s", binlog.ErrCorrupt, prepared.GTID, prepare)
 		}
 		part := &decodedTransaction{Transaction: &binlog.Transaction{
-			GTIDEvent: commit.GTIDEvent, RowsEvents: prepared.RowsEvents, StatementWrites: prepared.StatementWrites,
+			GTIDEvent: commit.GTIDEvent, Digest: commit.Digest, RowsEvents: prepared.RowsEvents, StatementWrites: prepared.StatementWrites,
 			IsContinuation: prepared.IsContinuation, HasMore: prepared.HasMore,
 		}}
 		statementRecords, err := r.skipStatementWrites(ctx, part.Transaction)

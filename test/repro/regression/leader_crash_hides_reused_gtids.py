@@ -1,11 +1,6 @@
-"""After a leader crash or a pause, a source that lost its last transactions reuses their GTIDs unnoticed, and the cutover succeeds.
+"""A source that returns from a volume snapshot and reuses GTIDs stops the migration, although the leader failed together with it.
 
-Harm: loss. Promise: P2, MIG-12, CUT-1. Not a regression: the fix 7b806f56 is incomplete.
-Trigger: the leader and the source fail together (with --pause, `migrate pause` replaces the leader's crash), and the source returns
-without its last transactions, here from a volume snapshot. Its application commits as many again before the stream reconnects.
-Cause: migration/binlog_end is written only every 2 s and when a connection ends with a live context (resolver.run), not with the batch.
-It then names an older transaction, which the source still has, so checkBinlogTruncation passes.
---control waits 3 s before the fault, so that the record is current and the migration stops.
+With --pause, `migrate pause` replaces the leader's crash. --control waits 3 s before the fault.
 """
 
 import shutil
