@@ -96,6 +96,8 @@ measure_catch_up() {
 			--peers "$subnet.11:4010,$subnet.12:4010,$subnet.13:4010" --tls-dir "$directory/tls/$subnet.1$host" --http-listen 127.0.0.1:4020 \
 			--memory "$MEMORY" >"$directory/node$host.log" 2>&1
 	done
+	# Release 637b8e9 lacks the command, and founds the cluster by itself.
+	run_client "$binary" init --cluster "$subnet.11:4000" --tls-ca "$directory/tls/ca.crt" >/dev/null || true
 	local final_count first_count
 	final_count=$(count_executed)
 	first_count=$(sed -nE "/GTID_PURGED/ {s/.*-([0-9]+)';/\1/p; q}" "$directory/dump.sql")

@@ -14,7 +14,7 @@ A cluster grew from one node to three. The first lost its data directory, or got
 | Refuse `member add`, or the promotion, until the founder has restarted with the others in `--peers` | It breaks the documented way to add a node, and restarts the only voter. The new machine may still get the first flags. |
 | Never let the founder be a voter again | It does not know that. |
 
-The same argument holds for an old directory on a new machine, which equals a cluster of one that was moved. `test/repro/open/loss/founder_on_new_machine_in_partition_forms_second_cluster.py` shows the case. A container without a volume for `/var/tmp` counts as a new machine.
+The same argument holds for an old directory on a new machine, which equals a cluster of one that was moved. [A later change](explicit-founding.md) closed both cases. A container without a volume for `/var/tmp` counts as a new machine.
 
 **Cost.** One small file outside the data directory, which the systemd unit must allow. To reuse a wiped founder's flags for a new cluster while the earlier voters do not run, pass `--trust-disk` once, now also after a reboot.
 

@@ -53,8 +53,7 @@ func newClusterUpCommand() *cobra.Command {
 			return err
 		}
 		layout, err := readLayout(directory)
-		isNew := errors.Is(err, fs.ErrNotExist)
-		if isNew {
+		if errors.Is(err, fs.ErrNotExist) {
 			layout, err = requested, writeLayout(directory, requested)
 		}
 		if err != nil {
@@ -65,6 +64,7 @@ func newClusterUpCommand() *cobra.Command {
 			return fmt.Errorf("the cluster in %s was created with --nodes %d --base-port %d", directory, layout.NodeCount, layout.BasePort)
 		}
 		if password == "" {
+			isNew := !localcluster.Launcher{}.NewCluster(directory, layout).HasDataDirectories()
 			if password, err = findGeneratedPassword(command, directory, isNew); err != nil {
 				return err
 			}

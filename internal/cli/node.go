@@ -21,6 +21,7 @@ func newNodeCommand(version string) *cobra.Command {
 	return addNodeFlags(&cobra.Command{
 		Use:   "node",
 		Short: "Run one node in the foreground",
+		Long:  "Runs one node in the foreground. The nodes of a new cluster wait for `transload init`, unless there is one without --peer-listen.",
 		Example: `  transload node --data-dir /var/lib/transload --listen db1:4000 --peer-listen db1:4010 \
     --peers db1:4010,db2:4010,db3:4010 --tls-dir /etc/transload/tls --password-file /etc/transload/password`,
 	}, version, (*serverFlags).run)

@@ -31,7 +31,7 @@ func NewRootCommand(version string) *cobra.Command {
 	})
 	root.AddCommand(
 		newDemoCommand(), newClusterCommand(), newNodeCommand(version), newUpstreamCommand(version),
-		newStatusCommand(), newMigrateCommand(), newMemberCommand(), newCertificatesCommand(),
+		newInitCommand(), newStatusCommand(), newMigrateCommand(), newMemberCommand(), newCertificatesCommand(),
 		newBackupCommand(), newRestoreCommand(version), newRecoverCommand(version),
 		&cobra.Command{
 			Use: "version", Short: "Print the version", Args: cobra.NoArgs,

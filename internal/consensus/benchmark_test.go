@@ -89,6 +89,8 @@ func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
 		b.Cleanup(func() { node.cancel(ErrClosed); <-node.Done() })
 		cluster.nodes = append(cluster.nodes, node)
 	}
+	_, err = waitForFoundingDecision(b.Context(), cluster.nodes[0])
+	require.NoError(b, err)
 	for _, node := range cluster.nodes {
 		require.NoError(b, poll.WaitUntil(b.Context(), func() error { return node.ReadIndex(b.Context()) }))
 	}

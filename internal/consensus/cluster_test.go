@@ -119,7 +119,7 @@ func newTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *
 
 func startTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *testCluster {
 	cluster := newTestCluster(t, nodeCount, configure...)
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.waitUntil("the first configuration is applied", func() bool {
 		_, _, configuration := cluster.nodes[0].node().list.Applied()
 		return configuration != nil
@@ -135,6 +135,24 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		require.NoError(c.t, node.tryStart())
 	}
+}
+
+// startAndFound starts nodes, and has the first of them found its cluster.
+func (c *testCluster) startAndFound(nodes ...*testNode) {
+	c.t.Helper()
+	c.startNodes(nodes...)
+	_, err := waitForFoundingDecision(c.ctx, nodes[0].node().Node)
+	require.NoError(c.t, err)
+}
+
+func waitForFoundingDecision(ctx context.Context, node *Node) (result FoundingResult, err error) {
+	waitErr := poll.WaitUntil(ctx, func() error {
+		if result, err = node.FoundCluster(ctx); result.WaitingFor != "" {
+			return errors.New(result.WaitingFor)
+		}
+		return nil
+	})
+	return result, errors.Join(err, waitErr)
 }
 
 func (n *testNode) openMachine() (Config, *listMachine, error) {

@@ -27,7 +27,7 @@ func (c *testCluster) addOthers(founder *testNode) {
 func startGrownCluster(t *testing.T) (cluster *testCluster, founder *testNode, oldDisk *vfs.MemFS) {
 	cluster = newTestCluster(t, 3, withLoneFounder)
 	founder = cluster.nodes[0]
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.writeValues(2, 0)
 	oldDisk = founder.copyDisk()
 	cluster.addOthers(founder)
@@ -63,7 +63,7 @@ func TestFounderThatLedInAPartitionStopsAndNeverRejoinsWithItsData(t *testing.T)
 			}
 			founder.replaceMachine()
 			cluster.setPartition(founder)
-			cluster.startNodes(founder)
+			cluster.startAndFound(founder)
 			founder.waitForRole(RoleLeader)
 			cluster.setPartition()
 			require.ErrorIs(t, founder.waitForFault(), ErrForeignDirectory)
@@ -147,8 +147,8 @@ func TestQuorumOfThePreviousClusterStopsAfterARecovery(t *testing.T) {
 
 func TestAdditionToAnotherClusterDoesNotStopANode(t *testing.T) {
 	cluster := newTestCluster(t, 2, func(node *testNode) { node.config.InitialPeers = nil })
-	cluster.startNodes(cluster.nodes...)
 	for _, node := range cluster.nodes {
+		cluster.startAndFound(node)
 		node.waitForRole(RoleLeader)
 	}
 	require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, cluster.nodes[1].config.PeerAddress))
@@ -163,7 +163,7 @@ func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 4, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:2] })
 			voters := cluster.nodes[:2]
-			cluster.startNodes(voters...)
+			cluster.startAndFound(voters...)
 			cluster.requireConverged(voters...)
 			if isRemoval {
 				require.NoError(t, voters[0].node().RemoveMember(cluster.ctx, voters[1].config.PeerAddress))
@@ -229,7 +229,7 @@ func TestFounderWithAnOutdatedDiskWaitsInAPartition(t *testing.T) {
 func TestOnlyVoterWithTheWitnessOfAPreviousMachineDoesNotLead(t *testing.T) {
 	cluster := newTestCluster(t, 3, withLoneFounder)
 	founder := cluster.nodes[0]
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.writeValues(1, 0)
 	founder.kill()
 	oldDisk, restoreMachine := founder.copyDisk(), founder.replaceMachine()

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -17,7 +16,7 @@ const overrideHint = "if this data directory is certainly the newest copy, start
 
 const recoveryHint = "if a majority is lost permanently, recover the cluster from a surviving node"
 
-// joinCluster returns once the node is a member. An empty node forms a cluster
+// joinCluster returns once the node is a member. An empty node founds a cluster
 // with its initial peers or joins theirs. A node whose id is spent joins under a
 // new one and keeps its data, which is still a valid prefix of the cluster's.
 func (n *Node) joinCluster() error {
@@ -29,20 +28,17 @@ func (n *Node) joinCluster() error {
 		self.ID = newMemberID()
 	}
 	for {
-		result := n.queryPeers(n.ctx, self.ID, known)
+		var result peerStatusSet
+		var err error
+		if known, result, err = n.findOrFoundCluster(self, known); err != nil || n.isMember() {
+			return err
+		}
 		if own := n.identity.Configuration; own != nil {
 			if err := n.checkDirectory(own, result, n.identity.HasLedUnverified); err != nil {
 				return err
 			}
 		}
-		if known = result.findNewestConfiguration(n.chooseOwnCluster(result)); known == nil {
-			// A node that would form a cluster is free to join one that has added its address.
-			if known = n.bootstrapCluster(self, result); known != nil {
-				known = result.findNewestConfiguration(cmp.Or(result.chooseCluster(n.isAddedTo), known))
-			}
-		}
 		if known != nil && !slices.ContainsFunc(known.Members, func(member Member) bool { return member.ID == self.ID }) {
-			var err error
 			if known, err = n.requestAdmission(self, known, result); err != nil {
 				return err
 			}
@@ -82,51 +78,6 @@ func (n *Node) chooseOwnCluster(result peerStatusSet) *membership.Configuration 
 func (n *Node) isAddedTo(_ string, candidate *membership.Configuration) bool {
 	_, isAdded := candidate.FindByAddress(n.config.PeerAddress)
 	return isAdded
-}
-
-// bootstrapCluster returns the first configuration if this node is the first of the
-// initial peers and all of them are empty, and no member of a cluster has dialed it. The others adopt it from this node.
-func (n *Node) bootstrapCluster(self Member, result peerStatusSet) *membership.Configuration {
-	initialPeers := n.config.InitialPeers
-	if !result.isDiscoveryComplete {
-		n.setWaitingFor("%v", errDiscoveryIncomplete)
-		return nil
-	}
-	for _, address := range n.listPreviousVoters() {
-		if _, hasAnswered := result.descriptions[address]; !hasAnswered && !n.config.TrustDisk {
-			n.setWaitingFor("the voters that this node knew before its data directory was emptied%s; to form a new cluster instead, start it once with --trust-disk",
-				result.formatFailures())
-			return nil
-		}
-	}
-	if len(initialPeers) == 0 {
-		return &membership.Configuration{ClusterID: rand.Text(), Version: 1, Members: []Member{self}}
-	}
-	if !slices.Contains(initialPeers, self.PeerAddress) {
-		n.setWaitingFor("a member of the cluster to answer%s", result.formatFailures())
-		return nil
-	}
-	initial := &membership.Configuration{ClusterID: rand.Text(), Version: 1}
-	for _, address := range initialPeers {
-		described, hasAnswered := result.descriptions[address]
-		switch {
-		case address == self.PeerAddress:
-			described.Member = self
-		case !hasAnswered:
-			n.setWaitingFor("every initial peer to report an empty data directory, or one to report a cluster%s", result.formatFailures())
-			return nil
-		case !slices.Equal(described.InitialPeers, initialPeers):
-			n.setWaitingFor("the initial peers to agree: %s has %v, and this node has %v", address, described.InitialPeers, initialPeers)
-			return nil
-		}
-		described.Member.Learner = false
-		initial.Members = append(initial.Members, described.Member)
-	}
-	if initialPeers[0] != self.PeerAddress {
-		n.setWaitingFor("%s to form the cluster", initialPeers[0])
-		return nil
-	}
-	return initial
 }
 
 // requestAdmission asks the leader to replace the member at this node's address

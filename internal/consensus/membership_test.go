@@ -18,16 +18,6 @@ func (n *testNode) waitForReason(expected string) {
 	n.cluster.waitUntil("the node waits for "+expected, func() bool { return strings.Contains(n.node().Status().WaitingFor, expected) })
 }
 
-func TestBootstrapNeedsEveryInitialPeer(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	cluster.startNodes(cluster.nodes[:2]...)
-	cluster.nodes[0].waitForReason(cluster.nodes[2].config.PeerAddress)
-	cluster.requireStable("no cluster forms", func() bool { return cluster.nodes[0].node().ClusterID()+cluster.nodes[1].node().ClusterID() == "" })
-	cluster.nodes[0].cutPower(nil)
-	cluster.startNodes(cluster.nodes[0], cluster.nodes[2])
-	cluster.requireConverged(cluster.nodes...)
-}
-
 func TestPeerWithAnotherSecretIsRefused(t *testing.T) {
 	cluster := newTestCluster(t, 2)
 	cluster.nodes[1].config.Secret = "other"
@@ -49,7 +39,7 @@ func TestClusterRunsOverMutualTLS(t *testing.T) {
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	cluster := newTestCluster(t, 4, withShortRetention, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:3] })
 	initialNodes, added := cluster.nodes[:3], cluster.nodes[3]
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.compactBeyond(10, initialNodes...)
 	added.waitForReason("add " + added.config.PeerAddress + " as a member")
 
@@ -77,7 +67,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 
 func TestLoneMemberGrowsIntoACluster(t *testing.T) {
 	cluster := newTestCluster(t, 3, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:1] })
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.writeValues(5, 0)
 	for _, node := range cluster.nodes[1:] {
 		require.NoError(t, cluster.nodes[0].node().AddMember(cluster.ctx, node.config.PeerAddress))
@@ -165,7 +155,7 @@ func TestSecondProcessCannotTakeOverARunningMember(t *testing.T) {
 		node.config.InitialPeers, node.config.ElectionTimeout = node.config.InitialPeers[:3], 10*testElectionTimeout
 	})
 	members, duplicate := cluster.nodes[:3], cluster.nodes[3]
-	cluster.startNodes(members...)
+	cluster.startAndFound(members...)
 	cluster.requireConverged(members...)
 	leader, _ := cluster.waitForLeader(members...)
 	original := cluster.listOthers(leader)[0].node().Self()

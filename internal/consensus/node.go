@@ -59,6 +59,8 @@ type Node struct {
 	// changeSlot serializes the membership changes of a leader.
 	changeSlot chan struct{}
 	fileGate   *semaphore.Weighted
+	// foundingRequests carries the channel for the result of each FoundCluster call to the supervisor.
+	foundingRequests chan chan<- FoundingResult
 	// listenTime is when the node began to accept streams.
 	listenTime      time.Time
 	unexpectedPeers unexpectedPeerTable
@@ -87,7 +89,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node := &Node{
 		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
 		proposals: newProposalQueue(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
-		fileGate: semaphore.NewWeighted(fileGateCapacity),
+		fileGate: semaphore.NewWeighted(fileGateCapacity), foundingRequests: make(chan chan<- FoundingResult),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	node.reads = newReadCoordinator(config.ElectionTimeout, node.sendControlMessage, &node.appliedIndex)
@@ -109,6 +111,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 		node.transport.Handle(probeService, node.serveProbeLink)
 	}
 	node.transport.Handle(describeService, node.storeIncarnationBefore(transport.NewCallHandler(node.describeSelf)))
+	node.transport.Handle(foundingService, transport.NewCallHandler(node.serveFoundingRequest))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
@@ -263,7 +266,7 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 		n.recordIfUnknown(hello.From, hello.FromAddress)
 	}
 	switch {
-	case hello.Service == describeService, hello.Service == changeService && hello.ClusterID == "":
+	case hello.Service == describeService, hello.Service == foundingService, hello.Service == changeService && hello.ClusterID == "":
 		return nil // This is how a node finds and joins its cluster.
 	case hello.ClusterID == "" || hello.ClusterID != current.clusterID():
 		return fmt.Errorf("cluster id %q differs from this node's %q", hello.ClusterID, current.clusterID())

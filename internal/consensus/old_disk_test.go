@@ -184,7 +184,7 @@ func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 		each.wipe()
 	}
 	cluster.acknowledged = nil
-	cluster.startNodes(cluster.nodes...)
+	cluster.startAndFound(cluster.nodes...)
 	cluster.requireConverged(cluster.nodes...)
 
 	node.kill()

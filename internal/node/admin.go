@@ -12,6 +12,7 @@ import (
 func (n *node) newAdminServer() (*admin.Server, error) {
 	server := &admin.Server{}
 	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return n.GetStatus(), nil })
+	admin.FoundCluster.Handle(server, ignoreRequest(n.consensus.FoundCluster))
 
 	admin.CheckMigration.Handle(server, n.migration.Check)
 	admin.StartMigration.Handle(server, n.migration.Start)

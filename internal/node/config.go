@@ -4,7 +4,10 @@ package node
 import (
 	"crypto/tls"
 	"log/slog"
+	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/consensus"
 )
@@ -36,6 +39,11 @@ type Config struct {
 
 	Version string
 	Logger  *slog.Logger
+}
+
+// HasCluster reports whether the node of dataDirectory, which may be running, has founded or joined a cluster.
+func HasCluster(dataDirectory string) bool {
+	return consensus.HasCluster(consensus.Config{FS: vfs.Default, Directory: filepath.Join(dataDirectory, consensusDirectory)})
 }
 
 // The subdirectories of DataDirectory.

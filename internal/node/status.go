@@ -56,6 +56,9 @@ func (n *node) GetStatus() admin.Status {
 			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0,
 		},
 	}
+	if status.ClusterID == "" {
+		result.Reporter.FounderAddress = n.consensus.GetFounderAddress()
+	}
 	result.Reporter.LastLogIndex, result.Reporter.LastLogTerm = n.consensus.FindLastRecoverableEntry()
 	for index, member := range result.Nodes {
 		if member.ID == status.ID {

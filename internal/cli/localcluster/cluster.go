@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/base/ports"
 	"github.com/transload/transload/internal/base/secret"
 	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/node"
 	"github.com/transload/transload/internal/node/admin"
 )
 
@@ -149,8 +150,8 @@ func (c *Cluster) WaitForLeader(ctx context.Context) (*Process, error) {
 	return nil, fmt.Errorf("leader %s is not a local node", status.Leader)
 }
 
-// Up starts the nodes that are not running and returns when a leader serves. It gives the other nodes
-// followerGracePeriod to serve too; a node that has much to catch up on may need longer.
+// Up starts the nodes that are not running, founds the cluster if all are empty, and returns when a leader serves. It gives the other
+// nodes followerGracePeriod to serve too; a node that has much to catch up on may need longer.
 func (c *Cluster) Up(ctx context.Context) error {
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return err
@@ -165,6 +166,9 @@ func (c *Cluster) Up(ctx context.Context) error {
 		// Every round looks again, because a node that was killed a moment ago may have seemed to run.
 		if failure = c.startMissingNodes(ctx, started); failure != nil {
 			return nil
+		}
+		if err := c.foundIfEmpty(ctx); err != nil {
+			return err
 		}
 		var probeErrors []error
 		members := slices.DeleteFunc(slices.Clone(c.Nodes), (*Process).wasRemoved)
@@ -181,6 +185,26 @@ func (c *Cluster) Up(ctx context.Context) error {
 		return errors.Join(probeErrors...)
 	})
 	return errors.Join(err, failure)
+}
+
+// foundIfEmpty returns within probeTimeout, so that Up notices a node that has exited. It reads the data directories,
+// since the launcher may not have the password of an existing cluster.
+func (c *Cluster) foundIfEmpty(ctx context.Context) error {
+	if slices.ContainsFunc(c.Nodes, func(process *Process) bool { return node.HasCluster(process.DataDirectory) }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := c.Admin().FoundCluster(ctx, func(error) {})
+	return err
+}
+
+// HasDataDirectories reports whether any node has been started since its data directory was last deleted.
+func (c *Cluster) HasDataDirectories() bool {
+	return slices.ContainsFunc(c.Nodes, func(process *Process) bool {
+		entries, _ := os.ReadDir(process.DataDirectory)
+		return len(entries) > 0
+	})
 }
 
 func (c *Cluster) startMissingNodes(ctx context.Context, started map[*Process]bool) error {

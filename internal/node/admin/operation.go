@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/verify"
@@ -28,6 +29,8 @@ type MemberRequest struct {
 // The operations.
 var (
 	GetStatus = Operation[Empty, Status]{"status", true}
+	// FoundCluster is sent by Client.FoundCluster.
+	FoundCluster = Operation[Empty, consensus.FoundingResult]{"init", true}
 
 	CheckMigration    = Operation[migration.StartRequest, *preflight.Report]{"migrate_check", true}
 	StartMigration    = Operation[migration.StartRequest, migration.Status]{"migrate_start", true}

@@ -23,6 +23,8 @@ type Reporter struct {
 	ClusterID  string         `json:"cluster_id"`
 	Role       consensus.Role `json:"role"`
 	Term       uint64         `json:"term"`
+	// FounderAddress is, from a node without a cluster, the peer address of the node that decides its init requests.
+	FounderAddress string `json:"founder_address,omitempty"`
 	// WaitingFor says why the node does not vote or answer, and the remedy.
 	WaitingFor       string                    `json:"waiting_for,omitempty"`
 	Snapshot         *consensus.SnapshotStatus `json:"snapshot,omitempty"`

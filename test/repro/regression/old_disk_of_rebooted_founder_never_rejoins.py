@@ -12,6 +12,7 @@ def scenario() -> None:
     for node in cluster.nodes:
         node.command = [f"--peers={peer_addresses[0]}" if flag.startswith("--peers=") else flag for flag in node.command]
     founder.start()
+    cluster.send_init()
     wait_until(lambda: founder.query("SHOW DATABASES"), "the first node")
     founder.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1)")
     founder.kill()

@@ -2,8 +2,6 @@
 
 Trigger: a cluster grows from one node to three. The first node's machine is replaced, and the new one starts with the same flags while it is cut off.
 Control: the machine only loses its data directory and reboots.
-Actual: it forms a second cluster and acknowledges writes, until the partition ends and it stops.
-Cause: its inputs equal those of a first start; see journal/bug-rebooted-wiped-founder-in-partition-forms-second-cluster.md.
 """
 import os
 import shutil
@@ -20,6 +18,7 @@ def scenario() -> None:
     for node in cluster.nodes:
         node.command = [f"--peers={peer_addresses[0]}" if flag.startswith("--peers=") else flag for flag in node.command]
         node.start()
+    cluster.send_init()
     wait_until(lambda: founder.query("SHOW DATABASES"), "the first node")
     for address in peer_addresses[1:]:
         cluster.run("member", "add", address)
