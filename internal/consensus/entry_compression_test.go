@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -36,15 +35,13 @@ func TestCompressedEntriesArriveUnchanged(t *testing.T) {
 	}
 }
 
-func TestEntriesOfBothReleasesAreDecompressed(t *testing.T) {
+func TestEntryWithLowEntropyIsCompressedAndDecompressed(t *testing.T) {
 	random := make([]byte, 200<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	expected := logstore.NewEntry(1, 1, raftpb.EntryNormal, hex.AppendEncode(nil, random))
 	coded := compressEntry(expected)
 	require.Less(t, len(coded.Data), len(expected.Data)*2/3, "hexadecimal digits have no repetitions, but a low entropy")
 	require.Error(t, decompressEntry(logstore.NewEntry(1, 1, codedEntryType, coded.Data[:len(coded.Data)-1])))
-	for _, entry := range []*raftpb.Entry{coded, logstore.NewEntry(1, 1, snappyEntryType, s2.EncodeSnappy(nil, expected.Data))} {
-		require.NoError(t, decompressEntry(entry))
-		require.True(t, proto.Equal(expected, entry))
-	}
+	require.NoError(t, decompressEntry(coded))
+	require.True(t, proto.Equal(expected, coded))
 }

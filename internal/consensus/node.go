@@ -23,6 +23,7 @@ import (
 
 	"github.com/transload/transload/internal/consensus/bulk"
 	"github.com/transload/transload/internal/consensus/snapshot"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 	"github.com/transload/transload/internal/transport/eventloop"
 )
@@ -254,7 +255,10 @@ func (n *Node) dialService(ctx context.Context, address, service string) (net.Co
 
 func (n *Node) buildHello(service string, to uint64) transport.Hello {
 	current := n.views.load()
-	return transport.Hello{Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, Incarnation: n.incarnation.Load(), To: to}
+	return transport.Hello{
+		Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, Incarnation: n.incarnation.Load(), To: to,
+		EntryFormatVersion: logentry.NewestFormatVersion,
+	}
 }
 
 // authorizeStream keeps other clusters out, and messages for a previous identity
@@ -275,5 +279,5 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 	case hello.To != 0 && n.isSupersededPeer(hello):
 		return fmt.Errorf("member %d has run with a later incarnation than %d", hello.From, hello.Incarnation)
 	}
-	return nil
+	return n.validatePeerVersion(hello)
 }

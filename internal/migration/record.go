@@ -151,7 +151,7 @@ type reverseStream struct {
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
 	// NeedsRefill means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
 	NeedsRefill bool `json:"needs_refill,omitempty"`
-	// IsRefillDeferred becomes NeedsRefill once no member runs an earlier release.
+	// IsRefillDeferred becomes NeedsRefill in resumeDeferred.
 	IsRefillDeferred bool `json:"is_refill_deferred,omitempty"`
 	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`

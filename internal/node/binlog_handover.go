@@ -42,7 +42,7 @@ func (n *node) requestBinlogExtent(ctx context.Context, member consensus.Member)
 }
 
 // hasLastBinlogCopy reports whether only leaving has transactions that another member has yet to fetch. It is false if a reachable
-// member does not report its extent, as an earlier release does not.
+// member does not report its extent.
 func (n *node) hasLastBinlogCopy(ctx context.Context, leaving consensus.Member) bool {
 	var remaining []consensus.Member
 	for _, member := range n.consensus.Status().Members {

@@ -46,9 +46,6 @@ func computeSpareBytes(members []consensus.MemberStatus, ownBytes int64) int64 {
 			continue
 		}
 		if voterCount++; member.Reachable {
-			if member.SpareDiskBytes == 0 && member.DiskLevel < diskspace.LevelLow {
-				member.SpareDiskBytes = ownBytes
-			}
 			sizes = append(sizes, member.SpareDiskBytes)
 		}
 	}

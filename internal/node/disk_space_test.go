@@ -31,6 +31,4 @@ func TestRowsMustFitOnEveryVoterUnlessAQuorumHasAmpleSpace(t *testing.T) {
 	require.EqualValues(t, 50, computeSpareBytes(members, 90))
 	members[1].DiskLevel = diskspace.LevelSufficient
 	require.EqualValues(t, 10, computeSpareBytes(members, 90))
-	members[2].SpareDiskBytes = 0
-	require.EqualValues(t, 50, computeSpareBytes(members, 90), "an earlier release reports no size")
 }

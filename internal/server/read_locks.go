@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// readLockService carries the calls of txn.Peers. A member of an earlier release refuses it, and its reads take no locks.
+	// readLockService carries the calls of txn.Peers.
 	readLockService = "sql-read-locks-1"
 	// readLockTimeout bounds the delay that a stalled follower adds to DDL or LOCK TABLES.
 	readLockTimeout = 2 * time.Second

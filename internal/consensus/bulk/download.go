@@ -158,13 +158,10 @@ func (s *Store) copyFromSource(download *Download, reference logentry.FileRefere
 	if err != nil {
 		return err
 	}
-	content := io.Reader(limited)
-	switch string(answer) {
-	case answerAbsent:
+	if string(answer) != answerCoded {
 		return ErrNotFound
-	case answerCoded:
-		content = &codingReader{stream: limited}
 	}
+	content := &codingReader{stream: limited}
 
 	path := s.formatScratchPath(reference.ID)
 	file, err := diskfile.CreateLarge(s.options.FS, path)

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
 	"github.com/transload/transload/internal/store/commit"
@@ -31,12 +30,4 @@ func TestEveryKindOfCommitOfAnEventCarriesTheRecordsOfItsHook(t *testing.T) {
 		session.Close()
 		require.NotNil(t, machine.State().Record(name), name)
 	}
-}
-
-func TestEventsAreRefusedBesideAnOldMember(t *testing.T) {
-	node := enginetest.Start(t)
-	client := node.Connect(t)
-	node.Log.HasOldMember.Store(true)
-	_, err := client.Run(t.Context(), "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 1")
-	require.True(t, sqlerror.HasNumber(err, sqlerror.OptionPrevents), "%v", err)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
-	"github.com/transload/transload/internal/store/commit"
 )
 
 func TestResultMetadataKeepsTheCaseOfAliases(t *testing.T) {
@@ -21,14 +20,11 @@ func TestResultMetadataKeepsTheCaseOfAliases(t *testing.T) {
 	require.Equal(t, []string{"ORDERS/orders", "Other/orders", "Derived/", "RECENT/recent", "Q/"}, actual)
 }
 
-func TestNameCaseChangeNeedsUpgradedMembersAndAppliesToCachedStatements(t *testing.T) {
+func TestNameCaseChangeAppliesToCachedStatements(t *testing.T) {
 	const query = "SELECT D.a FROM (SELECT 1 AS a) d"
 	engine := enginetest.Start(t)
 	client := engine.Connect(t)
-	engine.Log.HasOldMember.Store(true)
-	require.ErrorIs(t, setNameCase(t, engine, catalog.NameCaseLower), commit.ErrOldMember)
 	client.RequireError(query, sqlerror.UnknownColumn)
-	engine.Log.HasOldMember.Store(false)
 	require.NoError(t, setNameCase(t, engine, catalog.NameCaseLower))
 	client.RequireRows(query, "1")
 	require.NoError(t, setNameCase(t, engine, catalog.NameCaseSensitive))

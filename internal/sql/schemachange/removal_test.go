@@ -81,9 +81,11 @@ func TestRemovalIncludesRowsWrittenMeanwhile(t *testing.T) {
 func TestTableOfEarlierReleaseGetsPartitionIndex(t *testing.T) {
 	for _, clause := range []string{"TRUNCATE PARTITION old", "ADD PARTITION (PARTITION next VALUES LESS THAN (30))"} {
 		h := newHarness(t)
-		request := h.newRequest("CREATE TABLE t " + partitionedDefinition)
-		request.Session.HasOldMember = true
-		require.NoError(t, h.executeRequest(request))
+		require.NoError(t, h.execute("CREATE TABLE t "+partitionedDefinition))
+		withoutIndex := *h.getTable("t")
+		withoutIndex.Indexes = nil
+		change := &catalog.Change{BaseVersion: h.epoch.State().Catalog.Version, PutTables: []*catalog.Table{&withoutIndex}}
+		require.NoError(t, h.epoch.Commit(t.Context(), &logentry.Transaction{Catalog: change}))
 		h.insert("t", "1|11", "2|12")
 		require.NoError(t, h.execute("ALTER TABLE t COMMENT 'instant'"))
 		require.Empty(t, h.getTable("t").Indexes)

@@ -25,18 +25,15 @@ func commitNumberedTables(t *testing.T, node *committest.Node, count uint32) *ca
 	return change.PutTables[0]
 }
 
-func TestLargeCatalogIsStoredIncrementallyUnlessAMemberIsOld(t *testing.T) {
+func TestLargeCatalogIsStoredIncrementally(t *testing.T) {
 	node := committest.Start(t)
 	commitNumberedTables(t, node, 200)
-	for _, hasOldMember := range []bool{true, false, true} {
-		node.Log.HasOldMember.Store(hasOldMember)
-		commitNumberedTables(t, node, 1)
-		view := node.Machine.View()
-		_, isIncremental, err := view.Get(nil, []byte("\x01catalog/\x00\x00\x00\x00"))
-		view.Close()
-		require.NoError(t, err)
-		require.Equal(t, !hasOldMember, isIncremental)
-	}
+	commitNumberedTables(t, node, 1)
+	view := node.Machine.View()
+	_, isIncremental, err := view.Get(nil, []byte("\x01catalog/\x00\x00\x00\x00"))
+	view.Close()
+	require.NoError(t, err)
+	require.True(t, isIncremental)
 }
 
 func TestTransactionsCommitWhileAWatcherReceivesTheKeysOfALargeOne(t *testing.T) {

@@ -56,7 +56,7 @@ type baseLog interface {
 	ReadIndex(ctx context.Context) error
 	ConfirmCaughtUp(ctx context.Context) error
 	ClusterID() string
-	SupportsEntryFormat(version byte) bool
+	GetCommonFormatVersion() byte
 	NewFilePath() string
 	ReplicateFile(ctx context.Context, term uint64, written diskfile.WrittenFile) (logentry.FileReference, error)
 	DeriveFiles(ctx context.Context, inputs []logentry.FileReference, parameters []byte)

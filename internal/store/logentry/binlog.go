@@ -8,7 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 )
 
-// BinlogDetails selects the binlog encoding of BinlogFormatVersion. A transaction without it is encoded as earlier releases do, so
+// BinlogDetails selects the binlog encoding of format version 8. A transaction without it is encoded as earlier releases do, so
 // that every member derives the same bytes.
 type BinlogDetails struct {
 	// GTIDCount is the number of binlog transactions: one for a Statement, and one for each group of VisitRowGroups.

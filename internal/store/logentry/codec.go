@@ -7,44 +7,25 @@ import (
 	"fmt"
 )
 
-// FormatVersion is the first byte of Entry.Data. A header and a body for each transaction follow.
+// The first byte of Entry.Data is its format version. A header and a body for each transaction follow.
 // The log that stores the entry provides its checksum.
 //
 // The body, Rows and Writes, is encoded apart from the header so that the leader can do it before
 // the transaction takes its position in the commit order.
-const FormatVersion = 1
+//
+// All versions have one layout, with optional fields. These are the versions on which the rules for stored entries depend.
+const (
+	// FirstFormatVersion is the lowest version that a Decoder accepts.
+	FirstFormatVersion = 1
+	// From IncrementalCatalogFormatVersion on, a catalog change is stored without rewriting the whole catalog.
+	IncrementalCatalogFormatVersion = 4
+	// From the first entry with at least CompressedRowsFormatVersion on, members store large rows compressed, and so do the
+	// files of later entries.
+	CompressedRowsFormatVersion = 6
+)
 
-// RowFilesFormatVersion replaces FormatVersion in an entry whose transaction has RowFiles, so that a release that would
-// ingest those files refuses the entry.
-const RowFilesFormatVersion = 2
-
-// VirtualColumnsFormatVersion has the same layout. It marks an entry after which a release that reads the cells of
-// virtual columns would give wrong results.
-const VirtualColumnsFormatVersion = 3
-
-// IncrementalCatalogFormatVersion has the same layout. It marks an entry whose catalog changes are stored without rewriting
-// the whole catalog, in keys that earlier releases cannot read.
-const IncrementalCatalogFormatVersion = 4
-
-// ExtendedCatalogFormatVersion has the same layout. It marks an entry with a definition that earlier releases would store
-// incompletely or misinterpret, such as an event.
-const ExtendedCatalogFormatVersion = 5
-
-// CompressedRowsFormatVersion has the same layout. From the first such entry on, members store large rows compressed, and so do the
-// files of later entries.
-const CompressedRowsFormatVersion = 6
-
-// NameCaseFormatVersion has the same layout. It marks an entry that sets lower_case_table_names.
-const NameCaseFormatVersion = 7
-
-// BinlogFormatVersion adds Transaction.Binlog and RowChange.SettingsNumber.
-const BinlogFormatVersion = 8
-
-// settingsNumberShift places RowChange.SettingsNumber above the table ID and KeyChanged, in bits that earlier releases ignore.
+// settingsNumberShift places RowChange.SettingsNumber above the table ID and KeyChanged.
 const settingsNumberShift = 33
-
-// NewestFormatVersion is the highest version that a Decoder accepts.
-const NewestFormatVersion = BinlogFormatVersion
 
 // ErrMalformed means that encoded data is truncated or has an unknown version.
 var ErrMalformed = errors.New("malformed log entry")

@@ -46,7 +46,7 @@ func newFullTransaction(t testing.TB) *logentry.Transaction {
 }
 
 func encodeEntry(t testing.TB, transactions ...*logentry.Transaction) []byte {
-	data := []byte{logentry.FormatVersion}
+	data := []byte{logentry.FirstFormatVersion}
 	for _, transaction := range transactions {
 		var err error
 		data, err = logentry.AppendHeader(data, transaction)

@@ -24,8 +24,8 @@ func (d *Decoder) Reset(data []byte) {
 	if d.data, d.err = nil, nil; cap(d.images) > 1<<20 {
 		d.images = nil
 	}
-	if len(data) > 0 && (data[0] < FormatVersion || data[0] > NewestFormatVersion) {
-		d.setError(fmt.Errorf("format version %d, expected %d to %d", data[0], FormatVersion, NewestFormatVersion))
+	if len(data) > 0 && (data[0] < FirstFormatVersion || data[0] > NewestFormatVersion) {
+		d.setError(fmt.Errorf("format version %d, expected %d to %d", data[0], FirstFormatVersion, NewestFormatVersion))
 	} else if len(data) > 0 {
 		d.data = data[1:]
 	}

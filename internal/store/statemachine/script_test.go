@@ -53,7 +53,7 @@ func getKey(indexID uint32, number int) []byte {
 }
 
 func newEntry(t testing.TB, index uint64, transactions ...*logentry.Transaction) logentry.Entry {
-	entry := logentry.Entry{Index: index, Term: 1, Data: []byte{logentry.FormatVersion}}
+	entry := logentry.Entry{Index: index, Term: 1, Data: []byte{logentry.FirstFormatVersion}}
 	for _, transaction := range transactions {
 		transaction.CommitTime = time.UnixMicro(1)
 		header, err := logentry.AppendHeader(entry.Data, transaction)

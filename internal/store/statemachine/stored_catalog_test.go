@@ -42,7 +42,7 @@ func TestRestartsChangeNeitherAnIncrementalCatalogNorItsStoredBytes(t *testing.T
 		data, err := logentry.AppendHeader([]byte{logentry.IncrementalCatalogFormatVersion}, &logentry.Transaction{Catalog: change})
 		require.NoError(t, err)
 		if random.IntN(30) == 0 {
-			data[0] = logentry.FormatVersion
+			data[0] = logentry.FirstFormatVersion
 		}
 		var hashes [2]statemachine.Hash
 		for i, machine := range machines {

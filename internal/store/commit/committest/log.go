@@ -21,7 +21,7 @@ type Log struct {
 	fileDirectory string
 	fileCount     atomic.Int64
 	worker        sync.WaitGroup
-	// HasOldMember limits SupportsEntryFormat to logentry.RowFilesFormatVersion.
+	// HasOldMember simulates a member with logentry.MinimumFormatVersion, which supports no logentry.Feature.
 	HasOldMember atomic.Bool
 
 	// applyMutex is held while entries are applied. It is locked before mutex.
@@ -234,9 +234,12 @@ func (l *Log) ReadIndex(context.Context) error {
 // ConfirmCaughtUp implements commit.Log.
 func (l *Log) ConfirmCaughtUp(context.Context) error { return nil }
 
-// SupportsEntryFormat implements commit.Log.
-func (l *Log) SupportsEntryFormat(version byte) bool {
-	return version <= logentry.RowFilesFormatVersion || !l.HasOldMember.Load()
+// GetCommonFormatVersion implements commit.Log.
+func (l *Log) GetCommonFormatVersion() byte {
+	if l.HasOldMember.Load() {
+		return logentry.MinimumFormatVersion
+	}
+	return logentry.NewestFormatVersion
 }
 
 // ClusterID implements commit.Log.

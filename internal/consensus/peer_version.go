@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/transport"
+)
+
+// A peer states its entry format version in the handshake. Releases up to 637b8e9 state it only in their reports. Such a peer
+// may therefore always open the control link, where only its reports are accepted until its version is known to be supported.
+
+// getEntryFormatVersion returns the newest format that member can apply, or zero if that is unknown.
+func (n *Node) getEntryFormatVersion(member Member) uint64 {
+	if member.ID == n.views.load().id {
+		return logentry.NewestFormatVersion
+	}
+	last, _ := n.loadReport(member.ID)
+	return cmp.Or(last.entryFormatVersion, member.EntryFormatVersion)
+}
+
+// GetCommonFormatVersion returns the highest entry format version that every member is known to support.
+// An address that was added and has not joined does not count.
+func (n *Node) GetCommonFormatVersion() byte {
+	configuration := n.views.load().configuration
+	if configuration == nil {
+		return logentry.MinimumFormatVersion
+	}
+	version := uint64(logentry.NewestFormatVersion)
+	for _, member := range configuration.Members {
+		if known := n.getEntryFormatVersion(member); known != 0 || member.HasJoined() {
+			version = min(version, known)
+		}
+	}
+	return byte(max(version, logentry.MinimumFormatVersion))
+}
+
+// hasSupportedVersion reports whether the sender of hello is known to have at least logentry.MinimumFormatVersion.
+func (n *Node) hasSupportedVersion(hello transport.Hello) bool {
+	sender := Member{ID: hello.From}
+	if configuration := n.views.load().configuration; configuration != nil {
+		recorded, _ := configuration.FindByID(hello.From)
+		sender.EntryFormatVersion = recorded.EntryFormatVersion
+	}
+	return cmp.Or(hello.EntryFormatVersion, n.getEntryFormatVersion(sender)) >= logentry.MinimumFormatVersion
+}
+
+// validatePeerVersion rejects the handshake of a peer that has reported a version below logentry.MinimumFormatVersion.
+func (n *Node) validatePeerVersion(hello transport.Hello) error {
+	last, _ := n.loadReport(hello.From)
+	if version := cmp.Or(hello.EntryFormatVersion, last.entryFormatVersion); version != 0 && hello.Service != controlService {
+		return validateFormatVersion(version)
+	}
+	return nil
+}
+
+func validateFormatVersion(version uint64) error {
+	if version >= logentry.MinimumFormatVersion {
+		return nil
+	}
+	return fmt.Errorf("entry format version %d is below the minimum version %d (release 637b8e9); upgrade the node with the earlier release",
+		version, logentry.MinimumFormatVersion)
+}
+
+// recordReport stores the report of hello's sender. A sender with an unsupported version counts as unreachable.
+func (n *Node) recordReport(hello transport.Hello, received report) {
+	if err := validateFormatVersion(received.entryFormatVersion); err == nil {
+		n.reports.record(hello.From, received)
+	} else if n.reports.recordOnlyVersion(hello.From, received.entryFormatVersion) {
+		n.logger.Error("rejecting a peer that runs an unsupported release", "peer", hello.FromAddress, "error", err)
+	}
+}

@@ -1,0 +1,20 @@
+package logentry
+
+const (
+	// MinimumFormatVersion is the version of release 637b8e9, the oldest that can run in one cluster with this release.
+	// Stored entries may have any earlier version.
+	MinimumFormatVersion = 8
+	// NewestFormatVersion is the version that this release reports to its peers, and the highest that a Decoder accepts.
+	// It changes with each release, so a condition must name a Feature instead.
+	NewestFormatVersion = 9
+)
+
+// Feature is a stored format or a behavior that a member of an earlier release would misread or drop.
+// Its value is the first format version whose members support it. It may be used once every member does.
+type Feature byte
+
+// Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
+const (
+	// FeatureFunctionsVersion9: no member computes the keys of expression indexes with the functions of release 637b8e9.
+	FeatureFunctionsVersion9 Feature = 9
+)
