@@ -24,10 +24,20 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 			conjuncts[i] = expression.Replace(conjuncts[i], expression.CacheDeterministicCall)
 		}
 	}
-	if position == clauseWhere {
-		return s.addLookupConditions(conjuncts, s.visible.tables)
+	for i, conjunct := range conjuncts {
+		conjuncts[i] = must(expression.NewCondition(s.ctx, conjunct))
 	}
-	return conjuncts
+	if position == clauseOn {
+		return conjuncts
+	}
+	s.roundFloatConditions(conjuncts)
+	if position == clauseHaving {
+		return conjuncts
+	}
+	if s.block.isQuery || len(s.visible.tables) > 1 { // A single-table write reads a range.
+		s.roundLookupTimes(conjuncts, s.visible.tables)
+	}
+	return s.addLookupConditions(conjuncts, s.visible.tables)
 }
 
 func appendConjuncts(conjuncts []plan.Expression, e plan.Expression) []plan.Expression {

@@ -95,6 +95,10 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 	} else if join.IsStraight = node.Straight || s.block.isStraightJoin; join.IsStraight {
 		innerTables = right.tables
 	}
+	if node.Kind == ast.InnerJoin {
+		s.roundFloatConditions(join.Conditions)
+		s.roundLookupTimes(join.Conditions, s.visible.tables)
+	}
 	join.Conditions = s.addLookupConditions(join.Conditions, innerTables)
 	return joinOperand{s.visible, join}
 }

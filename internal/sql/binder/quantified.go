@@ -44,6 +44,9 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	if keepsMemberDigits && len(result.columns) == 1 && result.columns[0].Type.Kind.IsText() {
 		result.node = s.Allocator.NewProject(result.node, []plan.Expression{convertText(result.node.Columns()[0], exactNumberType, true)})
 	}
+	if test.isJoin && isScaledFloatColumn(result.columns[0].Type) && isFoldedOperand(left) {
+		left = expression.RoundToColumn(left, result.columns[0].Type)
+	}
 	return s.compareWithMembers(left, result, test)
 }
 

@@ -1,10 +1,11 @@
 package binder
 
 import (
+	"math"
 	"slices"
+	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -15,14 +16,16 @@ import (
 
 var exactNumberType = sqlvalue.NewDecimal(65, 30)
 
-// convertText returns text as a number of the type target, which is exactNumberType or a double.
+// convertText returns text as a number of the type target, which is exactNumberType or a double. The former also accepts a DOUBLE for text.
 func convertText(text plan.Expression, target *sqlvalue.Type, warns bool) plan.Expression {
 	evaluate := func(ctx *expression.Context, arguments []sqlvalue.Value) (number sqlvalue.Datum, _ error) {
 		if arguments[0].IsNull() {
 			return nil, nil
 		}
 		isClean := ctx.Try(func(trial *sqlvalue.Context) {
-			if target == exactNumberType {
+			if double, isDouble := arguments[0].Datum.(float64); isDouble && double == math.Trunc(double) {
+				number, _ = sqlvalue.ParseDecimal(strconv.FormatFloat(double, 'f', 0, 64)) // ToDecimal keeps only 17 digits.
+			} else if target == exactNumberType {
 				number = trial.ToDecimal(arguments[0])
 			} else {
 				number = trial.ToDouble(arguments[0])
@@ -65,30 +68,4 @@ func convertTestedText(operand plan.Expression, columns []Column, test memberTes
 		return convertText(operand, sqlvalue.TypeDouble, false)
 	}
 	return operand
-}
-
-// addLookupConditions adds an exact comparison for each of conditions that equates text with an indexed BIGINT column of tables.
-func (b *binder) addLookupConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
-	for _, condition := range conditions {
-		equality, isCall := condition.(*expression.Call)
-		if !isCall || equality.Name != ast.OperatorEqual && equality.Name != ast.OperatorNullSafeEqual {
-			continue
-		}
-		key, text := equality.Operands()[0], equality.Operands()[1]
-		if key.Type().Kind.IsText() {
-			key, text = text, key
-		}
-		if key.Type().Kind == catalog.KindBigInt && text.Type().Kind.IsText() && canLookUp(tables, key, expression.ListColumns(text)) {
-			conditions = append(conditions, b.newCall(equality.Name, key, convertText(text, exactNumberType, false)))
-		}
-	}
-	return conditions
-}
-
-// canLookUp reports whether key is an indexed BIGINT column of one of tables, and probeColumns are columns of other tables.
-func canLookUp(tables []*table, key plan.Expression, probeColumns expression.ColumnSet) bool {
-	return len(probeColumns) > 0 && slices.ContainsFunc(tables, func(t *table) bool {
-		return slices.ContainsFunc(t.columns, func(c *column) bool { return c.value == key && c.isIndexedBigInt() }) &&
-			!probeColumns.Intersects(expression.NewColumnSet(t.node.Columns()...))
-	})
 }

@@ -224,7 +224,7 @@ func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sql
 			return comparison, nil
 		}
 		comparison = prepare(otherIndex, index).Comparison
-	case m.column != nil || argument.IsConstant && argument.Type.Class() != comparison.Type.Class():
+	case m.column != nil || argument.IsConstant && (argument.Type.Class() != comparison.Type.Class() || argument.Type.RoundedTo != nil):
 		prepared := prepare(index, otherIndex)
 		return prepared.Comparison, prepared.Datum
 	}
@@ -369,6 +369,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 		if comparators[i].isInIntegerList = isIntegerList; triesTime && isString(joint.Type) {
 			comparators[i].isInTimeList = len(indexes) > 1
 		}
+		comparators[i].general = comparators[i].general.WithoutTolerance()
 		comparators[i].general.DateText = getListedDateTextRule(b.arguments[index])
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {

@@ -34,7 +34,7 @@ var controlDefinitions = map[string]definition{
 	"case of": {4, anyCount, func(b *binder) *Function { return bindCase(b, 1) }},
 }
 
-// isTrue evaluates a condition. MySQL compares a document with the number 0.
+// isTrue evaluates an operand of a logical operator. MySQL compares a document with the number 0.
 func (c *Call) isTrue(index int) bool {
 	if document, isJSON := c.get(index).Datum.(*sqlvalue.JSON); isJSON {
 		c.Advise(3986, "Evaluating a JSON value in SQL boolean context does an implicit comparison against JSON integer 0")
@@ -148,7 +148,7 @@ func bindCase(b *binder, firstIndex int) *Function {
 	for i := firstIndex; i < elseIndex; i += 2 {
 		conditionIndexes, resultTypes = append(conditionIndexes, i), append(resultTypes, b.types[i+1])
 	}
-	matches := func(c *Call, branch int) bool { return c.isTrue(conditionIndexes[branch]) }
+	matches := func(c *Call, branch int) bool { return c.ToBoolean(c.get(conditionIndexes[branch])) }
 	if firstIndex > 0 {
 		b.treatJSONAsText(append([]int{0}, conditionIndexes...)...)
 		comparators := b.newListComparators(conditionIndexes)

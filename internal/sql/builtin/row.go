@@ -27,6 +27,9 @@ func bindRowComparison(b *binder) *Function {
 			b.convertRowMember(i, width+i)
 		}
 		comparators[i] = b.newOperatorComparator(i, width+i)
+		if b.name == "=" {
+			comparators[i].general = comparators[i].general.WithoutTolerance()
+		}
 		comparators[i].general.DateText = max(getListedDateTextRule(b.arguments[i]), getListedDateTextRule(b.arguments[width+i]))
 	}
 	function := newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {

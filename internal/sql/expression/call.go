@@ -25,7 +25,16 @@ type Call struct {
 }
 
 // NewCall binds the function name, which package builtin must define. For rows, use NewComparison and NewInList.
-func NewCall(ctx *Context, name string, operands ...Expression) (Expression, error) {
+func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, err error) {
+	if (name == "and" || name == "or" || name == "not") && slices.ContainsFunc(operands, isJSON) {
+		// The planner may turn an operand into a condition of its own.
+		operands = slices.Clone(operands)
+		for i := range operands {
+			if operands[i], err = NewCondition(ctx, operands[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
 	arguments, err := DescribeArguments(operands...)
 	if err != nil {
 		return nil, err
@@ -37,6 +46,17 @@ func NewCall(ctx *Context, name string, operands ...Expression) (Expression, err
 	created.shortcut = findShortcut(name, operands)
 	created.computeKnown(ctx)
 	return created, nil
+}
+
+func isJSON(e Expression) bool { return e.Type().Class() == sqlvalue.ClassJSON }
+
+// NewCondition returns e for WHERE, ON, HAVING or a logical operator, where each JSON value but the number 0 is true. IF, CASE and
+// the statements of stored programs convert a JSON value to a number instead, as IsTrue does.
+func NewCondition(ctx *Context, e Expression) (Expression, error) {
+	if isJSON(e) {
+		return NewCall(ctx, "truth", e)
+	}
+	return e, nil
 }
 
 // computeKnown evaluates a short result of known arguments, on which the type of an enclosing call may depend.

@@ -82,7 +82,12 @@ type Bound struct {
 	Cell rowcodec.Value
 	// Order is negative, zero or positive as the cell is less than, equal to or greater than the value.
 	Order int
+	// isMalformed marks text with bytes that the column cannot store. Its key ends before those, and so may be that of a stored prefix.
+	isMalformed bool
 }
+
+// IsEqual reports whether a lookup of the value finds the rows that have Cell.
+func (b Bound) IsEqual() bool { return b.Order == 0 && !b.isMalformed }
 
 // CanUseIndex reports whether an index on the comparator's left operand, a column of the given type, may find the rows that
 // compare with the right operand. For ENUM that holds only for equality, because its index is not in text order.
@@ -127,7 +132,9 @@ func (c *Comparator) FindBound(ctx *Context, dst []byte, column *catalog.Type, d
 		return bound, false
 	}
 	if column.Kind.IsString() {
-		return Bound{Cell: sqlvalue.ViewBytes(operand.Datum.(string))}, !ctx.Mode.PadCharToFullLength
+		text := operand.Datum.(string)
+		isMalformed := column.Kind.IsText() && sqlvalue.GetValidLength(text, column.Collation) < len(text)
+		return Bound{Cell: sqlvalue.ViewBytes(text), isMalformed: isMalformed}, !ctx.Mode.PadCharToFullLength
 	}
 	ctx.Try(func(trial *sqlvalue.Context) {
 		trial.TimeZone = trial.GetZone(value)

@@ -30,8 +30,8 @@ type weightEncoder struct {
 	padsSpace             bool
 	spaceWeight           uint64
 	terminator            byte
-	// comparesInvalidBytes is true for the utf8mb3 collations that compare the bytes of a four-byte character and those after it.
-	comparesInvalidBytes bool
+	// minInvalidByte is 0 unless the collation satisfies ComparesMalformedBytes. It is then the lowest byte above those of all characters.
+	minInvalidByte byte
 	// asciiCodes gives the code of a byte in strings where no byte maps to 0.
 	asciiCodes [256]byte
 }
@@ -57,7 +57,11 @@ func ComparesMalformedBytes(collation catalog.Collation) bool {
 
 func newWeightEncoder(collation catalog.Collation) *weightEncoder {
 	e := &weightEncoder{collation: collation.Implementation(), padsSpace: collation.PadsSpace()}
-	e.comparesInvalidBytes = collation.CharsetName() == "utf8mb3" && ComparesMalformedBytes(collation)
+	if ComparesMalformedBytes(collation) {
+		if e.minInvalidByte = 0xf5; collation.CharsetName() == "utf8mb3" {
+			e.minInvalidByte = 0xf0
+		}
+	}
 	var characterWeights [128][]byte
 	for character := byte(' '); character <= '~'; character++ {
 		if text, isExact := Transcode(nil, collation, catalog.CollationDefault, []byte{character}); isExact {
@@ -138,10 +142,10 @@ func (e *weightEncoder) appendKeyFromWeights(dst, text []byte) []byte {
 	// The weight string is kept in dst while the codes are appended after it.
 	start := len(dst)
 	dst = e.collation.WeightString(dst, text, 0)
-	if e.comparesInvalidBytes { // Only an operand can have such a character, so no stored key depends on this.
-		if offset := slices.IndexFunc(text, func(b byte) bool { return b >= 0xf0 }); offset >= 0 {
+	if e.minInvalidByte != 0 { // Only an operand can have such a byte, so no stored key depends on this.
+		if offset := slices.IndexFunc(text, func(b byte) bool { return b >= e.minInvalidByte }); offset >= 0 {
 			for _, b := range text[offset:] {
-				dst = append(dst, 0xff, 0xff, 0xff, b)
+				dst = append(append(dst, bytes.Repeat([]byte{0xff}, 2*e.weightSize-1)...), b)
 			}
 		}
 	}

@@ -148,7 +148,7 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 		return Comparison{Type: TypeSigned}, nil
 	case counts[ClassInteger]+counts[ClassDecimal] == count:
 		return Comparison{Type: typeComparedDecimal}, nil
-	case len(types) == 2 && scale < VariableScale && numberCount == 2:
+	case len(types) == 2 && scale < VariableScale && numberCount == 2 && types[0].RoundedTo == nil && types[1].RoundedTo == nil:
 		return Comparison{Type: TypeDouble, tolerance: 5 / math.Pow10(scale+1)}, nil
 	default:
 		return Comparison{Type: TypeDouble}, nil
@@ -158,8 +158,22 @@ func (s *Settings) NewComparison(operation string, types ...*Type) (Comparison, 
 // IsExact reports whether equality is transitive, so that keys can stand for values.
 func (m Comparison) IsExact() bool { return m.tolerance == 0 }
 
+// WithoutTolerance returns the comparison that IN and CASE use instead of m.
+func (m Comparison) WithoutTolerance() Comparison {
+	m.tolerance = 0
+	return m
+}
+
 // Convert returns v as a datum of m.Type. Only NULL gives NULL, except as DateTextRule says.
 func (m Comparison) Convert(c *Context, v Value) Datum {
+	converted := m.convertUnrounded(c, v)
+	if converted != nil && v.Type.RoundedTo != nil {
+		return c.roundCompared(converted, v.Type.RoundedTo)
+	}
+	return converted
+}
+
+func (m Comparison) convertUnrounded(c *Context, v Value) Datum {
 	if v.IsNull() {
 		return nil
 	}

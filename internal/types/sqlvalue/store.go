@@ -213,6 +213,11 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	return encoded
 }
 
+// getLargestScaledFloat returns the limit of FLOAT(precision, scale) and DOUBLE(precision, scale).
+func getLargestScaledFloat(precision, scale int) float64 {
+	return math.Pow10(precision-scale) - 1/math.Pow10(scale)
+}
+
 func (s storer) convertFloat(v Value) (number float64) {
 	t := &s.column.Type
 	if isText(v) {
@@ -235,7 +240,7 @@ func (s storer) convertFloat(v Value) (number float64) {
 		return 0
 	}
 	if t.Precision > 0 {
-		limit = min(limit, math.Pow10(t.Precision-t.Scale)-1/math.Pow10(t.Scale))
+		limit = min(limit, getLargestScaledFloat(t.Precision, t.Scale))
 		number = RoundToColumnScale(number, t.Scale)
 	}
 	if math.Abs(number) > limit {

@@ -114,6 +114,8 @@ type Type struct {
 	NumberCollation catalog.Collation
 	// IsBitLiteral marks a literal such as 0x41, which is a number wherever one is expected.
 	IsBitLiteral bool
+	// RoundedTo is nil, or the type of a column to which a comparison rounds this operand.
+	RoundedTo *Type
 	// Unconverted is set in the type of one value that was converted from that of a user variable or a branch of CASE. Further conversions start from that.
 	Unconverted *Value
 }

@@ -52,7 +52,7 @@ func (b *Builder) findOnlyCell(condition *Conjunction, position int) rowcodec.Va
 		}
 	}
 	if only != nil {
-		if bound, ok := only.Comparator.FindBound(b.Context, nil, &b.Table.Columns[position].Type, b.Operands[only.Operand]); ok && bound.Order == 0 {
+		if bound, ok := only.Comparator.FindBound(b.Context, nil, &b.Table.Columns[position].Type, b.Operands[only.Operand]); ok && bound.IsEqual() {
 			return bound.Cell
 		}
 	}
@@ -182,7 +182,7 @@ func (b *Builder) buildTerm(t *Term, value sqlvalue.Datum, parent Span) Span {
 		fallthrough
 	case t.Comparison == Like:
 		return b.buildLikeSpan(columnType.Collation, bound.Cell, parent, newPoint)
-	case t.Comparison.IsEquality() && bound.Order != 0:
+	case t.Comparison.IsEquality() && !bound.IsEqual():
 		return Span{}
 	case t.Comparison.IsEquality():
 		return newPoint(bound.Cell)

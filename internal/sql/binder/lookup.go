@@ -1,0 +1,236 @@
+package binder
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// MySQL stores the operand of an index lookup in the type of the column, so a lookup can find other rows than a scan: it keeps all digits
+// of a BIGINT above 2^53, and it rounds fractional seconds. This file predicts the lookups from the schema and writes their effects into
+// the conditions, so that the result does not depend on the plan that is selected here.
+
+// lookupScope holds the conjuncts of a clause, and the tables in which they can cause an index lookup.
+type lookupScope struct {
+	*binder
+	tables     []*table
+	conditions []plan.Expression
+}
+
+// findColumn returns the column of tables that e is, or nil.
+func (l lookupScope) findColumn(e plan.Expression) *column {
+	for _, t := range l.tables {
+		if index := slices.IndexFunc(t.columns, func(c *column) bool { return c.value == e }); index >= 0 && t.columns[index].Origin.Table != nil {
+			return t.columns[index]
+		}
+	}
+	return nil
+}
+
+// isLookupValue reports whether MySQL knows the value of e before it reads a row.
+func isLookupValue(e plan.Expression) bool {
+	return len(expression.ListColumns(e)) == 0 && !expression.IsVolatile(e) && !expression.Contains(e, func(e plan.Expression) bool {
+		function, isFunction := e.(*expression.Function)
+		return isFunction && function.Definition.IsStored && !function.Definition.IsDeterministic
+	})
+}
+
+// matchRestriction returns the column that condition compares with lookup values, and its index among the operands. The column may be nil.
+func (l lookupScope) matchRestriction(condition plan.Expression) (_ *column, operandIndex int) {
+	if _, left, right, isComparison := expression.MatchComparison(condition); isComparison {
+		if isLookupValue(left) {
+			return l.findColumn(right), 1
+		} else if isLookupValue(right) {
+			return l.findColumn(left), 0
+		}
+	} else if operands := condition.Operands(); isCallOf(condition, ast.OperatorIn, ast.OperatorBetween) &&
+		!slices.ContainsFunc(operands[1:], func(e plan.Expression) bool { return !isLookupValue(e) }) {
+		return l.findColumn(operands[0]), 0
+	}
+	return nil, 0
+}
+
+func isCallOf(e plan.Expression, names ...string) bool {
+	call, isCall := e.(*expression.Call)
+	return isCall && slices.Contains(names, call.Name)
+}
+
+// isRestricted reports whether one of the named operators compares part, of an index on the table of key, with lookup values.
+func (l lookupScope) isRestricted(key *column, part catalog.IndexPart, operators ...string) bool {
+	return part.Expression == "" && slices.ContainsFunc(l.conditions, func(condition plan.Expression) bool {
+		if !isCallOf(condition, operators...) {
+			return false
+		}
+		restricted, _ := l.matchRestriction(condition)
+		return restricted != nil && restricted.table == key.table && restricted.Origin == Origin{key.Origin.Table, part.Column}
+	})
+}
+
+// countRestrictedParts returns the length of the longest prefix of parts that satisfies isRestricted.
+func (l lookupScope) countRestrictedParts(key *column, parts []catalog.IndexPart, operators ...string) (count int) {
+	for count < len(parts) && l.isRestricted(key, parts[count], operators...) {
+		count++
+	}
+	return count
+}
+
+// listUsableIndexes returns the visible indexes that the hints permit, of the stored table that c shows a column of.
+func (c *column) listUsableIndexes() []*catalog.Index {
+	return slices.DeleteFunc(slices.Clone(c.Origin.Table.ListUserIndexes()), func(index *catalog.Index) bool {
+		return index.Invisible || c.definition != nil && !c.table.getScan().CanUseIndex(index)
+	})
+}
+
+func (c *column) isIndexPart(part catalog.IndexPart) bool {
+	return part.Expression == "" && part.Column == c.Origin.Position
+}
+
+// isSearchable reports whether an index has key after parts that the conditions restrict to single values.
+func (l lookupScope) isSearchable(key *column) bool {
+	return slices.ContainsFunc(key.listUsableIndexes(), func(index *catalog.Index) bool {
+		partIndex := slices.IndexFunc(index.Parts, key.isIndexPart)
+		return partIndex >= 0 && l.countRestrictedParts(key, index.Parts[:partIndex], ast.OperatorEqual, ast.OperatorNullSafeEqual, ast.OperatorIn) == partIndex
+	})
+}
+
+// addLookupConditions adds an exact comparison for each of conditions that compares an indexed BIGINT column of tables as a DOUBLE.
+func (b *binder) addLookupConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
+	l := lookupScope{b, tables, conditions}
+	for _, condition := range l.conditions {
+		if exact := l.deriveExactJoin(condition); exact != nil {
+			conditions = append(conditions, exact)
+		} else if expression.Contains(condition, l.comparesBigIntAsDouble) {
+			if exact := l.deriveExactRange(condition); exact != nil {
+				conditions = append(conditions, exact)
+			}
+		}
+	}
+	return conditions
+}
+
+// deriveExactJoin returns nil unless condition equates an indexed BIGINT column with text from other tables.
+func (l lookupScope) deriveExactJoin(condition plan.Expression) plan.Expression {
+	comparison, key, text, isComparison := expression.MatchComparison(condition)
+	if !isComparison || !comparison.IsEquality() {
+		return nil
+	}
+	if key.Type().Kind.IsText() {
+		key, text = text, key
+	}
+	if key.Type().Kind != catalog.KindBigInt || !text.Type().Kind.IsText() {
+		return nil
+	}
+	found, probeColumns := l.findColumn(key), expression.ListColumns(text)
+	if found == nil || !found.isIndexedBigInt() || len(probeColumns) == 0 || probeColumns.Intersects(expression.NewColumnSet(found.table.node.Columns()...)) {
+		return nil
+	}
+	return l.newCall(string(comparison), key, convertText(text, exactNumberType, false))
+}
+
+func isComparedAsDouble(e plan.Expression) bool {
+	t := e.Type()
+	return t.Kind.IsString() && !t.IsBitLiteral || t.Class() == sqlvalue.ClassDouble
+}
+
+// comparesBigIntAsDouble reports whether e compares a BIGINT column with a string or DOUBLE that builtin.Comparator does not convert to an integer.
+func (l lookupScope) comparesBigIntAsDouble(e plan.Expression) bool {
+	operands := e.Operands()
+	if !slices.ContainsFunc(operands, isComparedAsDouble) {
+		return false
+	}
+	if key, _ := l.matchRestriction(e); key == nil || key.Type.Kind != catalog.KindBigInt {
+		return false
+	}
+	return slices.ContainsFunc(operands, func(operand plan.Expression) bool {
+		return isComparedAsDouble(operand) && !expression.IsConstant(operand)
+	}) ||
+		isCallOf(e, ast.OperatorIn) && slices.ContainsFunc(operands[1:], func(member plan.Expression) bool { return !isComparedAsDouble(member) })
+}
+
+// deriveExactRange returns the index ranges of condition as a condition that compares each BIGINT exactly, or nil if condition needs a scan.
+func (l lookupScope) deriveExactRange(condition plan.Expression) plan.Expression {
+	call, isCall := condition.(*expression.Call)
+	if !isCall {
+		return nil
+	}
+	if isCallOf(call, ast.OperatorAnd, ast.OperatorOr) {
+		return l.deriveExactJunction(call)
+	}
+	key, _ := l.matchRestriction(call)
+	if key == nil || !l.isSearchable(key) || expression.HasSubquery(call) {
+		return nil
+	}
+	if !l.comparesBigIntAsDouble(call) {
+		return call
+	}
+	operands := slices.Clone(call.Operands())
+	for i, operand := range operands {
+		if isComparedAsDouble(operand) {
+			operands[i] = expression.NewCached(convertText(operand, exactNumberType, false)) // A later assignment does not move the range.
+		}
+	}
+	return l.newCall(call.Name, operands...)
+}
+
+// deriveExactJunction is deriveExactRange for AND and OR.
+func (l lookupScope) deriveExactJunction(junction *expression.Call) plan.Expression {
+	if junction.Name == ast.OperatorAnd {
+		l.conditions = slices.Concat(junction.Operands(), l.conditions)
+	}
+	var terms []plan.Expression
+	for _, operand := range junction.Operands() {
+		if exact := l.deriveExactRange(operand); exact != nil {
+			terms = append(terms, exact)
+		} else if junction.Name == ast.OperatorOr {
+			return nil
+		}
+	}
+	switch len(terms) {
+	case 0:
+		return nil
+	case 1:
+		return terms[0]
+	default:
+		return l.newCall(junction.Name, terms...)
+	}
+}
+
+// roundLookupTimes makes each equality among conditions round its value to the fractional seconds of its column, if MySQL finds the rows in
+// an index and does not test them again.
+func (b *binder) roundLookupTimes(conditions []plan.Expression, tables []*table) {
+	l := lookupScope{b, tables, conditions}
+	for i, condition := range conditions {
+		if !isCallOf(condition, ast.OperatorEqual) {
+			continue
+		}
+		key, keyIndex := l.matchRestriction(condition)
+		if key == nil || !key.Type.Kind.IsTemporal() || key.Type.Kind == catalog.KindDate {
+			continue
+		}
+		operands := slices.Clone(condition.Operands())
+		if value := &operands[1-keyIndex]; min((*value).Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale && l.isReadByEqualityLookup(key) {
+			*value = expression.RoundToColumn(*value, key.Type)
+			conditions[i] = b.newCall(ast.OperatorEqual, operands...)
+		}
+	}
+}
+
+// isReadByEqualityLookup reports whether MySQL has the access type "ref" on key. It tests the conditions again on the one row of a unique
+// key, and on the rows of a range.
+func (l lookupScope) isReadByEqualityLookup(key *column) (isFound bool) {
+	for _, index := range key.listUsableIndexes() {
+		parts := slices.Concat(index.Parts, key.Origin.Table.Primary.Parts)
+		count := l.countRestrictedParts(key, parts, ast.OperatorEqual)
+		if count >= len(index.Parts) && index.Unique {
+			return false
+		}
+		isRange := count < len(parts) && l.isRestricted(key, parts[count],
+			ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater, ast.OperatorGreaterOrEqual, ast.OperatorIn, ast.OperatorBetween)
+		isFound = isFound || !isRange && slices.ContainsFunc(parts[:count], key.isIndexPart)
+	}
+	return isFound
+}
