@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,6 +54,8 @@ func simulateReads(t *testing.T, coresPerRead float64, getActivity func(readCoun
 }
 
 func TestReadsAdaptToTheApplication(t *testing.T) {
+	// With several threads, Go 1.26's race detector crashes on this many synctest timers.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, test := range map[string]struct {
 		getActivity                    func(readCount float64) activity
 		coresPerRead, minimum, maximum float64
