@@ -42,10 +42,8 @@ type compiledTable struct {
 	computedOnRead []int
 	// rowDependencies is nil until the first write.
 	rowDependencies *ddl.RowDependencies
-	// violations is aligned with the checks. Each is NULL for a row that passes its check.
-	violations []*dml.RowExpression
-	// dateParsers is nil or aligned with ddl.RowDependencies.DateParsers.
-	dateParsers []*dml.RowExpression
+	// expressionsByText is nil until replicaEvaluator.CompileExpression fills it.
+	expressionsByText map[string]*dml.RowExpression
 }
 
 // getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.
@@ -70,7 +68,7 @@ func (s *Session) getCompiledTable(table *catalog.Table) *compiledTable {
 }
 
 func newCompiledTable(table *catalog.Table) *compiledTable {
-	compiled := &compiledTable{virtualColumns: make([]*dml.RowExpression, len(table.Columns)), violations: make([]*dml.RowExpression, len(table.Checks))}
+	compiled := &compiledTable{virtualColumns: make([]*dml.RowExpression, len(table.Columns))}
 	for position := range table.Columns {
 		if table.IsComputedOnRead(position) {
 			compiled.computedOnRead = append(compiled.computedOnRead, position)

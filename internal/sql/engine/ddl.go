@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -125,7 +126,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 	if err != nil {
 		return nil, err
 	}
-	if limits, err := (&replicaRules{session: s}).getSourceLimits(); err != nil {
+	if limits, err := replicarules.New(replicaHost{s}, &s.values.Settings).GetSourceLimits(); err != nil {
 		return nil, err
 	} else if limits != nil {
 		statement.Session.CheckTimeZone = limits.CheckTimeZone

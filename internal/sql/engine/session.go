@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -94,7 +95,7 @@ type Session struct {
 func (e *Engine) NewSession(options SessionOptions) *Session {
 	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, originalVariableNames: map[string]string{}, prepared: map[string]*Statement{}}
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
-	s.locks.ReplicaRules = &replicaRules{session: s}
+	s.locks.ReplicaRules = replicarules.New(replicaHost{s}, &s.values.Settings)
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.values.CheckMemory, s.values.Session = s.values.Memory.Check, s
 	s.roles = e.listInitialRoles(s.account)

@@ -1,4 +1,6 @@
-package engine
+// Package replicarules decides how a client's row change is logged, so that a MySQL replica computes the same generated values.
+// It rejects a change that the old source could not apply.
+package replicarules
 
 import (
 	"bytes"
@@ -7,6 +9,8 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/dml"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
@@ -14,11 +18,35 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// replicaRules implements txn.ReplicaRules.
-type replicaRules struct {
-	session *Session
-	// trial evaluates expressions in other zones than that of session. It is nil until then.
-	trial *Session
+// Host is the session that writes the rows.
+type Host interface {
+	SQLMode() string
+	GetGlobalSQLMode() string
+	GetGlobalTimeZone() *time.Location
+	// GetRecord returns a record of the replicated state, or nil.
+	GetRecord(name string) []byte
+	// GetRowDependencies returns the cached result of ddl.FindRowDependencies.
+	GetRowDependencies(table *catalog.Table) *ddl.RowDependencies
+	NewEvaluator() Evaluator
+}
+
+// Evaluator evaluates the expressions of tables without any effect on the session of its Host.
+type Evaluator interface {
+	// NewContext starts an evaluation under settings, and ends the previous one.
+	NewContext(settings sqlvalue.Settings) *expression.Context
+	ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, columnIndex int, row rowcodec.Row) (rowcodec.Value, error)
+	// CompileExpression caches its result for the settings of ctx.
+	CompileExpression(ctx *expression.Context, table *catalog.Table, text string) (*dml.RowExpression, error)
+}
+
+// Rules implements txn.ReplicaRules for one session.
+type Rules struct {
+	host     Host
+	settings *sqlvalue.Settings
+	// evaluator is nil until its first use.
+	evaluator Evaluator
+	// checkTimeZone is set during checkConvertedZones.
+	checkTimeZone func(name string) error
 	// lastOffset is the last fixed zone that findTimeZone returned, or nil.
 	lastOffset *time.Location
 	// writerSettings has the results of findWriterSettings, the newest first.
@@ -36,9 +64,14 @@ type replicaRules struct {
 	globalMode     sqlvalue.Mode
 }
 
-// getSourceLimits returns nil unless the old source follows the cluster.
-func (r *replicaRules) getSourceLimits() (*ddl.SourceLimits, error) {
-	encoded := r.session.engine.config.Pipeline.Machine().State().Record(schemachange.ScopeRecordName)
+// New returns the rules of host, whose current settings are always at settings.
+func New(host Host, settings *sqlvalue.Settings) *Rules {
+	return &Rules{host: host, settings: settings}
+}
+
+// GetSourceLimits returns nil unless the old source follows the cluster.
+func (r *Rules) GetSourceLimits() (*ddl.SourceLimits, error) {
+	encoded := r.host.GetRecord(schemachange.ScopeRecordName)
 	if encoded == nil {
 		return nil, nil
 	}
@@ -52,21 +85,17 @@ func (r *replicaRules) getSourceLimits() (*ddl.SourceLimits, error) {
 	return &r.scope.SourceLimits, nil
 }
 
-func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logging txn.RowLogging, err error) {
-	s := r.session
-	compiled := s.getCompiledTable(table)
-	if compiled.rowDependencies == nil {
-		compiled.rowDependencies = ddl.FindRowDependencies(table)
-	}
-	dependencies, isKeylessUpdate := compiled.rowDependencies, table.HasRowID() && before != nil && after != nil
+// CheckRow implements txn.ReplicaRules.
+func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logging txn.RowLogging, err error) {
+	dependencies, isKeylessUpdate := r.host.GetRowDependencies(table), table.HasRowID() && before != nil && after != nil
 	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly && !isKeylessUpdate {
 		return logging, nil
 	}
-	limits, err := r.getSourceLimits()
+	limits, err := r.GetSourceLimits()
 	if dependencies.HasExpressions {
-		if r.sessionMode != s.settings.sqlMode {
+		if sqlMode := r.host.SQLMode(); r.sessionMode != sqlMode {
 			// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
-			r.sessionMode, r.loggedMode = s.settings.sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(s.settings.sqlMode), "NO_BACKSLASH_ESCAPES")
+			r.sessionMode, r.loggedMode = sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(sqlMode), "NO_BACKSLASH_ESCAPES")
 		}
 		mode := r.selectLoggedMode(table, dependencies, before, after)
 		logging.Before.SQLMode, logging.After.SQLMode = mode, mode
@@ -81,7 +110,7 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	// Without a key, MySQL updates the first row whose 32-bit hash equals that of the before image. For a delete it compares the rows.
 	logging.SplitsUpdate = logging.Before != logging.After || isKeylessUpdate && limits != nil
 	if limits != nil {
-		err = cmp.Or(limits.CheckRow(dependencies, &s.values.Settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
+		err = cmp.Or(limits.CheckRow(dependencies, r.settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
 	}
 	if limits != nil && err == nil && after != nil && dependencies.ConvertsTimeZone && limits.TimeZones != nil {
 		err = r.checkConvertedZones(table, after, limits)
@@ -93,8 +122,9 @@ func (r *replicaRules) CheckRow(table *catalog.Table, before, after rowcodec.Row
 	return logging, err
 }
 
-func (r *replicaRules) GetMaxRowCount(table *catalog.Table) (int64, error) {
-	limits, err := r.getSourceLimits()
+// GetMaxRowCount implements txn.ReplicaRules.
+func (r *Rules) GetMaxRowCount(table *catalog.Table) (int64, error) {
+	limits, err := r.GetSourceLimits()
 	if limits == nil {
 		return 0, err
 	}

@@ -1,14 +1,14 @@
-package engine
+package replicarules
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -21,15 +21,18 @@ import (
 const minZoneOffset, maxZoneOffset, zoneOffsetStep = -12 * 3600, 14 * 3600, 15 * 60
 
 // selectTimeZones returns the logged time_zone of each image. They differ only if no zone serves both. An absent image is nil.
-func (r *replicaRules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeZone, afterZone *time.Location) {
+func (r *Rules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDependencies, before, after rowcodec.Row) (beforeZone, afterZone *time.Location) {
 	if hasZoneDependentKey(table) {
 		// A replica finds an index entry only in the zone that wrote it, so the zone must follow from the row alone.
 		findZone := func(row, other rowcodec.Row) *time.Location {
-			return r.searchTimeZones(table, choose(row != nil, row, other), r.session.engine.getGlobalTimeZone())
+			if row == nil {
+				row = other
+			}
+			return r.searchTimeZones(table, row, r.host.GetGlobalTimeZone())
 		}
 		return findZone(before, after), findZone(after, before)
 	}
-	afterZone = r.session.values.TimeZone
+	afterZone = r.settings.TimeZone
 	mayBeCascade := before != nil && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
 	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
 		afterZone = r.findTimeZone(table, after)
@@ -54,11 +57,11 @@ func formatLoggedZone(zone *time.Location) string {
 
 // findTimeZone returns a zone that reproduces row, if possible a fixed one, and else the offset of the session's zone.
 // It prefers the last one, because each change starts an event, for which a replica may scan the table.
-func (r *replicaRules) findTimeZone(table *catalog.Table, row rowcodec.Row) *time.Location {
+func (r *Rules) findTimeZone(table *catalog.Table, row rowcodec.Row) *time.Location {
 	if r.lastOffset != nil && r.reproducesRow(table, row, r.lastOffset) {
 		return r.lastOffset
 	}
-	zone := r.searchTimeZones(table, row, r.session.values.TimeZone)
+	zone := r.searchTimeZones(table, row, r.settings.TimeZone)
 	if !ddl.HasOffsetTransitions(zone) {
 		r.lastOffset = zone
 	}
@@ -75,12 +78,12 @@ func hasZoneDependentKey(table *catalog.Table) bool {
 	return slices.ContainsFunc(table.Indexes, dependsOnZone) || slices.ContainsFunc(table.DeclaredIndexes, dependsOnZone)
 }
 
-func (r *replicaRules) searchTimeZones(table *catalog.Table, row rowcodec.Row, preferredZone *time.Location) *time.Location {
+func (r *Rules) searchTimeZones(table *catalog.Table, row rowcodec.Row, preferredZone *time.Location) *time.Location {
 	preferredOffset := getZoneOfRow(table, row, preferredZone)
 	if r.reproducesRow(table, row, preferredOffset) {
 		return preferredOffset
 	}
-	globalZone := r.session.engine.getGlobalTimeZone()
+	globalZone := r.host.GetGlobalTimeZone()
 	candidates := []*time.Location{getZoneOfRow(table, row, globalZone)}
 	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
 		candidates = append(candidates, time.FixedZone("", offset))
@@ -104,7 +107,7 @@ const (
 
 // findWriterSettings returns settings that reproduce row with another sql_mode than the session's, or in any named zone, or else
 // the zero value. limits may be nil.
-func (r *replicaRules) findWriterSettings(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) logentry.RowSettings {
+func (r *Rules) findWriterSettings(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) logentry.RowSettings {
 	reproducesRow := func(settings logentry.RowSettings) bool {
 		zone, isValid := sqlvalue.ParseTimeZone(settings.TimeZone)
 		return isValid && (limits == nil || limits.CheckTimeZone(settings.TimeZone) == nil) && r.reproducesRowInMode(table, row, zone, sqlvalue.ParseMode(settings.SQLMode))
@@ -130,16 +133,19 @@ func (r *replicaRules) findWriterSettings(table *catalog.Table, row rowcodec.Row
 }
 
 // listCandidateSettings returns every combination of valueModes in the session's and the global zone, and then the session's mode in each named zone.
-func (r *replicaRules) listCandidateSettings(table *catalog.Table, row rowcodec.Row) (candidates []logentry.RowSettings) {
+func (r *Rules) listCandidateSettings(table *catalog.Table, row rowcodec.Row) (candidates []logentry.RowSettings) {
 	modes := []string{r.loggedMode}
 	for _, name := range valueModes {
 		for _, mode := range modes {
 			toggled := ddl.RemoveModes(mode, name)
-			modes = append(modes, choose(toggled != mode, toggled, strings.TrimPrefix(mode+","+name, ",")))
+			if toggled == mode {
+				toggled = strings.TrimPrefix(mode+","+name, ",")
+			}
+			modes = append(modes, toggled)
 		}
 	}
 	offsets := slices.Compact([]string{
-		formatLoggedZone(getZoneOfRow(table, row, r.session.values.TimeZone)), formatLoggedZone(getZoneOfRow(table, row, r.session.engine.getGlobalTimeZone())),
+		formatLoggedZone(getZoneOfRow(table, row, r.settings.TimeZone)), formatLoggedZone(getZoneOfRow(table, row, r.host.GetGlobalTimeZone())),
 	})
 	for _, mode := range modes[1:] {
 		for _, offset := range offsets {
@@ -154,11 +160,6 @@ func (r *replicaRules) listCandidateSettings(table *catalog.Table, row rowcodec.
 		}
 	}
 	return candidates
-}
-
-func (e *Engine) getGlobalTimeZone() *time.Location {
-	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(SettingRecordPrefix+"time_zone")), "UTC"))
-	return zone
 }
 
 // getZoneOfRow returns the offset that zone has at the first TIMESTAMP of row, or else now.
@@ -176,63 +177,56 @@ func getZoneOfRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) *
 }
 
 // reproducesRow reports whether row has its stored generated values, and passes its checks, in zone.
-func (r *replicaRules) reproducesRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) bool {
-	return r.reproducesRowInMode(table, row, zone, r.session.values.Mode)
-}
-
-func (r *replicaRules) getTrialSession() *Session {
-	if r.trial == nil {
-		r.trial = r.session.engine.NewSession(SessionOptions{})
-	}
-	return r.trial
+func (r *Rules) reproducesRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) bool {
+	return r.reproducesRowInMode(table, row, zone, r.settings.Mode)
 }
 
 // checkConvertedZones refuses a row for which CONVERT_TZ gets a zone that the old source lacks.
-func (r *replicaRules) checkConvertedZones(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) (err error) {
-	s := r.getTrialSession()
-	s.values.CheckTimeZone = func(name string) error {
+func (r *Rules) checkConvertedZones(table *catalog.Table, row rowcodec.Row, limits *ddl.SourceLimits) (err error) {
+	r.checkTimeZone = func(name string) error {
 		err = cmp.Or(err, limits.CheckTimeZone(name))
 		return err
 	}
-	r.reproducesRow(table, row, r.session.values.TimeZone)
-	s.values.CheckTimeZone = nil
+	r.reproducesRow(table, row, r.settings.TimeZone)
+	r.checkTimeZone = nil
 	return err
 }
 
-func (r *replicaRules) beginTrial(zone *time.Location, mode sqlvalue.Mode) *Session {
-	s := r.getTrialSession()
-	s.statement.catalog, s.values.Settings, s.diagnostics = r.session.statement.catalog, r.session.values.Settings, diagnostics{}
+// beginEvaluation returns a context whose Memory the caller must reset.
+func (r *Rules) beginEvaluation(zone *time.Location, mode sqlvalue.Mode) *expression.Context {
+	if r.evaluator == nil {
+		r.evaluator = r.host.NewEvaluator()
+	}
+	settings := *r.settings
 	mode.Strict = false
-	s.values.TimeZone, s.values.Mode = zone, mode
-	s.values.ClearCache()
-	return s
+	settings.TimeZone, settings.Mode = zone, mode
+	ctx := r.evaluator.NewContext(settings)
+	ctx.CheckTimeZone = r.checkTimeZone
+	return ctx
 }
 
-func (r *replicaRules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone *time.Location, mode sqlvalue.Mode) bool {
-	s := r.beginTrial(zone, mode)
-	defer s.values.Memory.Reset()
-	ctx, computed := s.NewContext(context.Background()), slices.Clone(row)
+func (r *Rules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone *time.Location, mode sqlvalue.Mode) bool {
+	ctx := r.beginEvaluation(zone, mode)
+	defer ctx.Memory.Reset()
+	computed := slices.Clone(row)
 	for position := range table.Columns {
 		if table.Columns[position].Generated == nil {
 			continue
 		}
-		value, err := s.ComputeVirtualColumn(ctx, table, position, computed)
+		value, err := r.evaluator.ComputeVirtualColumn(ctx, table, position, computed)
 		if computed[position] = value; table.HasStoredValue(position) && (err != nil || !rowcodec.Equal(&table.Columns[position].Type, value, row[position])) {
 			return false
 		}
 	}
-	violations := s.getCompiledTable(table).violations
-	for i, check := range table.Checks {
+	for _, check := range table.Checks {
 		if !check.Enforced {
 			continue
 		}
-		if violations[i] == nil {
-			var err error
-			if violations[i], err = s.compileRowExpression(ctx, table, "if(not("+check.Expression+"), 1, null)"); err != nil {
-				return false
-			}
+		isViolated, err := r.evaluator.CompileExpression(ctx, table, "if(not("+check.Expression+"), 1, null)")
+		if err != nil {
+			return false
 		}
-		if violation, _, err := violations[i].Evaluate(ctx, computed); violation != nil || err != nil {
+		if violation, _, err := isViolated.Evaluate(ctx, computed); violation != nil || err != nil {
 			return false
 		}
 	}

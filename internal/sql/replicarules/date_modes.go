@@ -1,14 +1,12 @@
-package engine
+package replicarules
 
 import (
 	"bytes"
-	"context"
 	"reflect"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -18,7 +16,7 @@ import (
 
 // dependsOnTableCache reports whether the old source may compute another value for row than the session did. Its table was opened
 // in the session's mode, in the global one, or by the migration, which allows zero dates and may allow invalid ones.
-func (r *replicaRules) dependsOnTableCache(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row) bool {
+func (r *Rules) dependsOnTableCache(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row) bool {
 	for position, inputPosition := range dependencies.DateCopies {
 		if row[inputPosition] != nil && !bytes.Equal(row[position], row[inputPosition]) {
 			return true
@@ -27,36 +25,29 @@ func (r *replicaRules) dependsOnTableCache(table *catalog.Table, dependencies *d
 	if len(dependencies.DateParsers) == 0 {
 		return false
 	}
-	expected := r.evaluateDateParsers(table, dependencies, row, r.session.values.Mode)
+	expected := r.evaluateDateParsers(table, dependencies, row, r.settings.Mode)
 	return slices.ContainsFunc([]sqlvalue.Mode{r.getGlobalMode(), {}, {AllowInvalidDates: true}}, func(mode sqlvalue.Mode) bool {
 		return !reflect.DeepEqual(r.evaluateDateParsers(table, dependencies, row, mode), expected)
 	})
 }
 
 // evaluateDateParsers returns the values of dependencies.DateParsers under the date modes of dateModes. A failed expression is NULL.
-func (r *replicaRules) evaluateDateParsers(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row, dateModes sqlvalue.Mode) []sqlvalue.Datum {
-	mode := r.session.values.Mode
+func (r *Rules) evaluateDateParsers(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row, dateModes sqlvalue.Mode) []sqlvalue.Datum {
+	mode := r.settings.Mode
 	mode.NoZeroDate, mode.NoZeroInDate, mode.AllowInvalidDates = dateModes.NoZeroDate, dateModes.NoZeroInDate, dateModes.AllowInvalidDates
-	s := r.beginTrial(r.session.values.TimeZone, mode)
-	defer s.values.Memory.Reset()
-	ctx, compiled := s.NewContext(context.Background()), s.getCompiledTable(table)
-	if compiled.dateParsers == nil {
-		compiled.dateParsers = make([]*dml.RowExpression, len(dependencies.DateParsers))
-		for i, text := range dependencies.DateParsers {
-			compiled.dateParsers[i], _ = s.compileRowExpression(ctx, table, text)
-		}
-	}
-	values := make([]sqlvalue.Datum, len(compiled.dateParsers))
-	for i, parser := range compiled.dateParsers {
-		if parser != nil {
+	ctx := r.beginEvaluation(r.settings.TimeZone, mode)
+	defer ctx.Memory.Reset()
+	values := make([]sqlvalue.Datum, len(dependencies.DateParsers))
+	for i, text := range dependencies.DateParsers {
+		if parser, err := r.evaluator.CompileExpression(ctx, table, text); err == nil {
 			values[i], _, _ = parser.Evaluate(ctx, row)
 		}
 	}
 	return values
 }
 
-func (r *replicaRules) getGlobalMode() sqlvalue.Mode {
-	if text := r.session.engine.GetGlobalText("sql_mode"); text != r.globalModeText {
+func (r *Rules) getGlobalMode() sqlvalue.Mode {
+	if text := r.host.GetGlobalSQLMode(); text != r.globalModeText {
 		r.globalModeText, r.globalMode = text, sqlvalue.ParseMode(text)
 	}
 	return r.globalMode
@@ -64,15 +55,15 @@ func (r *replicaRules) getGlobalMode() sqlvalue.Mode {
 
 // selectLoggedMode omits the zero-date modes that only the session has, unless an image needs them. A replica that opens the table
 // for this row then still parses the zero dates of other sessions. An absent image is nil.
-func (r *replicaRules) selectLoggedMode(table *catalog.Table, dependencies *ddl.RowDependencies, images ...rowcodec.Row) string {
-	mode := r.session.values.Mode
+func (r *Rules) selectLoggedMode(table *catalog.Table, dependencies *ddl.RowDependencies, images ...rowcodec.Row) string {
+	mode := r.settings.Mode
 	if len(dependencies.DateParsers) == 0 || !mode.NoZeroDate && !mode.NoZeroInDate {
 		return r.loggedMode
 	}
 	global := r.getGlobalMode()
 	mode.NoZeroDate, mode.NoZeroInDate = false, false
 	if global.NoZeroDate || global.NoZeroInDate || slices.ContainsFunc(images, func(row rowcodec.Row) bool {
-		return row != nil && !r.reproducesRowInMode(table, row, r.session.values.TimeZone, mode)
+		return row != nil && !r.reproducesRowInMode(table, row, r.settings.TimeZone, mode)
 	}) {
 		return r.loggedMode
 	}

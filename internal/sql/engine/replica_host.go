@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/dml"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// replicaHost implements replicarules.Host.
+type replicaHost struct{ *Session }
+
+func (h replicaHost) GetGlobalSQLMode() string { return h.engine.GetGlobalText("sql_mode") }
+
+func (h replicaHost) GetGlobalTimeZone() *time.Location { return h.engine.getGlobalTimeZone() }
+
+func (e *Engine) getGlobalTimeZone() *time.Location {
+	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(SettingRecordPrefix+"time_zone")), "UTC"))
+	return zone
+}
+
+func (h replicaHost) GetRecord(name string) []byte {
+	return h.engine.config.Pipeline.Machine().State().Record(name)
+}
+
+func (h replicaHost) GetRowDependencies(table *catalog.Table) *ddl.RowDependencies {
+	compiled := h.getCompiledTable(table)
+	if compiled.rowDependencies == nil {
+		compiled.rowDependencies = ddl.FindRowDependencies(table)
+	}
+	return compiled.rowDependencies
+}
+
+func (h replicaHost) NewEvaluator() replicarules.Evaluator {
+	return replicaEvaluator{Session: h.engine.NewSession(SessionOptions{}), writer: h.Session}
+}
+
+// replicaEvaluator implements replicarules.Evaluator with a session that takes no lock, and so needs no closing.
+type replicaEvaluator struct {
+	*Session
+	writer *Session
+}
+
+func (e replicaEvaluator) NewContext(settings sqlvalue.Settings) *expression.Context {
+	e.statement.catalog, e.values.Settings, e.diagnostics = e.writer.statement.catalog, settings, diagnostics{}
+	e.values.ClearCache()
+	return e.Session.NewContext(context.Background())
+}
+
+func (e replicaEvaluator) CompileExpression(ctx *expression.Context, table *catalog.Table, text string) (_ *dml.RowExpression, err error) {
+	compiled := e.getCompiledTable(table)
+	if compiled.expressionsByText == nil {
+		compiled.expressionsByText = map[string]*dml.RowExpression{}
+	}
+	if compiled.expressionsByText[text] == nil {
+		compiled.expressionsByText[text], err = e.compileRowExpression(ctx, table, text)
+	}
+	return compiled.expressionsByText[text], err
+}
