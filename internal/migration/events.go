@@ -310,14 +310,16 @@ func (s controlSession) runEventRestorations(ctx context.Context, statements [][
 
 // executeWithSettings runs statements, and then undoes their changes of sql_log_bin and of the session settings that an event stores.
 func (s controlSession) executeWithSettings(ctx context.Context, statements ...string) error {
-	if err := s.Execute(ctx, "SET @sql_mode = @@sql_mode, @time_zone = @@time_zone, @client = @@character_set_client, @collation = @@collation_connection"); err != nil {
-		return err
-	}
-	err := s.Execute(ctx, statements...)
-	if slices.Contains(statements, disableBinlog) {
-		err = cmp.Or(s.Execute(ctx, "SET sql_log_bin = 1"), err)
-	}
-	return cmp.Or(s.Execute(ctx, "SET sql_mode = @sql_mode, time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)
+	return s.RunInSQLMode(ctx, "", func() error {
+		if err := s.Execute(ctx, "SET @time_zone = @@time_zone, @client = @@character_set_client, @collation = @@collation_connection"); err != nil {
+			return err
+		}
+		err := s.Execute(ctx, statements...)
+		if slices.Contains(statements, disableBinlog) {
+			err = cmp.Or(s.Execute(ctx, "SET sql_log_bin = 1"), err)
+		}
+		return cmp.Or(s.Execute(ctx, "SET time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)
+	})
 }
 
 // isRefusal reports whether the source has answered a statement with an error that a retry would get too.

@@ -115,7 +115,7 @@ func recordEqualRows(transaction *logentry.Transaction, state *statemachine.Stat
 }
 
 func (t *term) newVerifyOptions(current record) verify.Options {
-	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: t.throttle, ViewAt: t.openViewAt}
+	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: t.throttle, ViewAt: t.openViewAt, Evaluator: t.manager.config.Evaluator}
 	options.MayLackEvents = !current.HasEvents
 	options.ReadFreeBytes = func() (uint64, error) {
 		usage, err := vfs.Default.GetDiskUsage(t.manager.config.DataDirectory)

@@ -122,7 +122,7 @@ func (f *fixture) tryLoad(ctx context.Context, options load.Options) error {
 func (f *fixture) runLoad(ctx context.Context, epoch *commit.Epoch, options load.Options) error {
 	options.Source, options.Databases, options.CheckTable = f.config, []string{f.database}, preflight.Options{}.CheckRecopiedTable
 	options.Logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	options.Received = &f.received
+	options.Received, options.Evaluator = &f.received, f.evaluator
 	options.CatchUp = func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 		f.renewalCount.Add(1)
 		if f.beforeRenewal != nil {
@@ -182,7 +182,7 @@ func (f *fixture) verify() *verify.Report {
 
 // tryVerify calls afterSnapshot each time that the verification has opened a snapshot.
 func (f *fixture) tryVerify(options verify.Options, afterSnapshot func()) (*verify.Report, error) {
-	options.Source, options.Databases = f.config, []string{f.database}
+	options.Source, options.Databases, options.Evaluator = f.config, []string{f.database}, f.evaluator
 	options.ViewAt = func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 		set, err := openSnapshot(ctx)
 		if err == nil {

@@ -17,7 +17,6 @@ const earlyEndDivisor = 4
 type copier struct {
 	*loader
 	*round
-	getGlobalTimeZone func() (*time.Location, error)
 
 	mutex sync.Mutex
 	// openChunks wait for the range query that starts at their key. So the size of files does not depend on that of range queries,
@@ -32,11 +31,10 @@ func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maxim
 		return err
 	}
 	c := &copier{loader: l, round: r, openChunks: map[string]*chunk{}}
-	c.getGlobalTimeZone = sync.OnceValues(func() (*time.Location, error) { return readGlobalTimeZone(ctx, l.options.Source) })
 	startTime := time.Now()
 	readError := scan.Run(ctx, snapshot, jobs, scan.Options{
 		Limiter: l.options.Throttle, MaximumAge: maximumAge, RangeQueryBytes: l.options.RangeQueryBytes, StalledRunCount: l.stalls.stalledRoundCount,
-		WorkerCount: l.options.ConnectionCount,
+		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator,
 		ShouldEndEarly: func() bool {
 			return time.Since(startTime) >= maximumAge/earlyEndDivisor && snapshot.IsReceiveBufferNearlyFull()
 		},
@@ -69,7 +67,7 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 	}
 	_, rangeEndKey := rangeQuery.Range.EncodeKeys(table)
 	current := c.takeChunk(rangeQuery)
-	err := c.readRows(ctx, rangeQuery, func(key []byte, row rowcodec.Row) error {
+	err := rangeQuery.Read(ctx, func(key []byte, row rowcodec.Row) error {
 		if current.getFillRatio() < 1 {
 			return current.addRow(key, row)
 		}

@@ -39,7 +39,7 @@ func (c *copier) copyUnorderedRangeQuery(ctx context.Context, rangeQuery *scan.R
 	var buffer rowBuffer
 	addPreviousChunk := func() error { return nil }
 	last := newChunk(c.epoch, table, false)
-	readError := c.readRows(ctx, rangeQuery, func(_ []byte, row rowcodec.Row) error {
+	readError := rangeQuery.Read(ctx, func(_ []byte, row rowcodec.Row) error {
 		if isResumed && len(buffer.ends)%overlapSampleInterval == 0 {
 			if err := c.refuseRowOfPrefix(ctx, table, prefix, row); err != nil {
 				return err

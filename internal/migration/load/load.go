@@ -59,7 +59,7 @@ type Options struct {
 	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
 	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
 	CheckTable func(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error)
-	// Evaluator, if set, computes the indexed virtual columns that depend on the time zone.
+	// Evaluator is scan.Options.Evaluator.
 	Evaluator schemachange.Evaluator
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.
 	Received *source.TransactionCache

@@ -78,6 +78,10 @@ func (p *RangeQuery) NewDigest() *Digest {
 	if !p.isAlwaysHashed() && (!isOrdered || p.estimatedValueBytes < minimumHashedValueBytes) {
 		return nil
 	}
+	// A digest would have the values that the source computes, not those of its indexes.
+	if isOrdered && len(listSettingDependentIndexes(p.Table)) > 0 {
+		return nil
+	}
 	dialect := p.snapshot.Connections[0].Dialect()
 	// MySQL 5.7 prints documents differently.
 	if dialect == source.MySQL57 && slices.ContainsFunc(p.Table.Columns, isJSON) {
@@ -89,7 +93,7 @@ func (p *RangeQuery) NewDigest() *Digest {
 		return nil
 	}
 	p.hasDigest = true
-	return &Digest{table: p.Table, hasher: sha256.New(), positions: p.Table.ListComparableColumns(), samplers: p.newSamplers(), isHashedAlone: make([]bool, len(p.Table.Columns)),
+	return &Digest{table: p.Table, hasher: sha256.New(), positions: ListComparableColumns(p.Table), samplers: p.newSamplers(), isHashedAlone: make([]bool, len(p.Table.Columns)),
 		isOrdered: isOrdered, canJoin: isOrdered && dialect == source.MySQL8 && p.Table.Partitioning == nil, rowLimit: int64(p.rowLimit)}
 }
 

@@ -4,11 +4,8 @@ package scan
 
 import (
 	"bytes"
-	"encoding/hex"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -78,11 +75,10 @@ func formatLookup(table *catalog.Table, keys []Bound) (string, error) {
 		equalities := make([]string, len(key))
 		for part, value := range key {
 			column := &table.Columns[table.Primary.Parts[part].Column]
-			literal, err := FormatLiteral(&column.Type, value)
-			if err != nil {
+			var err error
+			if equalities[part], err = formatCondition(column, "=", value); err != nil {
 				return "", err
 			}
-			equalities[part] = formatColumn(column) + " = " + literal
 		}
 		alternatives[i] = strings.Join(equalities, " AND ")
 	}
@@ -91,7 +87,15 @@ func formatLookup(table *catalog.Table, keys []Bound) (string, error) {
 
 // formatRange returns the text after the select list that reads r.
 func formatRange(table *catalog.Table, r Range) (string, error) {
-	text := formatFrom(table)
+	condition, err := formatRangeCondition(table, r)
+	if condition == "" {
+		return formatFrom(table), err
+	}
+	return formatFrom(table) + " WHERE " + condition, nil
+}
+
+// formatRangeCondition returns "" for the whole table.
+func formatRangeCondition(table *catalog.Table, r Range) (string, error) {
 	var conditions []string
 	for i, bound := range []Bound{r.Lower, r.Upper} {
 		if bound == nil {
@@ -103,10 +107,7 @@ func formatRange(table *catalog.Table, r Range) (string, error) {
 		}
 		conditions = append(conditions, condition)
 	}
-	if len(conditions) > 0 {
-		text += " WHERE " + strings.Join(conditions, " AND ")
-	}
-	return text, nil
+	return strings.Join(conditions, " AND "), nil
 }
 
 // formatClauses is formatRange in key order, or in reverse.
@@ -142,45 +143,24 @@ func formatAlternatives(table *catalog.Table, bound Bound, isLower bool) ([]stri
 	for i, value := range bound {
 		part := table.Primary.Parts[i]
 		column := &table.Columns[part.Column]
-		literal, err := FormatLiteral(&column.Type, value)
+		equality, err := formatCondition(column, "=", value)
 		if err != nil {
 			return nil, err
 		}
-		operator := " <"
+		operator := "<"
 		if isLower != part.Descending {
-			operator = " >"
+			operator = ">"
 		}
 		if isLower && i == len(bound)-1 {
 			operator += "="
 		}
-		terms := append(slices.Clone(equalities), formatColumn(column)+operator+" "+literal)
+		inequality, err := formatCondition(column, operator, value)
+		if err != nil {
+			return nil, err
+		}
+		terms := append(slices.Clone(equalities), inequality)
 		alternatives = append(alternatives, "("+strings.Join(terms, " AND ")+")")
-		equalities = append(equalities, formatColumn(column)+" = "+literal)
+		equalities = append(equalities, equality)
 	}
 	return alternatives, nil
-}
-
-func formatColumn(column *catalog.Column) string { return "t." + catalog.QuoteIdentifier(column.Name) }
-
-// FormatLiteral returns value as SQL that compares under the collation of its column.
-func FormatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
-	switch {
-	case value == nil:
-		return "NULL", nil
-	case isSelectedAsNumber(t.Kind):
-		return strconv.FormatUint(rowcodec.DecodeUint(t, value), 10), nil
-	case t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble:
-		return strconv.FormatFloat(rowcodec.DecodeFloat(value), 'g', -1, 64), nil
-	case t.Kind.IsText() && strings.HasPrefix(t.Collation.CharsetName(), "utf8") && utf8.Valid(value):
-		return catalog.QuoteString(string(value)), nil
-	case t.Kind.IsText():
-		return "_" + t.Collation.CharsetName() + " X'" + hex.EncodeToString(value) + "'", nil
-	case t.Kind.IsBinary() || t.Kind == catalog.KindGeometry || t.Kind == catalog.KindVector:
-		return "X'" + hex.EncodeToString(value) + "'", nil
-	}
-	text, err := rowcodec.AppendText(nil, t, value)
-	if t.Kind.IsNumeric() {
-		return string(text), err
-	}
-	return catalog.QuoteString(string(text)), err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -28,6 +29,9 @@ type RangeQuery struct {
 	conns    *connPool
 	limiter  *rate.Limiter
 	rowLimit int
+	// evaluator may be nil.
+	evaluator         schemachange.Evaluator
+	getGlobalTimeZone func() (*time.Location, error)
 	// estimatedRowBytes is the mean size of the table's rows, as far as it is known.
 	estimatedRowBytes   float64
 	estimatedValueBytes float64
@@ -48,19 +52,21 @@ type RangeQuery struct {
 	readDuration        time.Duration
 }
 
-// Read passes the rows of the range query to visit. key is the storage key, or nil for a table that has
-// row IDs. Both arguments are valid only during the call. Rows of an ordered table are checked to
+// rowVisitor receives a row. key is the storage key, or nil for a table that has row IDs. Both are valid only during the call.
+type rowVisitor func(key []byte, row rowcodec.Row) error
+
+// Read passes the rows of the range query to visit. Rows of an ordered table are checked to
 // ascend within Range, so a source that orders keys differently causes an error, not a gap.
 //
 // The rows are those of the snapshot only if Read returns nil.
-func (p *RangeQuery) Read(ctx context.Context, visit func(key []byte, row rowcodec.Row) error) error {
+func (p *RangeQuery) Read(ctx context.Context, visit rowVisitor) error {
 	readRows := p.readRange
 	if !IsOrdered(p.Table) {
 		readRows = p.readWholeTable
 	}
 	return p.conns.use(ctx, p.Table, func(conn *source.Conn) error {
 		defer p.outlier.release()
-		if err := readRows(ctx, conn, visit); err != nil {
+		if err := p.readWithIndexedValues(ctx, conn, readRows, visit); err != nil {
 			return err
 		}
 		return p.snapshot.FinishRead(ctx, conn, p.Table)
@@ -83,7 +89,7 @@ func (p *RangeQuery) visitRows(ctx context.Context, conn *source.Conn, query sou
 	return err
 }
 
-func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
+func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit rowVisitor) error {
 	table := p.Table
 	p.samplers = p.newSamplers()
 	decoder := newRowDecoder(table, conn.Dialect(), p.samplers, formatSmallJSONTypes)
@@ -204,7 +210,7 @@ func DescribeKey(table *catalog.Table, row rowcodec.Row) string {
 	text := []byte{'('}
 	for i, position := range positions {
 		column := &table.Columns[position]
-		literal, err := FormatLiteral(&column.Type, row[position])
+		literal, err := formatLiteral(&column.Type, row[position])
 		if err != nil {
 			literal = fmt.Sprintf("X'%x'", []byte(row[position]))
 		}

@@ -29,7 +29,7 @@ type deferredRow struct {
 }
 
 // visitDeferredRows reads the rows that are not exact again, with all their types, and passes all rows to visit in order.
-func (p *RangeQuery) visitDeferredRows(ctx context.Context, conn *source.Conn, rows []deferredRow, visit func(key []byte, row rowcodec.Row) error) error {
+func (p *RangeQuery) visitDeferredRows(ctx context.Context, conn *source.Conn, rows []deferredRow, visit rowVisitor) error {
 	var inexact []*deferredRow
 	for i := range rows {
 		if !rows[i].isExact {

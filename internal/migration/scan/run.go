@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/schemachange"
 )
 
 const (
@@ -43,6 +44,8 @@ type Options struct {
 	// StalledRunCount is the number of runs in a row that DDL ended before any range query. Each makes the first range queries smaller,
 	// since a long read yields to DDL.
 	StalledRunCount int
+	// Evaluator serves to find the indexed values of virtual columns. Without it, they have the values that a source.Conn computes.
+	Evaluator schemachange.Evaluator
 }
 
 type scheduler struct {
@@ -50,6 +53,7 @@ type scheduler struct {
 	conns                 *connPool
 	options               Options
 	workerCount           int
+	getGlobalTimeZone     func() (*time.Location, error)
 	memory, outlierMemory rowMemory
 	// stopContext ends when no more range queries are to start, except those of started atomic jobs.
 	stopContext context.Context
@@ -76,6 +80,7 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 	s := &scheduler{snapshot: snapshot, conns: newConnPool(snapshot), options: options, workerCount: max(options.WorkerCount, len(snapshot.Connections)), jobs: slices.Clone(jobs)}
 	s.memory, s.changed = newRowMemory(getMemoryBudget()), sync.NewCond(&s.mutex)
 	s.outlierMemory = newRowMemory(getMemoryBudget())
+	s.getGlobalTimeZone = sync.OnceValues(func() (*time.Location, error) { return readGlobalTimeZone(ctx, snapshot) })
 	s.stopContext, s.stop = context.WithCancel(ctx)
 	defer s.stop()
 	if options.MaximumAge > 0 {
@@ -131,6 +136,7 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 			break
 		}
 		rangeQuery.snapshot, rangeQuery.conns = s.snapshot, s.conns
+		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone = s.options.Evaluator, s.getGlobalTimeZone
 		rangeQuery.outlier = outlierReservation{memory: s.outlierMemory, meanRowBytes: rangeQuery.estimatedRowBytes}
 		err := s.splitRangeQuery(ctx, target, rangeQuery, idleCount)
 		if err == nil {

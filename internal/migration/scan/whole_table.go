@@ -21,7 +21,7 @@ const (
 
 // readWholeTable reads a table that is not ordered. No key can select a row whose types the first scan
 // lacked, so a second scan selects all rows whose documents have the size of such a row.
-func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visit func(key []byte, row rowcodec.Row) error) error {
+func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visit rowVisitor) error {
 	table, from := p.Table, formatFrom(p.Table)
 	if conn.Capabilities().HasStorageEngines {
 		from += source.IgnoreSecondaryIndexes

@@ -18,7 +18,16 @@ import (
 const accountQuery = "SELECT User, Host, password_last_changed, password_lifetime, %s FROM mysql.user"
 
 // ReadAccounts returns all accounts. The error IsAccessDenied without SELECT on the mysql database.
-func (c *Conn) ReadAccounts(ctx context.Context) ([]accounts.Definition, error) {
+func (c *Conn) ReadAccounts(ctx context.Context) (definitions []accounts.Definition, err error) {
+	// NO_BACKSLASH_ESCAPES would change how MySQL prints names and password hashes.
+	err = c.RunInSQLMode(ctx, "", func() (err error) {
+		definitions, err = c.readAccounts(ctx)
+		return err
+	})
+	return definitions, err
+}
+
+func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) {
 	attributesColumn := "User_attributes"
 	if c.Dialect() == MySQL57 {
 		attributesColumn = "NULL"

@@ -20,6 +20,8 @@ type Capabilities struct {
 	ShowsExactFloatDefaults bool
 	// ShowsLatestGTIDSet is false if gtid_executed, in a transaction, is the set of that transaction's snapshot.
 	ShowsLatestGTIDSet bool
+	// ComputesIndexedColumns means that a virtual column has the value of its index only in a query that the index covers.
+	ComputesIndexedColumns bool
 	// MayEndScansEarly means that the server may have MySQL bug 33384537; see scan/truncation.go.
 	MayEndScansEarly bool
 }
@@ -32,6 +34,6 @@ func (c *Conn) Capabilities() Capabilities {
 	return Capabilities{
 		HasMetadataLocks: true, HasStorageEngines: true, HasReplication: true, HasServerOptions: true, HasOwnTimeZones: true, HasInexactText: true,
 		HasXA: true, HasProtocolCompression: true, HasActivityStatistics: true, ShowsExactFloatDefaults: true, ShowsLatestGTIDSet: true,
-		MayEndScansEarly: c.VersionNumber() < 80030,
+		ComputesIndexedColumns: true, MayEndScansEarly: c.VersionNumber() < 80030,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 const (
@@ -35,8 +37,8 @@ const (
 // character set, TIMESTAMP in UTC, and SHOW CREATE in its plain form. Backpressure and throttling may
 // leave a connection unread or idle for long; a watchdog ends those that hold locks for an unresponsive process.
 // init_connect or a server option may have overridden the character set of the handshake.
-const sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@session.collation_connection), " +
-	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', " + sessionSQLMode + ", autocommit = 1, " +
+var sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@session.collation_connection), " +
+	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = " + sessionSQLMode + ", autocommit = 1, " +
 	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, sql_big_selects = 1, " +
 	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
 
@@ -105,10 +107,12 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 // Conn is a session on the source. It never reconnects, and it is not safe for concurrent use,
 // except for Close. A call whose context ends closes the connection.
 type Conn struct {
-	// modeAssignment is the last one of setReaderSQLMode.
-	modeAssignment string
+	// convertsLiterals is set while the session has NO_BACKSLASH_ESCAPES. Callers write their literals with escapes regardless.
+	convertsLiterals bool
 
 	client *client.Conn
+	// status has the server's flags after the last statement without a result set.
+	status uint16
 	// input replaces the client's reader after the handshake, and largePacket holds what does not fit its buffer.
 	input       *bufio.Reader
 	largePacket []byte
@@ -149,6 +153,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 		conn.Close()
 		return nil, err
 	}
+	conn.convertsLiterals = conn.status&mysql.SERVER_STATUS_NO_BACKSLASH_ESCAPED != 0
 	return conn, nil
 }
 
@@ -213,10 +218,17 @@ func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][
 	// An idle connection must not keep the memory of its largest row.
 	defer func() { c.largePacket, c.rowPacket, c.cells = nil, nil, nil }()
 	var visitError error
-	err := c.streamRows(query, func(cells [][]byte) error {
-		visitError = visit(cells)
-		return visitError
-	})
+	hasSentRows := false
+	runQuery := func() error {
+		return c.streamRows(query, func(cells [][]byte) error {
+			hasSentRows, visitError = true, visit(cells)
+			return visitError
+		})
+	}
+	err := runQuery()
+	if !hasSentRows && isDateModeError(err) {
+		err = c.runAllowingAllDates(ctx, runQuery)
+	}
 	switch {
 	case err == nil:
 		return nil
@@ -231,6 +243,7 @@ func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][
 }
 
 func (c *Conn) sendQuery(query string) error {
+	query = convertStringLiterals(query, lexer.Mode{}, c.convertsLiterals)
 	c.usage.queryCount.Add(1)
 	c.lastQuery.Store(&query)
 	c.client.ResetSequence()
@@ -242,8 +255,10 @@ func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error 
 		return err
 	}
 	packet, err := c.readPacket()
-	if err != nil || packet[0] == mysql.OK_HEADER {
+	if err != nil {
 		return err
+	} else if packet[0] == mysql.OK_HEADER {
+		return c.readStatus(packet)
 	}
 	columnCount, _, ok := cutLength(packet)
 	if !ok {
@@ -268,6 +283,22 @@ func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error 
 			return err
 		}
 	}
+}
+
+// readStatus sets c.status from an OK packet.
+func (c *Conn) readStatus(packet []byte) error {
+	const statusSize, precedingNumberCount = 2, 2
+	rest := packet[1:]
+	for range precedingNumberCount {
+		if len(rest) > 0 {
+			_, rest, _ = cutLength(rest)
+		}
+	}
+	if len(rest) < statusSize {
+		return mysql.ErrMalformPacket
+	}
+	c.status = binary.LittleEndian.Uint16(rest)
+	return nil
 }
 
 // readPacket returns a non-empty packet that is valid until the next call, or the server's error.

@@ -103,7 +103,7 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 	for _, table := range l.tables {
 		locks = append(locks, catalog.QuoteQualifiedName(table.Database, table.Name)+" READ")
 	}
-	statements := []string{lockSessionSetup + ", max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20), " + lockedCopySQLMode, "LOCK TABLES " + strings.Join(locks, ", ")}
+	statements := []string{lockSessionSetup + ", max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)", "LOCK TABLES " + strings.Join(locks, ", ")}
 	if l.conn.Dialect() == MySQL57 {
 		// It would log the removal of the temporary tables.
 		statements[0] += ", sql_log_bin = 0"
@@ -114,13 +114,23 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 	if err := start(ctx); err != nil {
 		return err
 	}
-	for _, table := range l.tables {
-		if err := l.copyTable(ctx, table); err != nil {
+	// LOCK TABLES has opened the originals, so this mode applies only to the copies.
+	err := l.conn.RunInSQLMode(ctx, "ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO", func() error {
+		if err := l.conn.Execute(ctx, "SET sql_mode = CONCAT_WS(',', @@sql_mode, NULLIF("+formatGlobalModeFilter([]string{"NO_UNSIGNED_SUBTRACTION"})+", ''))"); err != nil {
 			return err
 		}
+		for _, table := range l.tables {
+			if err := l.copyTable(ctx, table); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	// The session never reconnects, so success proves that the lock was held throughout.
-	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup+", "+ReaderSQLMode)
+	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup)
 }
 
 var (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // ReadObjectDefinition completes a definition that has only its kind and name.
@@ -36,14 +37,18 @@ var expandedQueryPattern = regexp.MustCompile(`"expanded_query": ("(?:[^"\\]|\\.
 // ExpandQuery returns MySQL's text of each block of query after name resolution, without executing it.
 // It changes the session's default database.
 func (c *Conn) ExpandQuery(ctx context.Context, database, sqlMode, query string) (blocks []string, err error) {
+	query = convertStringLiterals(query, lexer.ParseMode(sqlMode), c.convertsLiterals)
+	addedModes := slices.DeleteFunc(strings.Split(sqlMode, ","), func(member string) bool { return slices.Contains(expressionModes, member) })
 	err = c.Execute(ctx, "USE "+catalog.QuoteIdentifier(database), "SET SESSION TRANSACTION READ ONLY", fmt.Sprintf("SET @query = _utf8mb4 x'%x', @sql_mode = @@sql_mode, "+
-		"optimizer_trace = 'enabled=on', optimizer_trace_max_mem_size = 16777216, sql_mode = %s", query, catalog.QuoteString(sqlMode)))
+		"optimizer_trace = 'enabled=on', optimizer_trace_offset = -2, optimizer_trace_limit = 2, optimizer_trace_max_mem_size = 16777216, sql_mode = TRIM(',' FROM CONCAT(@@sql_mode, ',', %s))",
+		query, catalog.QuoteString(strings.Join(addedModes, ","))))
 	if err != nil {
 		return nil, err
 	}
 	var rows [][]string
 	if err = c.Execute(ctx, "PREPARE expanded FROM @query"); err == nil {
-		rows, err = c.Query(ctx, "SELECT TRACE FROM information_schema.OPTIMIZER_TRACE WHERE MISSING_BYTES_BEYOND_MAX_MEM_SIZE = 0")
+		// After runAllowingAllDates, the last trace is that of its SET.
+		rows, err = c.Query(ctx, "SELECT TRACE FROM information_schema.OPTIMIZER_TRACE WHERE MISSING_BYTES_BEYOND_MAX_MEM_SIZE = 0 AND QUERY NOT LIKE 'SET %'")
 	}
 	if len(rows) == 1 {
 		blocks = listFinalBlocks(rows[0][0])

@@ -65,9 +65,6 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	}
 	ctx, stopYielding := s.YieldToDDL(ctx, conn, query.Table)
 	defer stopYielding()
-	if err := conn.setReaderSQLMode(ctx, query.Table); err != nil {
-		return 0, err
-	}
 	defer conn.isReceivingRows.Store(false)
 	startTime := time.Now()
 	rows := startReadAhead(ctx, func(cells [][]byte) error {
@@ -88,6 +85,9 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	}
 	return time.Since(startTime), err
 }
+
+// ConnectOutside opens a session that reads the latest rows of the snapshot's server.
+func (s *Snapshot) ConnectOutside(ctx context.Context) (*Conn, error) { return Connect(ctx, s.config) }
 
 // receiveRows runs query and adds its result to rows.
 func (c *Conn) receiveRows(query ReadQuery, rows *readAhead, granted *permit) error {

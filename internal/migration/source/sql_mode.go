@@ -1,77 +1,79 @@
 package source
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"fmt"
 	"strings"
 
+	"github.com/go-mysql-org/go-mysql/mysql"
+
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// MySQL 8.4 resolves the expressions of a table in the sql_mode of the session that opens it, and keeps the result in its table cache for
-// the application's later statements. These SQL expressions give the members of the global mode that have such an effect, or NULL.
-const (
-	globalInvalidDateMode = "IF(@@global.sql_mode LIKE '%ALLOW_INVALID_DATES%', 'ALLOW_INVALID_DATES', NULL)"
-	globalSubtractionMode = "IF(@@global.sql_mode LIKE '%NO_UNSIGNED_SUBTRACTION%', 'NO_UNSIGNED_SUBTRACTION', NULL)"
-	// A strict session refuses a zero date whatever the cache has, so under a strict global mode these could only harm other sessions.
-	globalZeroDateModes = "IF(@@global.sql_mode LIKE '%NO_ZERO_DATE%' AND @@global.sql_mode NOT LIKE '%STRICT%', 'NO_ZERO_DATE', NULL), " +
-		"IF(@@global.sql_mode LIKE '%NO_ZERO_IN_DATE%' AND @@global.sql_mode NOT LIKE '%STRICT%', 'NO_ZERO_IN_DATE', NULL)"
-	invalidDateMode = "'ALLOW_INVALID_DATES'"
-)
+// MySQL parses and resolves the expressions of a table in the sql_mode of the session that opens it, and keeps the result in its table
+// cache for the application's later writes. A Conn therefore has the global value of each member that can affect an expression.
+// See journal/source-table-cache.md.
 
-const (
-	// sessionSQLMode is that of a new session.
-	sessionSQLMode = "sql_mode = CONCAT_WS(',', " + globalSubtractionMode + ", " + globalInvalidDateMode + ", " + globalZeroDateModes + ")"
-	// zeroDateSQLMode keeps the zero dates that a generated column derives from stored ones.
-	zeroDateSQLMode = "sql_mode = CONCAT_WS(',', " + globalSubtractionMode + ", " + globalInvalidDateMode + ")"
-	// ReaderSQLMode is an assignment that makes every stored date valid as a literal.
-	ReaderSQLMode = "sql_mode = CONCAT_WS(',', " + globalSubtractionMode + ", " + invalidDateMode + ")"
-	// lockedCopySQLMode also keeps an AUTO_INCREMENT value of zero.
-	lockedCopySQLMode = "sql_mode = CONCAT_WS(',', " + globalSubtractionMode + ", " + invalidDateMode + ", 'NO_AUTO_VALUE_ON_ZERO')"
-)
-
-// chooseReaderSQLMode returns ReaderSQLMode, unless that could turn text or a number into an invalid date and the key has no stored date.
-// A stored date is invalid only if its writer had that mode, so the mode is right for the columns that derive from one.
-func chooseReaderSQLMode(table *catalog.Table) string {
-	var hasExpression, hasDateKey, parsesDate, convertsToDate, derivesFromDate bool
-	keys := []*catalog.Index{table.Primary}
-	if table.HasRowID() {
-		keys = table.ListStoredIndexes()
-	}
-	isStoredDate := func(column catalog.Column) bool {
-		return column.Type.Kind.IsTemporal() && column.Type.Kind != catalog.KindTimestamp && !column.IsVirtual()
-	}
-	for position, column := range table.Columns {
-		hasDateKey = hasDateKey || isStoredDate(column) && slices.ContainsFunc(keys, func(index *catalog.Index) bool { return index.HasColumn(position) })
-		if column.Generated == nil {
-			continue
-		}
-		hasExpression, parsesDate = true, parsesDate || strings.Contains(strings.ToLower(column.Generated.Expression), "str_to_date(")
-		for _, input := range table.Columns {
-			if column.IsVirtual() && table.HasStoredValue(position) && input.MayBeReadBy(column.Generated.Expression) {
-				derivesFromDate = derivesFromDate || isStoredDate(input)
-				convertsToDate = convertsToDate || column.Type.Kind.IsTemporal() && !input.Type.Kind.IsTemporal()
-			}
-		}
-	}
-	switch {
-	case !hasExpression || hasDateKey:
-		return ReaderSQLMode
-	case parsesDate:
-		return sessionSQLMode
-	case derivesFromDate && !convertsToDate:
-		return ReaderSQLMode
-	default:
-		return zeroDateSQLMode
-	}
+// expressionModes omits the members that change only the syntax of statements or the form of results.
+var expressionModes = []string{
+	"STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "NO_ZERO_DATE", "NO_ZERO_IN_DATE", "ALLOW_INVALID_DATES", "ERROR_FOR_DIVISION_BY_ZERO",
+	"NO_UNSIGNED_SUBTRACTION", "TIME_TRUNCATE_FRACTIONAL", "NO_BACKSLASH_ESCAPES",
 }
 
-func (c *Conn) setReaderSQLMode(ctx context.Context, table *catalog.Table) error {
-	if assignment := chooseReaderSQLMode(table); assignment != c.modeAssignment {
-		if err := c.Execute(ctx, "SET SESSION "+assignment); err != nil {
-			return err
-		}
-		c.modeAssignment = assignment
+// sessionSQLMode is an SQL expression for the sql_mode of a new Conn.
+var sessionSQLMode = formatGlobalModeFilter(expressionModes)
+
+func formatGlobalModeFilter(members []string) string {
+	expression := []byte("CONCAT_WS(','")
+	for _, member := range members {
+		expression = fmt.Appendf(expression, ", IF(FIND_IN_SET('%s', @@global.sql_mode), '%[1]s', NULL)", member)
 	}
-	return nil
+	return string(expression) + ")"
+}
+
+// RunInSQLMode calls run while the session has sqlMode, in which its statements are sent verbatim. They must open no table of the application.
+func (c *Conn) RunInSQLMode(ctx context.Context, sqlMode string, run func() error) error {
+	convertsLiterals := c.convertsLiterals
+	defer func() { c.convertsLiterals = convertsLiterals }()
+	c.convertsLiterals = false
+	if err := c.Execute(ctx, "SET sql_mode = "+catalog.QuoteString(sqlMode)); err != nil {
+		return err
+	}
+	return cmp.Or(run(), c.Execute(ctx, "SET sql_mode = "+sessionSQLMode))
+}
+
+// isDateModeError reports whether the cause of err may be a zero or invalid date in the text of a definition.
+func isDateModeError(err error) bool {
+	number := GetErrorNumber(err)
+	return number == mysql.ER_INVALID_DEFAULT || number == mysql.ER_WRONG_VALUE || number == mysql.ER_TRUNCATED_WRONG_VALUE
+}
+
+// runAllowingAllDates calls run while every date is valid as a literal. It serves to repeat a statement after isDateModeError.
+// The first attempt has left its tables in the cache, unless no session in the global mode can open them.
+func (c *Conn) runAllowingAllDates(ctx context.Context, run func() error) error {
+	if err := c.Execute(ctx, "SET @restrictive_mode = @@sql_mode, sql_mode = CONCAT_WS(',', 'ALLOW_INVALID_DATES', "+
+		"NULLIF(REPLACE(REPLACE(@@sql_mode, 'NO_ZERO_DATE', 'ALLOW_INVALID_DATES'), 'NO_ZERO_IN_DATE', 'ALLOW_INVALID_DATES'), ''))"); err != nil {
+		return err
+	}
+	return cmp.Or(run(), c.Execute(ctx, "SET sql_mode = @restrictive_mode"))
+}
+
+// convertStringLiterals returns text, which is written for mode, for a session with or without NO_BACKSLASH_ESCAPES.
+func convertStringLiterals(text string, mode lexer.Mode, noBackslashEscapes bool) string {
+	if mode.NoBackslashEscapes == noBackslashEscapes || !strings.Contains(text, `\`) {
+		return text
+	}
+	var edits []lexer.Edit
+	for cursor := lexer.NewCursor(text, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
+		if token := cursor.Token; token.Kind == lexer.String {
+			literal := catalog.QuoteString(token.Unquote(mode))
+			if noBackslashEscapes {
+				literal = "'" + strings.ReplaceAll(token.Unquote(mode), "'", "''") + "'"
+			}
+			edits = append(edits, lexer.Edit{Start: token.Offset, End: token.EndOffset(), Text: literal})
+		}
+	}
+	return lexer.ApplyEdits(text, edits)
 }

@@ -99,7 +99,7 @@ func (c *cascadeChecks) selectValues(ctx context.Context, config source.Config, 
 		if c.conn, err = source.Connect(ctx, config); err != nil {
 			return nil, err
 		}
-		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1, "+source.ReaderSQLMode); err != nil {
+		if err := c.conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1"); err != nil {
 			return nil, err
 		}
 	}
@@ -186,14 +186,6 @@ func formatOrphanCondition(action referentialAction, parentRow, childRow rowcode
 
 // formatRowExists returns SQL that is true if table has a row with the values of row at positions.
 func formatRowExists(table *catalog.Table, positions []int, row rowcodec.Row) (string, error) {
-	var equalities []string
-	for _, position := range positions {
-		column := &table.Columns[position]
-		literal, err := scan.FormatLiteral(&column.Type, row[position])
-		if err != nil {
-			return "", err
-		}
-		equalities = append(equalities, catalog.QuoteIdentifier(column.Name)+" = "+literal)
-	}
-	return "EXISTS (SELECT 1 FROM " + table.QualifiedName() + " WHERE " + strings.Join(equalities, " AND ") + ")", nil
+	condition, err := scan.FormatEqualities(table, positions, row, time.UTC)
+	return "EXISTS (SELECT 1 FROM " + table.QualifiedName() + " AS t WHERE " + condition + ")", err
 }

@@ -308,6 +308,9 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 			return err
 		}
 	}
+	if after, err = keepIndexedValues(row.table, row.before, after, stored); err != nil {
+		return err
+	}
 	if !r.isMySQL57 || !row.table.HasTransactionalEngine() {
 		if err := r.recordAutoIncrement(row.table, after); err != nil {
 			return err

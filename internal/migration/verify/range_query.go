@@ -127,7 +127,7 @@ func (c *rangeQueryComparison) compareRows(ctx context.Context, rangeQuery *scan
 		return local.iterator.Err()
 	}
 	var sourceRowCount int64
-	positions := c.table.ListComparableColumns()
+	positions := scan.ListComparableColumns(c.table)
 	err = rangeQuery.Read(ctx, func(key []byte, sourceRow rowcodec.Row) error {
 		sourceRowCount++
 		if err := reportExtraRowsBefore(key); err != nil {

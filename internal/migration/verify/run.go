@@ -208,7 +208,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 		}
 	}
 	jobs := slices.Concat(jobsByIsOrdered[false], jobsByIsOrdered[true])
-	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount}
+	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount, Evaluator: v.options.Evaluator}
 	group, ctx := errgroup.WithContext(ctx)
 	var saver sync.WaitGroup
 	defer saver.Wait()

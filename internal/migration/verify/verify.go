@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -39,6 +40,8 @@ type Options struct {
 	// Followed is the cluster's state machine if the source follows it without log_replica_updates, and nil otherwise.
 	// Its catalog then replaces the source's binlog in showing the DDL after a snapshot.
 	Followed *statemachine.Machine
+	// Evaluator is scan.Options.Evaluator.
+	Evaluator schemachange.Evaluator
 	// Throttle grants bytes read from the source. Nil is unlimited.
 	Throttle *rate.Limiter
 	// ViewAt calls openSnapshot and returns a view of the cluster at exactly the set that it returns.

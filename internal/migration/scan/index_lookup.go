@@ -1,0 +1,139 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+// lookupBatchSize is the number of rows in one query of findRows, whose cost on the source is quadratic in it.
+const lookupBatchSize = 128
+
+// indexLookup searches one secondary index of the source.
+type indexLookup struct {
+	rangeQuery *RangeQuery
+	// conn belongs to the snapshot if the table IsOrdered.
+	conn  *source.Conn
+	index *catalog.Index
+	// hasEntryByCondition caches hasEntry.
+	hasEntryByCondition map[string]bool
+}
+
+// identifiesRows reports whether any row's entry can be found without reading those of other rows.
+func (l *indexLookup) identifiesRows() bool { return l.index.Unique || !l.rangeQuery.Table.HasRowID() }
+
+// canFindRow is identifiesRows for one row. MySQL does not search a unique index by the primary key, which its entries with NULL would need.
+func (l *indexLookup) canFindRow(row rowcodec.Row) bool {
+	return l.identifiesRows() && (!l.index.Unique || !slices.ContainsFunc(l.index.Parts, func(part catalog.IndexPart) bool { return row[part.Column] == nil }))
+}
+
+// listEntryColumns returns the indexes of the columns of l.index and of the primary key. Without a key, the stored inputs
+// of the virtual columns identify a row.
+func (l *indexLookup) listEntryColumns() (columnIndexes []int) {
+	table := l.rangeQuery.Table
+	for columnIndex, column := range table.Columns {
+		isInput := !column.IsVirtual() && !isJSON(column) && slices.ContainsFunc(table.Columns, func(reader catalog.Column) bool {
+			return reader.IsVirtual() && column.MayBeReadBy(reader.Generated.Expression)
+		})
+		if l.index.HasColumn(columnIndex) || table.HasRowID() && isInput || !table.HasRowID() && table.Primary.HasColumn(columnIndex) {
+			columnIndexes = append(columnIndexes, columnIndex)
+		}
+	}
+	return columnIndexes
+}
+
+// findRows calls visit with the index of each of rows that has an entry with its values. The session has the fixed offset zone meanwhile.
+func (l *indexLookup) findRows(ctx context.Context, zone *time.Location, rows []rowcodec.Row, visit func(rowIndex int)) (err error) {
+	if len(rows) > 0 && zone != time.UTC {
+		if err := l.conn.Execute(ctx, "SET time_zone = '"+ddl.FormatZoneOffset(time.Unix(0, 0).In(zone))+"'"); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(err, l.conn.Execute(ctx, "SET time_zone = '+00:00'")) }()
+	}
+	columnIndexes := l.listEntryColumns()
+	for start := 0; start < len(rows) && err == nil; start += lookupBatchSize {
+		var conditions, branches []string
+		for offset, row := range rows[start:min(start+lookupBatchSize, len(rows))] {
+			condition, err := FormatEqualities(l.rangeQuery.Table, columnIndexes, row, zone)
+			if err != nil {
+				return err
+			}
+			conditions, branches = append(conditions, condition), append(branches, fmt.Sprint("WHEN ", condition, " THEN ", start+offset))
+		}
+		err = l.visitEntries(ctx, "CASE "+strings.Join(branches, " ")+" END", strings.Join(conditions, " OR "), func(cells [][]byte) error {
+			// The result is NULL if the source has read the row and computed another value than its entry has.
+			if rowIndex, err := strconv.Atoi(string(cells[0])); err == nil {
+				visit(rowIndex)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// hasEntry reports whether any row has an entry with the values of row.
+func (l *indexLookup) hasEntry(ctx context.Context, row rowcodec.Row) (bool, error) {
+	var columnIndexes []int
+	for _, part := range l.index.Parts {
+		columnIndexes = append(columnIndexes, part.Column)
+	}
+	condition, err := FormatEqualities(l.rangeQuery.Table, columnIndexes, row, time.UTC)
+	hasEntry, isCached := l.hasEntryByCondition[condition]
+	if isCached || err != nil {
+		return hasEntry, err
+	}
+	err = l.visitEntries(ctx, "1", condition+" LIMIT 1", func([][]byte) error {
+		hasEntry = true
+		return nil
+	})
+	if len(l.hasEntryByCondition) < maximumPendingRowCount {
+		l.hasEntryByCondition[condition] = hasEntry
+	}
+	return hasEntry, err
+}
+
+// scanEntries reads the whole index, which isCovering, and visits the entries of the rows from lower to the end of the range query.
+func (l *indexLookup) scanEntries(ctx context.Context, lower Bound, visit rowVisitor) error {
+	table := l.rangeQuery.Table
+	condition, err := formatRangeCondition(table, Range{Lower: lower, Upper: l.rangeQuery.Range.Upper})
+	if err != nil {
+		return err
+	}
+	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Dialect(), nil, formatAllJSONTypes)
+	return l.visitEntries(ctx, decoder.selectList, condition, func(cells [][]byte) error {
+		entry, err := decoder.decode(cells)
+		if err != nil {
+			return err
+		}
+		return visit(rowcodec.AppendPrimaryKey(nil, table, entry), entry)
+	})
+}
+
+func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition string, visit func(cells [][]byte) error) (err error) {
+	table := l.rangeQuery.Table
+	query := l.rangeQuery.newQuery(selectList + " FROM " + table.QualifiedName() + " AS t FORCE INDEX (" + catalog.QuoteIdentifier(l.index.Name) + ") WHERE " + condition)
+	if l.index.Invisible {
+		query.Hints = "SET_VAR(optimizer_switch = 'use_invisible_indexes=on')"
+	}
+	if IsOrdered(table) {
+		err = l.rangeQuery.visitRows(ctx, l.conn, query, visit)
+	} else {
+		// The time limit ends a wait behind DDL that waits for the scan of the table.
+		err = l.conn.VisitRows(ctx, "SELECT /*+ MAX_EXECUTION_TIME(1500) "+query.Hints+" */ "+query.Text, visit)
+	}
+	if source.GetErrorNumber(err) == mysql.ER_KEY_DOES_NOT_EXITS {
+		return fmt.Errorf("the source lacks index %s of %s: %w", catalog.QuoteIdentifier(l.index.Name), table.QualifiedName(), source.ErrDefinitionChanged)
+	}
+	return err
+}
