@@ -10,4 +10,4 @@ The source refused it as the bound of a range. The readers now have ALLOW_INVALI
 
 **A regression of that,** found by an independent model's test: if only the application's sessions had the mode, an indexed `DATE(input)` of a stored invalid date loaded as zero. Only such a session can have stored that input, so the table is read with the mode again unless it also converts text to a date (`source/sql_mode.go`, `TestLoadKeepsVirtualDateOfAStoredInvalidDate`).
 
-**Remaining.** Tables that convert text, if only sessions have the mode (`test/repro/open/answers/load_converts_text_to_date_in_global_mode.py`). Both fixed modes were tried, and each changes the virtual dates of some application. Only the source's secondary index shows each writer's mode, and the load reads in the order of the primary key.
+**Superseded.** No choice of a mode was right for every table. The readers now have [the global mode](source-table-cache.md), and virtual values [come from the index](indexed-virtual-values.md).

@@ -8,7 +8,7 @@ Found by an independent model's test (`unique_virtual_column_accepts_duplicate.p
 
 **Fix.** The load computes such columns again in the source's global zone.
 
-**Siblings and limits.** Rows that a session wrote on the source in another zone than the global one still get the global value: SQL cannot read their index entries.
+**Siblings.** Rows that a session wrote in another zone still got the global value, until the load [read the index](indexed-virtual-values.md).
 
 **Test.** `test/repro/regression/unique_virtual_column_accepts_duplicate.py`.
 

@@ -151,7 +151,6 @@ func testPreflightNamesEachProblem(f *fixture) {
 	require.InEpsilon(f.t, 5e6, report.EstimatedBytes, 0.5, "size of a table whose statistics are stale")
 
 	f.execute("CREATE TABLE plain (a INT NOT NULL) ENGINE=CSV", "CREATE TABLE words (a TEXT, FULLTEXT (a))", "CREATE TABLE thai (a CHAR(1) CHARACTER SET tis620)",
-		"CREATE TABLE moods (a ENUM('😀'))", "INSERT INTO moods VALUES (1)",
 		"CREATE DATABASE elsewhere", "CREATE TABLE elsewhere.parent (id INT PRIMARY KEY)",
 		"CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES elsewhere.parent (id) ON DELETE CASCADE)",
 		"CREATE USER certified REQUIRE SUBJECT '/CN=x'", "CREATE USER named@'app.example'",
@@ -162,7 +161,7 @@ func testPreflightNamesEachProblem(f *fixture) {
 	require.Error(f.t, report.Err())
 	for _, pattern := range []string{
 		"error: binlog_format: it is MIXED", "error: sync_binlog", "error: TABLE .*`plain`.*ENGINE=InnoDB", "warning: TABLE .*`words`.*FULLTEXT",
-		"error: TABLE .*`thai`", "error: TABLE .*`moods`.*U\\+FFFF", "error: TABLE .*`child`.*`elsewhere`", "error: account .*certified.*not carried",
+		"error: TABLE .*`thai`", "error: TABLE .*`child`.*`elsewhere`", "error: account .*certified.*not carried",
 		"error: account .*app.example", "warning: binlog_expire_logs_seconds", "warning: TABLE .*`answers`.*one snapshot", "error: dump: .*metadata",
 	} {
 		require.Regexp(f.t, pattern, text)

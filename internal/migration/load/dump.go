@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -110,6 +114,8 @@ type dumpHandler struct {
 	queue        *chunkQueue
 	batches      *errgroup.Group
 	batchContext context.Context
+	// skippedTables has a ddl.Name for each table whose dumped definition is invalid. It is copied from the source.
+	skippedTables sync.Map
 }
 
 func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) error {
@@ -133,9 +139,16 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 	if !l.options.IncludesStatement(classification) || (classification.Object == ddl.ObjectDatabase && state.Catalog.Database(target.Database) != nil) {
 		return nil
 	}
+	if h.isSkipped(target) || classification.Object == catalog.ObjectTrigger && slices.ContainsFunc(classification.References, h.isSkipped) {
+		return nil
+	}
 	for {
 		result, err := ddl.Plan(l.epoch.State().Catalog, session, statement.SQL)
-		if err != nil {
+		// MySQL may print the default of an ENUM exactly, and its label with a question mark.
+		if sqlerror.HasNumber(err, mysql.ER_INVALID_DEFAULT) && classification.Action == ddl.ActionCreate {
+			h.skippedTables.Store(target, true)
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if result.Work != nil {
@@ -149,6 +162,11 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 	}
 }
 
+func (h *dumpHandler) isSkipped(name ddl.Name) bool {
+	_, isSkipped := h.skippedTables.Load(name)
+	return isSkipped
+}
+
 func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
 	l := h.loader
 	if batch.Database == "" && len(l.options.Databases) == 1 {
@@ -157,7 +175,7 @@ func (h *dumpHandler) LoadBatch(_ context.Context, batch *dump.Batch) error {
 	// A dump has the names as they were written on its command line.
 	nameCase := l.epoch.State().Catalog.NameCase
 	batch.Database, batch.Table = nameCase.FoldName(batch.Database), nameCase.FoldName(batch.Table)
-	if batch.Database != "" && !l.options.IncludesTable(ddl.Name{Database: batch.Database, Name: batch.Table}) {
+	if name := (ddl.Name{Database: batch.Database, Name: batch.Table}); batch.Database != "" && !l.options.IncludesTable(name) || h.isSkipped(name) {
 		return nil
 	}
 	table := l.epoch.State().Catalog.Table(batch.Database, batch.Table)

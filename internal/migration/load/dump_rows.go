@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
@@ -19,8 +20,14 @@ import (
 // IsExactInDump reports whether a dump has the exact values of table. Any other table is copied from
 // the source after the dump is loaded.
 func IsExactInDump(table *catalog.Table) bool {
+	// A client that converts a definition, as mydumper does, receives a character beyond U+FFFF as a question mark.
+	if slices.ContainsFunc(table.ListExpressions(), func(expression *string) bool { return strings.Contains(*expression, "?") }) {
+		return false
+	}
 	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
 		switch t := &column.Type; {
+		case source.MayBePrintedInexactly(column):
+			return true
 		case column.Generated != nil || column.Invisible:
 			// Dumps omit these values.
 			return true

@@ -57,8 +57,8 @@ type Options struct {
 	CheckSource func(context.Context) error
 	// CheckPrivileges, if set, returns what hides objects of database from the account, or "". A copy would take them for dropped.
 	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
-	// CheckTable returns what keeps table, which replaces the invalid table previous, from being copied, or "".
-	CheckTable func(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error)
+	// CheckTable returns what keeps table, which replaces an invalid one, from being copied, or "".
+	CheckTable func(ctx context.Context, conn *source.Conn, table *catalog.Table, summary source.TableSummary) (string, error)
 	// Evaluator is scan.Options.Evaluator.
 	Evaluator schemachange.Evaluator
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.

@@ -92,8 +92,11 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	schema.Restrict(func(definition source.Definition) bool {
 		return isRedefined(definition, current) && !isView(definition)
 	})
-	if err := snapshot.ReadDefinitions(ctx, schema, l.redefinedObjects); err != nil {
-		return nil, err
+	readError := snapshot.ReadDefinitions(ctx, schema, l.redefinedObjects)
+	if unreadable, isUnreadable := errors.AsType[*source.UnreadableLabelsError](readError); isUnreadable {
+		return blockTable(current, unreadable.Table.GetTableName(), unreadable), nil
+	} else if readError != nil {
+		return nil, readError
 	}
 	plan := PlanSchema(base, schema)
 	for _, view := range views {
@@ -126,7 +129,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 			}
 			table.Version++ // As after DDL, the cutover compares the rows.
 		}
-		if problem, err := l.options.CheckTable(ctx, conn, previous, table, summary); err != nil {
+		if problem, err := l.options.CheckTable(ctx, conn, table, summary); err != nil {
 			return nil, err
 		} else if problem != "" {
 			return blockTable(current, ddl.GetTableName(table), errors.New(problem)), nil

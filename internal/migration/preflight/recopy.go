@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -10,8 +9,8 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
-// CheckRecopiedTable returns what keeps table, which the source has defined in place of previous, from being copied exactly, or "".
-func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, previous, table *catalog.Table, summary source.TableSummary) (string, error) {
+// CheckRecopiedTable returns what keeps table, which has the source's definition, from being copied exactly, or "".
+func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, table *catalog.Table, summary source.TableSummary) (string, error) {
 	c := &checker{options: o, conn: conn}
 	if conn.Capabilities().HasStorageEngines {
 		_, isEncrypted, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))
@@ -22,18 +21,6 @@ func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, prev
 	}
 	c.checkKeys(table)
 	c.checkTable(table, summary)
-	if err := c.checkLabels(ctx, table); err != nil {
-		return "", err
-	}
-	// The stream has the true text of a label that no row uses.
-	for _, column := range previous.Columns {
-		for _, label := range column.Type.Labels {
-			shown := source.MaskSupplementaryCharacters(label)
-			if shown != label && slices.ContainsFunc(table.Columns, func(other catalog.Column) bool { return slices.Contains(other.Type.Labels, shown) }) {
-				c.addError("TABLE "+table.QualifiedName(), "a label of column "+catalog.QuoteIdentifier(column.Name)+" "+hiddenCharacterProblem, labelRemedy)
-			}
-		}
-	}
 	return c.formatRecopyProblems(), nil
 }
 

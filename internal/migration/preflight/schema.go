@@ -2,7 +2,9 @@ package preflight
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +24,10 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 		return err
 	}
 	schema, err := c.readSchema(ctx)
-	if err != nil {
+	if unreadable, isUnreadable := errors.AsType[*source.UnreadableLabelsError](err); isUnreadable {
+		c.addError(unreadable.Table.Describe(), unreadable.DescribeCause(), source.LabelPrivilegesHint)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if c.lockedCopyTables, err = c.listLockedCopyTables(ctx); err != nil {
@@ -40,9 +45,6 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
 			c.checkTable(table, summary)
-			if err := c.checkLabels(ctx, table); err != nil {
-				return err
-			}
 		}
 	}
 	c.checkDefinitions(ctx, plan.Catalog)
@@ -57,6 +59,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 
 func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog) {
 	c.checkLostCascades(schema)
+	c.checkResultLabels(schema)
 	for _, table := range schema.AllTables() {
 		if c.options.IncludesTable(ddl.GetTableName(table)) {
 			c.checkKeys(table)
@@ -166,43 +169,18 @@ func (c *checker) checkKeys(table *catalog.Table) {
 	}
 }
 
-const (
-	hiddenCharacterProblem = "has a character beyond U+FFFF, which MySQL does not print in its definition"
-	labelRemedy            = "change the column to VARCHAR on the source"
-)
+// maskedResultPattern matches a function whose result is an ENUM or SET with a question mark in a label.
+var maskedResultPattern = regexp.MustCompile(`(?i)\) RETURNS (?:enum|set)\('.*\?.*'\) CHARSET (?:utf8mb4|utf16|utf32|gb18030)`)
 
-// checkLabels looks for ENUM and SET labels with characters beyond U+FFFF, which MySQL prints as
-// question marks in every definition. Only a row shows the true label.
-func (c *checker) checkLabels(ctx context.Context, table *catalog.Table) error {
-	for _, column := range table.Columns {
-		if !column.Type.Kind.HasLabels() || column.Type.Collation.MaxBytesPerCharacter() < 4 || !c.conn.Capabilities().HasInexactText {
-			continue
-		}
-		name := catalog.QuoteIdentifier(column.Name)
-		subject := "TABLE " + table.QualifiedName()
-		for i, label := range column.Type.Labels {
-			if !strings.Contains(label, "?") {
-				continue
-			}
-			condition := fmt.Sprintf("CAST(%s AS UNSIGNED) = %d", name, i+1)
-			if column.Type.Kind == catalog.KindSet {
-				condition = fmt.Sprintf("CAST(%s AS UNSIGNED) & %d", name, uint64(1)<<i)
-			}
-			rows, err := c.conn.Query(ctx, "SELECT /*+ MAX_EXECUTION_TIME(1500) */ CONVERT("+name+" USING utf8mb4) FROM "+
-				table.QualifiedName()+" WHERE "+condition+" LIMIT 1")
-			if err != nil && source.GetErrorNumber(err) != sqlerror.QueryTimeout {
-				return err
-			}
-			problem := fmt.Sprintf("label %d of column %s ", i+1, name)
-			if len(rows) == 0 {
-				c.addWarning(subject, problem+"is shown as "+catalog.QuoteString(label)+", and MySQL shows a character beyond U+FFFF in the same way",
-					"if it has such a character, "+labelRemedy)
-			} else if rows[0][0] != label && !slices.Contains(strings.Split(rows[0][0], ","), label) {
-				c.addError(subject, problem+hiddenCharacterProblem, labelRemedy)
-			}
+// checkResultLabels finds the functions whose result type MySQL may have printed inexactly. Only a call could show the true labels.
+func (c *checker) checkResultLabels(schema *catalog.Catalog) {
+	for _, object := range schema.AllObjects() {
+		if object.Kind == catalog.ObjectFunction && slices.Contains(c.report.Databases, object.Database) && c.conn.Capabilities().HasInexactText &&
+			maskedResultPattern.MatchString(object.SQL) {
+			c.addOmission("function", object.Database+"."+object.Name, "FUNCTION "+catalog.QuoteQualifiedName(object.Database, object.Name),
+				"a label of its result type is shown with a question mark, which is also how MySQL shows a character beyond U+FFFF", "declare it with RETURNS VARCHAR on the source")
 		}
 	}
-	return nil
 }
 
 func (c *checker) checkUncarriedDefinition(definition source.Definition) {

@@ -110,6 +110,7 @@ type Conn struct {
 	// convertsLiterals is set while the session has NO_BACKSLASH_ESCAPES. Callers write their literals with escapes regardless.
 	convertsLiterals bool
 
+	config Config
 	client *client.Conn
 	// status has the server's flags after the last statement without a result set.
 	status uint16
@@ -144,7 +145,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 		return nil, err
 	}
 	conn := &Conn{
-		usage: getUsage(config), client: raw,
+		config: config, usage: getUsage(config), client: raw,
 		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"),
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)

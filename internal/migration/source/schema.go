@@ -231,6 +231,9 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 		return c.restorePrintedClauses(ctx, definition, row[columns.collation-1], columns.sql) // That column is character_set_client.
 	}
 	if definition.Kind == KindTable && c.Capabilities().HasInexactText {
+		if err := c.restoreLabels(ctx, definition); err != nil {
+			return err
+		}
 		if err := c.restoreStringDefaults(ctx, definition); err != nil {
 			return err
 		}

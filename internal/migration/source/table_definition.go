@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // ReadTableDefinition returns the current CREATE statement of the source's table with the name of table, or "" if there is none.
@@ -49,13 +50,6 @@ func (c *Conn) ConvertToUTF8(ctx context.Context, text, characterSet string) (st
 	return row[0], nil
 }
 
-var supplementaryCharacterPattern = regexp.MustCompile(`[\x{10000}-\x{10FFFF}]`)
-
-// MaskSupplementaryCharacters returns an ENUM or SET label as MySQL prints it in a definition.
-func MaskSupplementaryCharacters(label string) string {
-	return supplementaryCharacterPattern.ReplaceAllString(label, "?")
-}
-
 // SurvivesUTF8 reports whether all text of a character set keeps its bytes when it is converted to UTF-8 and back.
 func SurvivesUTF8(characterSet string) bool {
 	return slices.Contains([]string{"utf8mb4", "utf8mb3", "utf8", "latin1", "ascii"}, characterSet)
@@ -65,12 +59,13 @@ func SurvivesUTF8(characterSet string) bool {
 func MayBePrintedInexactly(column catalog.Column) bool {
 	t := &column.Type
 	if t.Kind.HasLabels() {
-		return slices.ContainsFunc(t.Labels, func(label string) bool { return strings.Contains(label, "?") })
+		return mayLoseLabelBytes(strings.Join(t.Labels, ""), t.Collation.CharsetName())
 	}
 	if column.Default == nil || len(column.Default.Value) == 0 {
 		return false
 	}
 	return (t.Kind == catalog.KindFloat && rowcodec.DecodeFloat(column.Default.Value) != 0) ||
+		(t.Kind.IsBinary() && (slices.Contains(column.Default.Value, '?') || !sqlvalue.IsASCII(string(column.Default.Value)))) ||
 		(t.Kind.IsText() && (!SurvivesUTF8(t.Collation.CharsetName()) || slices.Contains(column.Default.Value, '?')))
 }
 

@@ -52,7 +52,7 @@ func compareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 		return none, fmt.Errorf("parse the cluster's definition of %s: %w", table.QualifiedName(), err)
 	}
 	if !slices.Equal(listClauses(onSource), listClauses(inCluster)) {
-		for _, expression := range slices.Concat(listExpressions(onSource), listExpressions(inCluster)) {
+		for _, expression := range slices.Concat(onSource.ListExpressions(), inCluster.ListExpressions()) {
 			if *expression, err = normalizeExpression(ctx, conn, table, *expression); err != nil {
 				return none, err
 			}
@@ -87,9 +87,6 @@ func parseDefinition(database, sql string, serverVersion int) (*catalog.Table, e
 	for position := range table.Columns {
 		column := &table.Columns[position]
 		column.Comment, column.HasExplicitCollation = "", false
-		for index, label := range column.Type.Labels {
-			column.Type.Labels[index] = source.MaskSupplementaryCharacters(label)
-		}
 	}
 	for _, index := range table.ListUserIndexes() {
 		index.Comment, index.UsingBTree, index.KeyBlockSize = "", false, 0
@@ -144,28 +141,6 @@ func compareClauses(prefix string, onSource, inCluster *catalog.Table) (comparis
 		comparison.differences = []string{prefix + "the order of the columns differs"}
 	}
 	return comparison
-}
-
-func listExpressions(table *catalog.Table) (expressions []*string) {
-	for _, column := range table.Columns {
-		if column.Generated != nil {
-			expressions = append(expressions, &column.Generated.Expression)
-		} else if column.Default != nil {
-			expressions = append(expressions, &column.Default.Expression)
-		}
-	}
-	for position := range table.Checks {
-		expressions = append(expressions, &table.Checks[position].Expression)
-	}
-	for _, index := range table.ListUserIndexes() {
-		for position := range index.Parts {
-			expressions = append(expressions, &index.Parts[position].Expression)
-		}
-	}
-	for method := table.Partitioning; method != nil; method = method.Subpartitioning {
-		expressions = append(expressions, &method.Expression)
-	}
-	return slices.DeleteFunc(expressions, func(expression *string) bool { return *expression == "" })
 }
 
 // normalizeExpression has the source print expression, because MySQL stores a rewritten form, such as a <= b for

@@ -16,11 +16,11 @@ import (
 // before its first invalid byte, as in SHOW CREATE TABLE, and no row may have it.
 func (b *tableBuilder) reinterpretLabels(column *catalog.Column, from catalog.Collation) {
 	t := &column.Type
-	if sqlvalue.IsASCII(strings.Join(t.Labels, "")) || from.CharsetName() == t.Collation.CharsetName() ||
+	if sqlvalue.IsASCII(strings.Join(t.Labels, "")) && !sqlvalue.IsWide(from) && !sqlvalue.IsWide(t.Collation) || from.CharsetName() == t.Collation.CharsetName() ||
 		from.CharsetName() == "utf8mb3" && t.Collation.CharsetName() == "utf8mb4" {
 		return
 	}
-	refusal := sqlerror.NewUnsupported("CONVERT TO CHARACTER SET for the non-ASCII labels of column %s", column.Name)
+	refusal := sqlerror.NewUnsupported("CONVERT TO CHARACTER SET that changes the text of the labels of column %s", column.Name)
 	isUTF8 := strings.HasPrefix(t.Collation.CharsetName(), "utf8")
 	if b.session.isClient() || len(b.change.Columns)+len(b.change.ColumnEdits) > 0 || sqlvalue.IsWide(from) || !isUTF8 && t.Collation.CharsetName() != "latin1" {
 		b.failWith(refusal)

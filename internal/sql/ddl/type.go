@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"bytes"
 	"strings"
 	"unicode/utf8"
 
@@ -160,8 +161,15 @@ func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []sy
 	}
 	for _, literal := range literals {
 		// The round trip replaces what the column's character set lacks, as in MySQL.
-		text, _ := rowcodec.Transcode(nil, t.Collation, literal.Collation, []byte(literal.Text))
-		text, _ = rowcodec.Transcode(nil, catalog.CollationDefault, t.Collation, text)
+		isBinary := literal.Collation == catalog.CollationBinary
+		if size := rowcodec.GetMinCharacterSize(t.Collation); isBinary && len(literal.Text)%size > 0 {
+			literal.Text = strings.Repeat("\x00", size-len(literal.Text)%size) + literal.Text
+		}
+		stored, _ := rowcodec.Transcode(nil, t.Collation, literal.Collation, []byte(literal.Text))
+		text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, t.Collation, stored)
+		if encoded, _ := rowcodec.Transcode(nil, t.Collation, catalog.CollationDefault, text); isBinary && !bytes.Equal(encoded, stored) {
+			b.refuse("a label of column %s whose bytes change in a conversion to Unicode and back", name)
+		}
 		label := string(text)
 		if t.Collation != catalog.CollationBinary {
 			label = strings.TrimRight(label, " ")

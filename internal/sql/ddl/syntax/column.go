@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 var typeKinds = map[string]catalog.Kind{
@@ -103,7 +104,9 @@ func (p *parser) parseLabel() Literal {
 	if p.Token.Kind == lexer.Hex || p.Token.Kind == lexer.Bits {
 		return *p.acceptLiteral()
 	}
-	return Literal{Kind: LiteralString, Text: p.ExpectKind(lexer.String), Collation: catalog.CollationDefault}
+	// MySQL converts a label to the connection's character set, and from that to the column's.
+	text, _ := rowcodec.Transcode(nil, p.options.Collation, catalog.CollationDefault, []byte(p.ExpectKind(lexer.String)))
+	return Literal{Kind: LiteralString, Text: string(text), Collation: p.options.Collation}
 }
 
 func (p *parser) parseCharsetAttributes(t *DataType) {

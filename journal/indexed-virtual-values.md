@@ -1,0 +1,40 @@
+# Indexed virtual columns get the values of the source's index
+
+## Problem
+
+MySQL computes a virtual column in the reader's session, but its index keeps the writer's value. The load guessed one zone and one mode for a table. A unique `DATE(at)` that
+was written at +09:00 then admitted a duplicate. A date that only `ALLOW_INVALID_DATES` accepts was loaded as NULL. `migrate verify` passed both.
+Two earlier entries said that SQL cannot read those entries. A query that the index covers does.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Scan the index for each key range | Quadratic. It remains as the last resort for unknown settings |
+| Scan it once and keep the entries | They are stale in the next snapshot |
+| A self-join on the source | It can try other zones, but [no other mode](source-table-cache.md) |
+| Look up each row under the values that our engine computes for likely settings | Chosen. One lookup for each row while the writers' settings stay the same |
+
+The candidates are the source's own value, four modes, the week formats, the division scales and 105 zone offsets. Those that matched last come first. A query looks up 128 rows.
+
+## What the experiments showed
+
+- InnoDB hides the entry of a row that was updated or deleted after the snapshot, unless the reader computes the same value. A lookup therefore runs in its candidate's zone.
+  For other settings, a row without a visible entry gets the first candidate that the lookups could not exclude.
+- An update from another zone logs both images with the updater's value, and leaves the entry. The stream now keeps the stored value if both images agree.
+- Without a key, a lookup shows only that some row has the value. Trying the division scales in ascending order gave 8/7 the entry of 7/7, so they descend.
+- The scan of a table without a key occupies its connection, so its lookups use a session outside the snapshot. The stream replaces the rows in which that differs.
+
+Entries with NULL in a unique index are not looked up, since MySQL does not extend such an index with the primary key.
+
+## Siblings
+
+Functional indexes have no stored value, and a unique one on a `TIMESTAMP` was already refused. A streamed cascade computes its virtual columns in UTC, because the binlog has no zone for it.
+`verify` now compares the zone-dependent columns of a unique index, so it reports that.
+
+## Cost and tests
+
+Only tables whose indexed virtual column uses dates, times, a division or encryption pay for lookups, and `verify` reads their rows instead of digests. The cost was not measured.
+`TestClusterHasTheIndexedValuesOfEachWriter` in test/load has seven kinds of expression under three kinds of key, each written by two sessions.
