@@ -63,7 +63,7 @@ func (s *lockingScan) findEntry(ctx context.Context) (err error) {
 	isValid := s.hasEntry
 	if s.current == nil {
 		s.commitCount = s.state.locks.commitCount.Load()
-		if s.current, err = s.transaction.scope.table.epoch.OpenTableReader(ctx, s.table.ID); err != nil {
+		if s.current, err = s.transaction.openCurrentReader(ctx, s.table); err != nil {
 			return err
 		}
 		if err := s.openIterator(s.current); err != nil {

@@ -167,7 +167,7 @@ func (t *Transaction) readCurrentRow(ctx context.Context, table *catalog.Table, 
 	if bytes.Equal(key, t.lastRead.key) {
 		return t.lastRead.row, nil
 	}
-	reader, err := t.scope.table.epoch.OpenTableReader(ctx, table.ID)
+	reader, err := t.openCurrentReader(ctx, table)
 	if err != nil {
 		return nil, err
 	}
@@ -175,4 +175,18 @@ func (t *Transaction) readCurrentRow(ctx context.Context, table *catalog.Table, 
 	row, _, err := reader.Get(nil, key)
 	t.dependency = commit.SelectLater(t.dependency, reader.Dependency())
 	return row, err
+}
+
+// openCurrentReader returns the pending state of table, in which every row that the transaction has locked is unchanged.
+// A cutover or rollback is ordered before any write that ignores those locks, so the check must follow the opening.
+func (t *Transaction) openCurrentReader(ctx context.Context, table *catalog.Table) (*commit.Reader, error) {
+	reader, err := t.scope.table.epoch.OpenTableReader(ctx, table.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.checkAuthority(); err != nil {
+		reader.Close()
+		return nil, err
+	}
+	return reader, nil
 }

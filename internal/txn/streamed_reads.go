@@ -106,6 +106,10 @@ func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table
 		if t.options.Session.hasLostLocksToMigration() {
 			return nil, ErrSessionLocksLost
 		}
+		// checkStreamedReads covers neither the row locks from before a rollback nor the writes of clients after a cutover.
+		if err := t.checkAuthority(); err != nil {
+			return nil, err
+		}
 	}
 	return t.streamed.view.Reader, checkView(t.streamed.view, true, table, index)
 }

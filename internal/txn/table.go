@@ -117,6 +117,9 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 	}
 	if state == nil {
 		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID), period: t.scope.table.epoch.GatePeriod()}
+		if mode == LockExclusive && state.period.AcceptsUpstream(table.Database) { // A rollback has followed passGate.
+			return nil, commit.ErrAuthorityChanged
+		}
 		t.tables = append(t.tables, state)
 	}
 	state.table, state.referencedIndexes = table, listReferencedIndexes(t.scope.table.epoch.State().Catalog, table)
