@@ -122,10 +122,11 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		c.releaseWorker(parsed)
 	}
 	c.session.engine.SetReadConfirmed(c.pendingRead.TakeConfirmation() && isRead)
+	c.session.hasCommitted = false
 	result, forwarded, err := c.route(ctx, parsed)
 	c.session.engine.SetReadConfirmed(false)
 	if c.proxied != nil && !isFatal(err) && !engine.IsInterruption(err) && !sqlerror.HasNumber(err, sqlerror.OptionPrevents) {
-		err = cmp.Or(c.proxied.CheckClusterRead(ctx, forwarded), err)
+		err = cmp.Or(c.checkProxiedRead(ctx, parsed, forwarded), err)
 	}
 	if fileErr := c.finishLocalFile(); fileErr != nil {
 		err = fileErr

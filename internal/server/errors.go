@@ -54,5 +54,5 @@ func newOutcomeUnknownError() *sqlerror.Error {
 // newLocksLostError closes the connection, because that is the only way in which MySQL takes locks from a session,
 // and so the only one that applications handle.
 func newLocksLostError() error {
-	return fatalError{sqlerror.New(1152, "The leader changed or became unreachable, or a migration moved the writes or could not wait any longer, and this session's locks and temporary tables were lost; the connection is closed")}
+	return fatalError{sqlerror.New(sqlerror.AbortedConnection, "The leader changed or became unreachable, or a migration moved the writes or could not wait any longer, and this session's locks and temporary tables were lost; the connection is closed")}
 }

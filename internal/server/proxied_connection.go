@@ -124,6 +124,17 @@ func (c *connection) serveProxiedCommand(payload []byte) bool {
 	return !errors.Is(err, proxy.ErrSourceLost) && c.reply(err)
 }
 
+// checkProxiedRead follows parsed on the cluster, and ends the connection if parsed may have read outdated rows.
+func (c *connection) checkProxiedRead(ctx context.Context, parsed *statement, isForwarded bool) error {
+	if c.session.hasCommitted && parsed.engine != nil && parsed.engine.UsesOnlyVariables() {
+		return nil
+	}
+	if err := c.proxied.CheckClusterRead(ctx, isForwarded); err != nil {
+		return c.session.newTerminationError(err)
+	}
+	return nil
+}
+
 // proxiedConnection implements proxy.Connection.
 type proxiedConnection struct {
 	*connection

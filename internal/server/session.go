@@ -57,6 +57,8 @@ type session struct {
 	engine  *engine.Session
 	// holdsRemoteLocks reports the locks and temporary tables of the client's session on the leader. It is nil in that session.
 	holdsRemoteLocks func() bool
+	// hasCommitted is true once the client's current statement has committed a change, here or on the leader.
+	hasCommitted bool
 }
 
 func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.ReadCloser, error)) *session {
@@ -159,7 +161,9 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	case parsed.local != nil:
 		return result, parsed.local(ctx, writer)
 	case parsed.account != nil:
-		return result, s.engine.RunClientStatement(func() error { return s.executeAccountStatement(ctx, parsed.account) })
+		err = s.engine.RunClientStatement(func() error { return s.executeAccountStatement(ctx, parsed.account) })
+		s.hasCommitted = s.hasCommitted || s.engine.HasCommitted() || err == nil
+		return result, err
 	}
 	// Without this check, BEGIN or CALL would start on a node whose leadership has not begun, and then fail.
 	if startsOnLeader {
@@ -168,13 +172,23 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		}
 	}
 	result, err = s.engine.Execute(ctx, parsed.engine, parsed.parameters, writer)
+	s.hasCommitted = s.hasCommitted || s.engine.HasCommitted()
 	switch {
 	case err == nil || !s.hasLostLocks():
 		return result, err
 	case sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit):
 		return result, fatalError{err}
 	}
-	return result, newLocksLostError()
+	return result, s.newTerminationError(newLocksLostError())
+}
+
+// newTerminationError returns the error that closes the connection for cause, after a statement has run. It is the only way to replace
+// the result of that statement.
+func (s *session) newTerminationError(cause error) error {
+	if s.hasCommitted {
+		cause = engine.ConvertErrorAfterCommit(cause)
+	}
+	return fatalError{cause}
 }
 
 // runInternalStatement parses text, which the client did not send, and passes it to execute.

@@ -17,6 +17,7 @@ const (
 	TableFull            = 1114
 	TooManyTables        = 1116
 	NoSuchTable          = 1146
+	AbortedConnection    = 1152
 	UnknownKey           = 1176
 	ErrorDuringCommit    = 1180
 	UnknownVariable      = 1193

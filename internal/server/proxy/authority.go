@@ -34,13 +34,16 @@ func (s *Session) CheckClusterRead(ctx context.Context, isForwarded bool) error 
 	} else if s.proxy.getRoute().Side != Source {
 		return nil
 	}
-	return errors.Join(sqlerror.New(errorAbortedConnection, "%s; the connection is closed", cause), ErrSessionEnded)
+	return errors.Join(sqlerror.New(sqlerror.AbortedConnection, "%s; the connection is closed", cause), ErrSessionEnded)
 }
 
 // convertFenceError replaces the source's error 1290, which asks for a retry, if the statement may have committed before the fence.
-func convertFenceError(err error, found *effects) error {
+// wasOpen and isOpen tell whether a transaction was open before and after the command.
+func convertFenceError(err error, found *effects, wasOpen, isOpen bool) error {
+	// The statements that continue after an implicit commit are among those with needsConfirmedRoute.
+	mayHaveCommitted := found.callsProcedure || found.executesByName || found.needsConfirmedRoute && (wasOpen || found.hasSeveralStatements) && !isOpen
 	refusal, hasNumber := sqlerror.As(err)
-	if !hasNumber || refusal.Number != sqlerror.OptionPrevents || !strings.Contains(refusal.Message, "read-only") || !found.callsProcedure && !found.executesByName {
+	if !hasNumber || refusal.Number != sqlerror.OptionPrevents || !strings.Contains(refusal.Message, "read-only") || !mayHaveCommitted {
 		return err
 	}
 	return &sqlerror.Error{Number: sqlerror.ErrorDuringCommit, SQLState: "40003",

@@ -20,9 +20,8 @@ const (
 	// idleExportDelay leaves a client the time to ask for the diagnostics of its last statement, which an export replaces.
 	idleExportDelay = time.Second
 	// moveTimeout allows for thousands of sessions that move at once.
-	moveTimeout            = 30 * time.Second
-	errorAbortedConnection = 1152
-	errorNoSuchSavepoint   = 1305
+	moveTimeout          = 30 * time.Second
+	errorNoSuchSavepoint = 1305
 	// rollbackStatement does not depend on completion_type.
 	rollbackStatement = "ROLLBACK AND NO CHAIN NO RELEASE"
 )
@@ -31,7 +30,7 @@ const (
 var ErrSessionEnded = errors.New("the session has ended")
 
 func newSessionEndedError(cause string) error {
-	return errors.Join(sqlerror.New(errorAbortedConnection, "%s. The statement was not executed, an open transaction is rolled back, and the connection is closed", cause), ErrSessionEnded)
+	return errors.Join(sqlerror.New(sqlerror.AbortedConnection, "%s. The statement was not executed, an open transaction is rolled back, and the connection is closed", cause), ErrSessionEnded)
 }
 
 // endSession releases the session's locks on both sides.

@@ -323,7 +323,8 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 		s.relayed = nil
 	} else {
 		s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false // The proxy's own commands set them too.
-		err = convertFenceError(s.runOnSource(ctx, payload, s.relayPacket), found)
+		err = s.runOnSource(ctx, payload, s.relayPacket)
+		err = convertFenceError(err, found, wasOpen, s.hasOpenTransaction())
 	}
 	if err == nil || command == mysql.COM_QUERY && s.connection.GetWriter().Sequence != firstSequence {
 		s.tracked.applyEffects(found, err != nil)

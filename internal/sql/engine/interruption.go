@@ -8,7 +8,8 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// Errors 1213 and 1290 tell a client to repeat its work. Where the cluster causes them, nothing of the statement may remain.
+// Errors 1213, 1290 and 1152, and that of a full disk, tell a client to repeat its work. Where the cluster causes them, nothing of the
+// statement may remain. ConvertErrorAfterCommit enforces that for a statement that has committed.
 
 // signalError marks an error of SIGNAL or RESIGNAL, which may have any number.
 type signalError struct{ error }
@@ -33,22 +34,40 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	}
 	s.hasCompletedEffects, s.hasCommitted = false, false
 	err := execute()
-	if !IsInterruption(err) {
-		return err
-	}
+	switch {
+	case !IsInterruption(err):
 	// No handler of a procedure has seen err, so none has rolled back.
-	if s.transaction != transaction && (transaction != nil || s.settings.autocommit) {
+	case s.transaction != transaction && (transaction != nil || s.settings.autocommit):
 		s.rollback()
-	} else if s.transaction != nil {
+	case s.transaction != nil:
 		s.transaction.UndoClientStatement()
 	}
+	switch {
+	case s.hasCommitted:
+		return ConvertErrorAfterCommit(err)
+	case s.hasCompletedEffects && errors.Is(err, commit.ErrNotLeader):
+		return txn.ErrOutcomeUnknown
+	}
+	return err
+}
+
+// HasCommitted reports whether the last statement of RunClientStatement has committed a change, explicitly or implicitly.
+func (s *Session) HasCommitted() bool { return s.hasCommitted }
+
+// ConvertErrorAfterCommit returns the error of a statement that has committed a change: 1180 if err would tell the client that nothing
+// was applied, and otherwise err. As in MySQL, a deadlock and the error of SIGNAL stay unchanged.
+func ConvertErrorAfterCommit(err error) error {
+	if _, isSignal := errors.AsType[signalError](err); isSignal || err == nil {
+		return err
+	}
 	switch cause := toSQLError(txn.ConvertError(err)); {
-	case s.hasCommitted && cause.Number != sqlerror.ErrorDuringCommit:
+	case cause.Number == sqlerror.ErrorDuringCommit && errors.Is(err, commit.ErrNotLeader):
+		return txn.ErrOutcomeUnknown
+	case cause.Number == sqlerror.ErrorDuringCommit:
+	case IsInterruption(err), cause.Number == sqlerror.OptionPrevents, cause.Number == sqlerror.AbortedConnection, errors.Is(err, commit.ErrDiskFull):
 		partial := *txn.ErrOutcomeUnknown
 		partial.Message = "The statement was interrupted after it had committed changes; check before retrying. The cause was: " + cause.Message
 		return &partial
-	case (s.hasCommitted || s.hasCompletedEffects) && errors.Is(err, commit.ErrNotLeader):
-		return txn.ErrOutcomeUnknown
 	}
 	return err
 }

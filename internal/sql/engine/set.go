@@ -238,6 +238,7 @@ func (s *Session) setReadOnly(ctx *expression.Context, name string, isOn bool) e
 		}
 	}
 	if err := epoch.Commit(ctx, &transaction); !errors.Is(err, statemachine.ErrConditionFailed) {
+		s.hasCommitted = s.hasCommitted || err == nil
 		return err
 	}
 	return sqlerror.New(sqlerror.OptionPrevents, "The migration changed during the statement, so %s was not changed", name)
