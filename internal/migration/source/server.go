@@ -68,6 +68,7 @@ func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 	settings, err := c.readGlobalVariables(ctx, "")
 	if err == nil && c.Capabilities().HasServerOptions {
 		settings["transload_character_set_client_handshake"], err = c.readClientHandshakeOption(ctx)
+		settings["transload_mysql_version"] = strconv.Itoa(c.VersionNumber())
 	}
 	if settings["time_zone"] == "SYSTEM" && slices.Contains(utcZoneNames, settings["system_time_zone"]) {
 		settings["time_zone"] = "+00:00"

@@ -31,6 +31,8 @@ type Query struct {
 	IsExpression, IsCursor bool
 	// These are true if the query has a FROM clause, @@warning_count or @@error_count, and LAST_INSERT_ID(expression).
 	HasFromClause, ReadsDiagnostics, SetsInsertID bool
+	// DeprecatedOperators has each occurrence of the logical operators &&, || and !.
+	DeprecatedOperators []string
 	// Timeout comes from the hint MAX_EXECUTION_TIME.
 	Timeout time.Duration
 

@@ -76,7 +76,8 @@ type Reference struct {
 	scan *plan.Scan
 	// isInSubquery is true in a subquery, unless MySQL stores the rows of an enclosing derived table or view first.
 	isInSubquery bool
-	// isInDerivedSubquery is true within a subquery and exactly one derived table. isMergedIntoChange adds that MySQL merges
+	// isInDerivedSubquery is true within a subquery of exactly one derived table, and in the tables that this subquery merges.
+	// isMergedIntoChange adds that MySQL merges
 	// this table into the outermost block of UPDATE or DELETE.
 	isInDerivedSubquery, isMergedIntoChange bool
 }

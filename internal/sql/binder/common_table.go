@@ -72,7 +72,7 @@ func (s *scope) expandCommonTable(definition *commonTable, alias string) *table 
 	if definition.mayRecurse && readsTable(syntax.Query, syntax.Name) {
 		query = inner.bindRecursion(syntax)
 	} else {
-		inner.derivedDepth = s.derivedDepth + 1
+		inner.derivedDepth, inner.subqueryDerivedDepth = s.derivedDepth+1, s.subqueryDerivedDepth
 		query = inner.bindQuery(syntax.Query, queryUse{isTable: true, mayMerge: true, isEvaluatedOnce: s.block.isEvaluatedOnce})
 	}
 	definition.shared.ReferenceCount++

@@ -198,6 +198,6 @@ func (s *scope) bindSubquery(query ast.QueryExpression, use queryUse) *expressio
 
 func (s *scope) bindNestedQuery(query ast.QueryExpression, use queryUse) relation {
 	inner := s.enterSubquery()
-	inner.isInSubquery = true
+	inner.isInSubquery, inner.subqueryDerivedDepth = true, s.derivedDepth
 	return inner.bindQuery(query, use)
 }

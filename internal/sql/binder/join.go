@@ -62,6 +62,11 @@ func (s scope) bindTableExpression(node ast.TableExpression) joinOperand {
 	case *ast.JSONTable:
 		bound = s.bindJSONTable(node)
 	}
+	if s.changesRows && bound.reference == nil && !bound.isAlwaysMerged() {
+		for _, reference := range s.References[firstReference:] {
+			reference.isInDerivedSubquery = false
+		}
+	}
 	if s.changesRows && !s.block.isQuery && bound.isAlwaysMerged() && s.isMergingCertain() { // Its subqueries become those of the statement.
 		for _, reference := range s.References[firstReference:] {
 			reference.isMergedIntoChange = reference.isInDerivedSubquery

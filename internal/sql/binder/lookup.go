@@ -145,9 +145,8 @@ func (l lookupScope) comparesBigIntAsDouble(e plan.Expression) bool {
 	if key, _ := l.matchRestriction(e); key == nil || key.Type.Kind != catalog.KindBigInt {
 		return false
 	}
-	return slices.ContainsFunc(operands, func(operand plan.Expression) bool {
-		return isComparedAsDouble(operand) && !expression.IsConstant(operand)
-	}) ||
+	isVariable := func(e plan.Expression) bool { return isComparedAsDouble(e) && !expression.IsConstant(e) }
+	return slices.ContainsFunc(operands, isVariable) ||
 		isCallOf(e, ast.OperatorIn) && slices.ContainsFunc(operands[1:], func(member plan.Expression) bool { return !isComparedAsDouble(member) })
 }
 

@@ -43,8 +43,8 @@ type scope struct {
 	// outer is the position of the subquery in the enclosing block, or nil.
 	outer                                         *scope
 	isInAggregate, isInSubquery, isInDerivedTable bool
-	// derivedDepth counts the enclosing derived tables and common table expressions.
-	derivedDepth int
+	// derivedDepth counts the enclosing derived tables and common table expressions, and subqueryDerivedDepth those around the innermost subquery.
+	derivedDepth, subqueryDerivedDepth int
 	// mayWrite is true among the tables that the statement can change.
 	mayWrite bool
 }

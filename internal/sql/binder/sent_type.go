@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -32,7 +33,25 @@ func (b *block) setSentTypes(isMaterialized bool) {
 			}
 		case isMaterialized || isStored && !expression.IsConstant(selected.value):
 			selected.sentType = newStoredInteger(t)
+			selected.sentType.Kind = cmp.Or(getStoredDatePartKind(selected.value), selected.sentType.Kind)
 		}
+	}
+}
+
+var (
+	shortDateParts = []string{"quarter", "month", "day", "dayofmonth", "dayofyear", "dayofweek", "weekday", "weekofyear", "to_days"}
+	longDateUnits  = []sqlvalue.Datum{"day_minute", "day_second", "day_microsecond", "hour_microsecond", "minute_microsecond"}
+)
+
+// getStoredDatePartKind returns 0 unless e is a date function whose length in MySQL differs from that of its type.
+func getStoredDatePartKind(e plan.Expression) catalog.Kind {
+	switch {
+	case isCallOf(e, "microsecond"), isCallOf(e, "extract") && slices.Contains(longDateUnits, e.Operands()[1].(*expression.Constant).Value.Datum):
+		return catalog.KindBigInt
+	case isCallOf(e, shortDateParts...), isCallOf(e, "extract"):
+		return catalog.KindInt
+	default:
+		return 0
 	}
 }
 

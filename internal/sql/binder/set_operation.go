@@ -79,6 +79,10 @@ func (b *binder) mergeColumnTypes(first, second *sqlvalue.Type) *sqlvalue.Type {
 		refuse(fmt.Sprintf("a set operation on a %s and a %s", first.Kind, second.Kind))
 	case losesCharacters(first, merged) || losesCharacters(second, merged):
 		refuse("a set operation on computed utf8mb4 text and " + merged.Collation.CharsetName() + " text")
+	case first.Kind.HasLabels() && second.Kind == sqlvalue.KindNull:
+		return first
+	case second.Kind.HasLabels() && first.Kind == sqlvalue.KindNull:
+		return second
 	case first.IsTimestampColumn() && second.IsTimestampColumn() && first.Scale == second.Scale:
 		return first
 	case merged.Coercibility == sqlvalue.CoercibilityNone:

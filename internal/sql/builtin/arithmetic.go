@@ -27,6 +27,26 @@ var arithmeticDefinitions = map[string]definition{
 		refuseBinaryString(b, b.types[0])
 		return newStrict(sqlvalue.TypeSigned, func(c *Call) datum { return int64(bits.OnesCount64(c.getInteger(0).Bits)) })
 	}},
+	// These are ? / ? where MySQL takes it for an integer. The result of the second one is rounded anyway.
+	"integer /":        defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient }),
+	"stored integer /": defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient.Round(0) }),
+}
+
+// defineIntegerQuotient defines a division of integers that fails unless truncating the quotient gives the result of adjust.
+func defineIntegerQuotient(adjust func(sqlvalue.Decimal) sqlvalue.Decimal) definition {
+	return definition{2, 2, func(b *binder) *Function {
+		exact, truncated := bindArithmetic(b, division), bindIntegerDivision(b)
+		return newStrict(truncated.Type, func(c *Call) datum {
+			quotient, isDefined := exact.evaluate(c).(sqlvalue.Decimal)
+			if !isDefined {
+				return nil
+			}
+			if !adjust(quotient).Equal(quotient.Truncate(0)) {
+				return c.Refuse("a fraction from ? / ? of integers beside a signed integer; use DIV, or CAST a parameter to DECIMAL")
+			}
+			return truncated.evaluate(c)
+		})
+	}}
 }
 
 // signedMagnitude is the exact result of an operation on integers.

@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"math"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -85,85 +84,6 @@ func (b *binder) refuseJSON() {
 	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassJSON }) {
 		b.Refuse("JSON values in %s", b.name)
 	}
-}
-
-// bindBetween compares all three arguments in one type, unless the bounds are tried in a column's type.
-func bindBetween(b *binder) *Function {
-	b.refuseJSON()
-	joint, err := b.NewComparison(b.name, b.types...)
-	b.FailWith(err)
-	if b.types[0].Class() == sqlvalue.ClassDateTime && b.types[1].Class() == sqlvalue.ClassString && b.types[2].Class() == sqlvalue.ClassString &&
-		b.types[1].Collation != b.types[2].Collation && b.types[1].Coercibility == b.types[2].Coercibility {
-		return b.refuse("BETWEEN of a date and strings in two collations")
-	}
-	if b.types[0].IsColumn && b.types[0].Class() == sqlvalue.ClassDateTime && slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) &&
-		slices.ContainsFunc(b.arguments[1:], func(bound Argument) bool { return b.mayBeMorePrecise(&bound, b.types[0]) }) {
-		return b.refuse("BETWEEN of a date column, a number and a more precise bound") // MySQL rounds that bound to the column's type.
-	}
-	if joint.Type.Class() == sqlvalue.ClassDateTime { // The collations must agree although no text is compared.
-		_, err = sqlvalue.MergeCollations(b.Collation, b.name, true, b.types...)
-		b.FailWith(err)
-	}
-	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
-	for i, comparator := range comparators {
-		comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1])
-		if other := &b.arguments[2-i]; b.types[0].IsColumn && b.types[0].Kind == catalog.KindYear && b.arguments[i+1].IsConstant &&
-			!other.IsConstant && other.Type.Class() != sqlvalue.ClassInteger {
-			return b.refuse("BETWEEN of a YEAR, a constant and a computed value that is no integer")
-		}
-		if bound := b.arguments[i+1].Known; bound != nil && b.types[0].IsColumn && !b.arguments[2-i].IsConstant && joint.Type.Class() == sqlvalue.ClassDouble &&
-			bound.Type.Class() == sqlvalue.ClassInteger && b.ToInteger(*bound).GetMagnitude() > 1<<53 {
-			return b.refuse("BETWEEN with a floating-point bound and an integer bound above 2^53")
-		}
-		if b.types[0].IsColumn && b.types[0].Kind == catalog.KindTime && b.arguments[i+1].IsConstant && !b.arguments[i+1].HasFromClause &&
-			(!b.arguments[2-i].IsConstant || b.arguments[2-i].HasFromClause) && b.types[2-i].Class() == sqlvalue.ClassString {
-			return b.refuse("BETWEEN of a TIME column, a constant and a string that is not constant")
-		}
-		if convertsConstant(b.types[0], b.types[i+1]) {
-			b.checkConstants(asIs(i + 1))
-		}
-	}
-	isUnsignedBigInt := b.types[0].Kind == catalog.KindBigInt && b.types[0].Unsigned && !b.arguments[1].IsParameter && !b.arguments[2].IsParameter
-	// Strings beside a number are compared as numbers, so their collations need not agree.
-	if b.types[0].Class() != sqlvalue.ClassString || joint.Type.Class() == sqlvalue.ClassString {
-		if separate := b.newListComparators([]int{1, 2}); separate[0].column != nil && separate[1].column != nil ||
-			(separate[0].column != nil || separate[1].column != nil) && !isUnsignedBigInt {
-			comparators = separate
-		}
-	}
-	for i := 1; i <= 2; i++ {
-		if b.types[0].IsColumn && b.types[0].Kind == catalog.KindTime && b.types[i].IsNumber() && b.arguments[i].isResolvable() {
-			b.constantChecks = append(b.constantChecks, step{i, refuseNumberBeyondTime})
-		}
-	}
-	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		lowerOrder, isLowerKnown := comparators[0].compareArguments(c, 0, 1)
-		upperOrder, isUpperKnown := comparators[1].compareArguments(c, 0, 2)
-		if isOutside := lowerOrder < 0 || upperOrder > 0; isOutside || isLowerKnown && isUpperKnown {
-			return sqlvalue.NewBoolean(!isOutside)
-		}
-		return nil
-	})
-}
-
-// refuseNumberBeyondTime refuses a bound of BETWEEN that MySQL compares with the packed form of a TIME column.
-func refuseNumberBeyondTime(c *Call, index int) {
-	const maxTimeNumber = 838_59_59
-	if !c.get(index).IsNull() && math.Abs(c.getDouble(index)) > maxTimeNumber {
-		c.Refuse("BETWEEN of a TIME column and a number outside the range of TIME")
-	}
-}
-
-// mayBeMorePrecise reports whether bound may have a time or fractional seconds that the type column lacks.
-func (b *binder) mayBeMorePrecise(bound *Argument, column *sqlvalue.Type) bool {
-	if bound.Type.Kind == catalog.KindDateTime && bound.IsConstant && !bound.ReadsClock {
-		return bound.Type.Scale > column.Scale || column.Kind == catalog.KindDate
-	}
-	if !bound.Type.Kind.IsString() || bound.Known == nil || bound.Known.IsNull() {
-		return bound.Type.Kind.IsString()
-	}
-	parsed, _ := b.ParseTemporal(*bound.Known, false, sqlvalue.DateRules{})
-	return parsed.Scale > column.Scale || parsed.HasTime && column.Kind == catalog.KindDate
 }
 
 // constantList is the list of an IN whose members are constant and compare in one type.

@@ -114,7 +114,7 @@ func bindNullIf(b *binder) *Function {
 		t.HasMixedSources = t.HasMixedSources || t.IsAverage && b.types[0].HasMixedSources
 	})
 	if t := b.types[0]; t.Kind.IsTemporal() || t.Kind == catalog.KindYear {
-		resultType = b.newASCIIType(t.Length)
+		resultType = sqlvalue.GetTextRule(t).NewString(t.Length)
 	} else if other := b.types[1]; b.arguments[0].IsConstant && other.IsColumn && (other.Kind == catalog.KindBigInt || other.Kind == catalog.KindYear) {
 		return b.refuse("NULLIF of a constant and a BIGINT or YEAR column")
 	} else if t.IsBinaryString() && other.Kind.IsText() && other.Collation.CharsetName() != "utf8mb4" {

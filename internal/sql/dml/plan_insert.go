@@ -22,6 +22,7 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)
 		p.checkStatefulMembers(bound.Query, bound.Table)
 		keepStraightJoinOrder(bound.Query, nil)
+		p.recordSelectedTexts(bound)
 		columns := bound.Query.Columns()
 		_, hasLimit := bound.Query.(*plan.Limit)
 		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns, hasLimit: hasLimit}
@@ -33,6 +34,20 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 		insert.upsert = &upsert{newRowBinding(bound.Table, clause.Existing, read), newRowBinding(bound.Table, clause.Rejected, read), assignments}
 	}
 	return insert
+}
+
+// recordSelectedTexts calls Facts.RecordStoredText for the select list of INSERT ... SELECT.
+func (p *writePlanner) recordSelectedTexts(bound *plan.Insert) {
+	columns := bound.Query.Columns()[:len(bound.Positions)]
+	plan.VisitNodes(bound.Query, func(node plan.Node) {
+		if project, isProject := node.(*plan.Project); isProject {
+			for _, item := range project.Items {
+				if index := slices.Index(columns, item.Column); index >= 0 {
+					p.builder.Facts.RecordStoredText(item.Value, &bound.Table.Columns[bound.Positions[index]].Type)
+				}
+			}
+		}
+	})
 }
 
 // usesTemporaryTable reports whether MySQL stores the select list of query for all rows before it returns the first.

@@ -252,7 +252,12 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 		}
 		for _, reference := range bound.References {
 			if reference.Table != nil && reference.Table.IsTemporary() {
-				return sqlerror.New(1352, "View's SELECT refers to a temporary table '%s'", reference.Name)
+				return newTemporaryTableInViewError(reference.Name)
+			}
+		}
+		for _, uses := range listRoutineUses(bound.Query) {
+			if uses.TemporaryTable != "" {
+				return newTemporaryTableInViewError(uses.TemporaryTable)
 			}
 		}
 		if err := binder.CheckViewColumns(view, bound.Columns); err != nil {
@@ -260,6 +265,10 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 		}
 	}
 	return nil
+}
+
+func newTemporaryTableInViewError(name string) error {
+	return sqlerror.New(1352, "View's SELECT refers to a temporary table '%s'", name)
 }
 
 func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (result Result, err error) {

@@ -60,6 +60,9 @@ func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.R
 		}
 	}
 	for _, lock := range expansion.locks {
+		if s.findTemporaryTable(lock.Database, lock.Name) != nil {
+			uses.TemporaryTable = lock.Name
+		}
 		if table := expansion.schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {
 			uses.WrittenTables = append(uses.WrittenTables, table.QualifiedName())
 		} else if table != nil {
@@ -70,15 +73,25 @@ func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.R
 }
 
 // findWrittenTable returns the qualified name of a table that a stored function of query writes, or "".
-func findWrittenTable(query plan.Node) (name string) {
+func findWrittenTable(query plan.Node) string {
+	for _, uses := range listRoutineUses(query) {
+		if len(uses.WrittenTables) > 0 {
+			return uses.WrittenTables[0]
+		}
+	}
+	return ""
+}
+
+// listRoutineUses has an element for each call of a stored function in query.
+func listRoutineUses(query plan.Node) (uses []expression.RoutineUses) {
 	plan.VisitAllNodes(query, func(node plan.Node) {
 		for _, root := range plan.ListExpressions(node) {
 			expression.Visit(root, func(e plan.Expression) {
-				if function, isFunction := e.(*expression.Function); isFunction && len(function.Definition.Uses.WrittenTables) > 0 {
-					name = function.Definition.Uses.WrittenTables[0]
+				if function, isFunction := e.(*expression.Function); isFunction && function.Definition.IsStored {
+					uses = append(uses, function.Definition.Uses)
 				}
 			})
 		}
 	})
-	return name
+	return uses
 }

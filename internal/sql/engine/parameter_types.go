@@ -34,6 +34,7 @@ func deriveParameterContexts(bound *binder.Statement) expression.ParameterContex
 			for _, e := range plan.ListTreeExpressions(root) {
 				recordExpression(e)
 			}
+			plan.VisitNodes(root, func(node plan.Node) { plan.RecordWindowFunctions(&facts, node) })
 		}
 	}
 	recordExpression = func(e plan.Expression) {

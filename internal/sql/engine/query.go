@@ -54,6 +54,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err == nil && !f.isExplained {
 			err = s.checkPlacement(ctx, planned)
 		}
+		if f.program == nil && f.history == nil { // MySQL warns only while it parses.
+			expression.WarnDeprecatedOperators(ctx, query.DeprecatedOperators)
+		}
 		s.strict = strict.enterStatement(getRequiredStrictScope(f, query))
 		s.widenStrictScope(choose(f.isStrict, strictInQueries, strictNowhere))
 		if err == nil && !query.Writes { // A write checks them once it is known to be strict.

@@ -15,10 +15,14 @@ import (
 // ClientHandshakeVariable stands for MySQL's option --character-set-client-handshake.
 const ClientHandshakeVariable = "transload_character_set_client_handshake"
 
+// mysqlVersionVariable holds sqlvalue.Settings.MySQLVersion.
+const mysqlVersionVariable = "transload_mysql_version"
+
 // resetVariables gives the variables the values of a new session.
 func (s *Session) resetVariables() {
 	s.variables = readSettings(s.engine.config.Pipeline.Machine().State())
 	delete(s.variables, ClientHandshakeVariable) // A leader of a release without it could not import the session.
+	delete(s.variables, mysqlVersionVariable)
 	s.resetDatabaseVariables()
 	capabilities := wire.Capabilities(s.options.Client.Capabilities)
 	if capabilities.Has(mysql.CLIENT_INTERACTIVE) {

@@ -17,7 +17,7 @@ var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increme
 	innodb_rollback_on_timeout interactive_timeout local_infile lock_wait_timeout long_query_time max_allowed_packet max_execution_time
 	max_sp_recursion_depth max_user_connections net_read_timeout net_write_timeout optimizer_switch password_history password_require_current password_reuse_interval
 	require_secure_transport sql_mode sql_notes sql_require_primary_key sql_safe_updates sql_select_limit time_zone transaction_isolation
-	transaction_read_only transload_character_set_client_handshake wait_timeout`)
+	transaction_read_only transload_character_set_client_handshake transload_mysql_version wait_timeout`)
 
 // hasGlobalEffect reports whether the global value of a variable changes what the cluster does.
 func hasGlobalEffect(name string) bool {

@@ -37,7 +37,7 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 		v.Datum = sqlvalue.DiscardInstant(v.Datum)
 	}
 	target := c.Target.ValueType
-	if v.IsNull() || v.Type.IsTimestampColumn() && target.IsTimestampColumn() && !c.MayNotFit || v.Type == target && target.Kind != catalog.KindDecimal {
+	if v.IsNull() || v.Type.IsTimestampColumn() && target.IsTimestampColumn() && !c.MayNotFit || v.Type == target && target.Kind != catalog.KindDecimal && target.Kind != catalog.KindDouble {
 		return v.Datum // Coerce would discard an instant, and replace the index of an ENUM by its label.
 	}
 	if c.MayNotFit {
@@ -54,7 +54,7 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 		}
 	}
 	converted := state.Coerce(v, target)
-	if number, isDouble := converted.(float64); isDouble && v.Type.Kind == catalog.KindFloat && target.Kind == catalog.KindDouble && target.Scale != sqlvalue.VariableScale {
+	if number, isDouble := converted.(float64); isDouble && target.Kind == catalog.KindDouble && target.Scale != sqlvalue.VariableScale {
 		return sqlvalue.RoundToColumnScale(number, target.Scale)
 	}
 	if number, isDecimal := converted.(sqlvalue.Decimal); isDecimal {

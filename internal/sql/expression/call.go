@@ -40,6 +40,9 @@ func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, e
 		return nil, err
 	}
 	created := &Call{operandList: operands, Name: name}
+	if name == "/" {
+		name = selectDivision(ctx, operands)
+	}
 	if created.Function, err = builtin.Bind(&ctx.Settings, name, arguments); err != nil {
 		return nil, err
 	}

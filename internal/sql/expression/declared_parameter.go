@@ -33,7 +33,7 @@ func (p ParameterContexts) ListDeclaredTypes(parameterCount int) []wire.Type {
 	for index := range types {
 		if context := p[index]; context == contextUnsigned {
 			types[index] = wire.TypeUint64
-		} else if context == contextInteger || context == contextComparedInteger {
+		} else if slices.Contains([]parameterContext{contextInteger, contextComparedInteger, contextIntegerOperand, contextQuotient, contextStoredQuotient}, context) {
 			types[index] = wire.TypeInt64
 		}
 	}

@@ -19,11 +19,21 @@ type Facts struct {
 	// compared with a date, whose earlier types do not matter.
 	parameterUses   map[int]parameterUse
 	variableReads   []*UserVariable
+	storedTexts     []storedText
 	assignmentCount int
 }
 
 var warningAssignment = sqlerror.New(1287, "Setting user variables within expressions is deprecated and will be removed in a future release. "+
 	"Consider alternatives: 'SET variable=expression, ...', or 'SELECT expression(s) INTO variables(s)'.")
+
+var standardOperators = map[string]string{"&&": "AND", "||": "OR", "!": "NOT"}
+
+// WarnDeprecatedOperators warns of each of operators, which are spellings of AND, OR and NOT.
+func WarnDeprecatedOperators(ctx *Context, operators []string) {
+	for i := 0; i < len(operators) && ctx.DeprecatesLogicalSymbols(); i++ {
+		Warn(ctx, sqlerror.New(1287, "'%s' is deprecated and will be removed in a future release. Please use %s instead", operators[i], standardOperators[operators[i]]))
+	}
+}
 
 // Record notes the facts of an expression as it was bound. isCondition is true in WHERE, ON and HAVING.
 func (f *Facts) Record(root Expression, isCondition bool) {
@@ -102,8 +112,8 @@ func (f *Facts) CheckConstants(ctx *Context) error {
 	for range f.assignmentCount {
 		Warn(ctx, warningAssignment)
 	}
-	if len(f.checkedCalls) == 0 {
-		return nil
+	if err := f.checkStoredTexts(ctx); err != nil || len(f.checkedCalls) == 0 {
+		return err
 	}
 	ctx.AllocateRegisters(f.RegisterCount)
 	frame := &callFrame{ctx: ctx}

@@ -30,7 +30,9 @@ type FunctionDefinition struct {
 type RoutineUses struct {
 	// ReadTables and WrittenTables have the qualified names of stored tables.
 	ReadTables, WrittenTables []string
-	AssignsUserVariable       bool
+	// TemporaryTable is empty, or the name of a table that is temporary in the session that bound the call.
+	TemporaryTable      string
+	AssignsUserVariable bool
 }
 
 // Function is a call of a FunctionDefinition.

@@ -1,12 +1,11 @@
 package expression
 
 import (
+	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -32,6 +31,13 @@ const (
 	contextComparedDate
 	// contextComparedTime converts only a DATETIME.
 	contextComparedTime
+	// contextTruncatedInteger is that of a YEAR or BIT. A string without a sign ends at its decimal point, and the client is not told to send an integer.
+	contextTruncatedInteger
+	// contextIntegerOperand is contextComparedInteger that also holds an unsigned integer, for integerOperandIndexes.
+	contextIntegerOperand
+	// These are contextInteger for the operands of a quotient; see markQuotients.
+	contextQuotient
+	contextStoredQuotient
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -41,37 +47,6 @@ var numericContexts = map[sqlvalue.Class]parameterContext{
 // ParameterContexts maps the index of a placeholder to the type that its function or the operands beside it imply. MySQL
 // converts a string parameter to that type, so that balance + ? is exact for drivers that send numbers as text.
 type ParameterContexts map[int]parameterContext
-
-// invalidParameterTypes maps the type of a converted string to an equal type, whose identity marks a lossy conversion.
-var invalidParameterTypes = func() map[*sqlvalue.Type]*sqlvalue.Type {
-	marked := map[*sqlvalue.Type]*sqlvalue.Type{}
-	for _, t := range []*sqlvalue.Type{
-		sqlvalue.TypeSigned, decimalParameterTypes[sqlvalue.MaxScale], sqlvalue.TypeDouble, sqlvalue.TypeDate, dateTimeParameterTypes[1], timeParameterTypes[1],
-	} {
-		marked[t] = new(*t)
-	}
-	return marked
-}()
-
-// IsInvalidParameterType reports whether ParameterContexts.Convert gave t to a string that is not wholly a value of its context.
-func IsInvalidParameterType(t *sqlvalue.Type) bool {
-	for _, marked := range invalidParameterTypes {
-		if t == marked {
-			return true
-		}
-	}
-	return false
-}
-
-// InvalidParameter is a Parameter whose type satisfies IsInvalidParameterType. As in MySQL, only its evaluation warns, so
-// a strict write accepts it in a branch that is not taken.
-type InvalidParameter struct{ Parameter }
-
-// Eval implements Expression.
-func (p *InvalidParameter) Eval(ctx *Context) (sqlvalue.Datum, error) {
-	ctx.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s value in parameter %d", p.ValueType.Kind, p.Index+1)
-	return ctx.Parameters[p.Index], ctx.TakeError()
-}
 
 // listPeerOperands returns the operands of the named function that share one type.
 func listPeerOperands(name string, operands []Expression) (peers []Expression) {
@@ -182,10 +157,29 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 	}
 	context := getNumericContext(peers)
 	isBranch := c.Name == "if" || strings.HasPrefix(c.Name, "case")
-	if context == contextInteger && !isBranch && slices.ContainsFunc(peers, func(e Expression) bool { return e.Type().Unsigned && listUntypedPlaceholders(e) == nil }) {
-		context = contextUnsigned
+	if context != contextInteger || isBranch || !hasUnsignedOperand(peers) {
+		return context, peers
 	}
-	return context, peers
+	if slices.ContainsFunc(peers, func(e Expression) bool { return e.Type().Kind.IsInteger() && listUntypedPlaceholders(e) == nil }) {
+		return contextUnsigned, peers
+	}
+	if c.Name == "/" {
+		return contextDecimal, peers
+	}
+	return contextTruncatedInteger, peers
+}
+
+func hasUnsignedOperand(operands []Expression) bool {
+	return slices.ContainsFunc(operands, func(e Expression) bool { return e.Type().Unsigned && listUntypedPlaceholders(e) == nil })
+}
+
+// integerOperandIndexes has the operands that a function reads as integers. MySQL rounds a string parameter there, but truncates a literal.
+var integerOperandIndexes = map[string][]int{
+	"cast as unsigned": {0}, "&": {0, 1}, "|": {0, 1}, "^": {0, 1}, "<<": {1}, ">>": {1},
+	"left": {1}, "right": {1}, "substring": {1, 2}, "substr": {1, 2}, "mid": {1, 2}, "substring_index": {2}, "insert": {1, 2}, "locate": {2},
+	"repeat": {1}, "space": {0}, "lpad": {1}, "rpad": {1}, "elt": {0}, "make_set": {0}, "export_set": {0, 4}, "conv": {1, 2}, "inet_ntoa": {0},
+	"regexp_instr": {2, 3, 4}, "regexp_substr": {2, 3}, "regexp_replace": {3, 4}, "round": {1}, "truncate": {1}, "format": {1},
+	"makedate": {0, 1}, "maketime": {0, 1}, "from_days": {0}, "period_add": {0, 1}, "period_diff": {0, 1}, "week": {1}, "yearweek": {1},
 }
 
 func (f *Facts) recordParameterContexts(c *Call) {
@@ -195,14 +189,27 @@ func (f *Facts) recordParameterContexts(c *Call) {
 			f.setContext(contextComparedDate, c.operandList)
 		}
 		fallthrough
-	case "between", "in", "field":
+	case "between", "field":
 		f.recordComparedOperands(c.operandList)
+	case "in":
+		// builtin.Comparator converts a constant list to the type of a TIME column.
+		if f.recordComparedOperands(c.operandList); slices.ContainsFunc(c.operandList[1:], func(e Expression) bool { return !IsConstant(e) }) {
+			f.recordComparedTimes(c.operandList)
+		}
+	case "nullif":
+		f.recordComparedTimes(c.operandList)
+	case "char":
+		f.setContext(contextIntegerOperand, c.operandList)
+	case "cast as signed":
+		f.setContext(contextComparedInteger, c.operandList)
+		f.markQuotients(contextStoredQuotient, c.operandList)
 	case "case of":
 		compared := []Expression{c.operandList[0]}
 		for i := 1; i < len(c.operandList)-1; i += 2 {
 			compared = append(compared, c.operandList[i])
 		}
 		f.recordComparedOperands(compared)
+		f.recordComparedTimes(compared)
 	case "+ interval", "- interval":
 		if unit := c.Function.Arguments()[2].Known; unit != nil && slices.Contains(integerUnits, unit.Datum) {
 			f.setContext(contextComparedInteger, c.operandList[1:2])
@@ -210,10 +217,39 @@ func (f *Facts) recordParameterContexts(c *Call) {
 	}
 	if width := len(c.operandList) / 2; strings.HasPrefix(c.Name, RowCallPrefix) {
 		for i := range width {
-			f.recordComparedOperands([]Expression{c.operandList[i], c.operandList[width+i]})
+			pair := []Expression{c.operandList[i], c.operandList[width+i]}
+			f.recordComparedOperands(pair)
+			f.recordComparedTimes(pair)
 		}
 	}
-	f.setContext(deriveParameterContext(c))
+	for _, index := range integerOperandIndexes[c.Name] {
+		if index < len(c.operandList) {
+			f.setContext(contextIntegerOperand, c.operandList[index:index+1])
+		}
+	}
+	context, peers := deriveParameterContext(c)
+	if f.setContext(context, peers); context == contextInteger && c.Name != "div" && !hasUnsignedOperand(peers) {
+		f.markQuotients(contextQuotient, peers)
+	}
+}
+
+// RecordWindowFunction notes the contexts of the value and the default of LAG and LEAD, which share one type.
+func (f *Facts) RecordWindowFunction(function *Aggregate) {
+	if IsWindowFunction(function.Name) && len(function.Arguments) == 3 {
+		peers := []Expression{function.Arguments[0], function.Arguments[2]}
+		context := cmp.Or(getTemporalContext(peers), getNumericContext(peers))
+		if context == contextInteger { // MySQL takes these placeholders for unsigned.
+			context = contextUnsigned
+		}
+		f.setContext(context, peers)
+	}
+}
+
+// recordComparedTimes is for a comparison in which builtin.Comparator does not convert every parameter beside a TIME.
+func (f *Facts) recordComparedTimes(operands []Expression) {
+	if getTemporalContext(operands) == contextTime {
+		f.setContext(contextTime, operands)
+	}
 }
 
 func (f *Facts) recordComparedOperands(operands []Expression) {
@@ -223,7 +259,9 @@ func (f *Facts) recordComparedOperands(operands []Expression) {
 		return !kind.IsInteger() && kind != catalog.KindDecimal && kind != sqlvalue.KindNull && listUntypedPlaceholders(e) == nil
 	}):
 	case numeric == contextInteger:
-		f.setContext(contextComparedInteger, operands)
+		if f.setContext(contextComparedInteger, operands); !hasUnsignedOperand(operands) {
+			f.markQuotients(contextQuotient, operands)
+		}
 	case numeric == contextDecimal:
 		f.setContext(contextComparedDecimal, operands)
 	}
@@ -231,8 +269,11 @@ func (f *Facts) recordComparedOperands(operands []Expression) {
 
 // RecordAssignment notes that value is stored in a column of type t. A bare placeholder is converted by the store itself.
 func (f *Facts) RecordAssignment(value Expression, t *catalog.Type) {
+	f.RecordStoredText(value, t)
 	if _, isCall := value.(*Call); isCall && t.Kind.IsInteger() {
-		f.setContext(contextComparedInteger, []Expression{value})
+		if f.setContext(contextComparedInteger, []Expression{value}); !t.Unsigned {
+			f.markQuotients(contextStoredQuotient, []Expression{value})
+		}
 	} else if isCall && t.Kind == catalog.KindDecimal {
 		f.setContext(contextComparedDecimal, []Expression{value})
 	}
@@ -247,144 +288,4 @@ func (f *Facts) setContext(context parameterContext, operands []Expression) {
 			f.Contexts[placeholder.Index] = context
 		}
 	}
-}
-
-// Convert returns parameters with each string, and each DATETIME beside a TIME, converted to the type of its context. It does not modify parameters.
-func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (converted []sqlvalue.Value, isChanged bool) {
-	converted = parameters
-	for index, context := range p {
-		// A larger index is that of a variable of a stored program.
-		if index >= len(parameters) {
-			continue
-		}
-		value, isValid := context.convertValue(state, parameters[index])
-		if !isValid {
-			value.Type = invalidParameterTypes[value.Type]
-		}
-		if value.Type == parameters[index].Type && (value.Type.Class() != sqlvalue.ClassString || value.Datum == parameters[index].Datum) {
-			continue
-		}
-		if !isChanged {
-			converted, isChanged = slices.Clone(parameters), true
-		}
-		converted[index] = value
-	}
-	return converted, isChanged
-}
-
-func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
-	switch {
-	case v.Type.Class() == sqlvalue.ClassString && c != contextComparedTime:
-		return c.convertString(state, v)
-	case v.Type.Kind == catalog.KindDateTime && (c == contextTime || c == contextComparedTime):
-		converted := sqlvalue.Value{Type: timeParameterTypes[1]}
-		if !v.IsNull() {
-			converted.Datum, _ = state.ToTime(v) // Every DATETIME has a time.
-		}
-		return converted, true
-	}
-	return v, true
-}
-
-func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
-	switch _, isString := v.Datum.(string); {
-	case v.IsNull(): // It has the type of an earlier execution's string.
-		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
-	case !isString:
-		return v, true
-	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDouble:
-		return c.convertToNumber(state, v)
-	case c == contextComparedInteger:
-		return contextInteger.convertComparedNumber(state, v)
-	case c == contextComparedDecimal:
-		return contextDecimal.convertComparedNumber(state, v)
-	case c == contextComparedDate:
-		return removeDateSuffix(state, v), true
-	case c == contextTime:
-		return convertToTime(state, v)
-	default:
-		return c.convertToDate(state, v)
-	}
-}
-
-// convertComparedNumber keeps an invalid string unless it is blank, which raises a warning only as a parameter.
-func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
-	if number, isValid := c.convertToNumber(state, v); isValid || strings.Trim(v.Datum.(string), " ") == "" {
-		return number, isValid
-	}
-	return v, true
-}
-
-func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
-	text := strings.Trim(v.Datum.(string), " ")
-	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && (c == contextInteger || c == contextUnsigned && integer >= 0) {
-		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeSigned}, true
-	}
-	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
-	if state.Try(func(trial *sqlvalue.Context) { number.Datum = trial.ToDecimal(v) }) {
-		return number, true
-	}
-	double := sqlvalue.Value{Type: sqlvalue.TypeDouble}
-	if isValid = state.Try(func(trial *sqlvalue.Context) { double.Datum = trial.ToDouble(v) }); c == contextDouble || isValid && text != "" {
-		return double, isValid
-	}
-	if c == contextInteger || c == contextUnsigned {
-		state.Try(func(trial *sqlvalue.Context) {
-			number.Datum, number.Type = trial.ToInteger(v).Saturate(), sqlvalue.TypeSigned
-		})
-	}
-	return number, false
-}
-
-// removeDateSuffix drops an invalid suffix of the string v, such as Z or +0000 UTC, which MySQL ignores even in a strict write.
-func removeDateSuffix(state *State, v sqlvalue.Value) sqlvalue.Value {
-	var date sqlvalue.DateTime
-	isValid := false
-	if state.Try(func(trial *sqlvalue.Context) {
-		date, isValid = trial.ToComparedDateTime(v, sqlvalue.DateTextParameter)
-		isValid = isValid && !trial.HasFailed()
-	}) || !isValid {
-		return v
-	}
-	trimmed := sqlvalue.Value{Type: v.Type, Datum: state.ToUTF8(sqlvalue.Value{Type: dateTimeParameterTypes[1], Datum: date})}
-	if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
-		return trimmed
-	}
-	return v
-}
-
-func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
-	converted.Type = timeParameterTypes[1]
-	isValid = state.Try(func(trial *sqlvalue.Context) {
-		if duration, hasValue := trial.ToTime(v); hasValue {
-			converted.Datum = duration
-		}
-	})
-	if parsed, isWhole := state.ParseTemporal(v, true, sqlvalue.DateRules{}); parsed.HasDate {
-		isValid = isWhole
-	}
-	return converted, isValid
-}
-
-func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
-	const minDateLength = len("2000-01-01")
-	date, isValid := state.ParseTemporal(v, false, sqlvalue.DateRules{AllowInvalidDates: state.Mode.AllowInvalidDates})
-	hasValue := isValid
-	if !isValid {
-		state.Try(func(trial *sqlvalue.Context) { date, hasValue = trial.ToDateTime(v, trial.GetDateRules()) })
-	}
-	if hasValue {
-		converted.Datum = sqlvalue.NewDateTime(date.Fields)
-	}
-	if text := v.Datum.(string); c == contextDateOrTime && (!isValid || len(text) < minDateLength || text[len("2000")] != '-') {
-		return v, true
-	}
-	if converted.Type = dateTimeParameterTypes[1]; c == contextDate && (!date.HasTime || !isValid) {
-		converted = sqlvalue.Value{Type: sqlvalue.TypeDate}
-		if hasValue {
-			date.Hour, date.Minute, date.Second, date.Microsecond = 0, 0, 0, 0
-			converted.Datum = sqlvalue.NewDateTime(date.Fields)
-		}
-	}
-	return converted, isValid
 }

@@ -27,6 +27,12 @@ var textOperandFunctions = []string{
 	"ascii", "ord", "crc32", "inet_aton", "regexp_instr", "regexp_like",
 }
 
+// temporalOperandFunctions read their operands as dates or times, although their result is a number.
+var temporalOperandFunctions = []string{
+	"year", "quarter", "month", "week", "weekofyear", "yearweek", "day", "dayofmonth", "dayofyear", "dayofweek", "weekday", "hour", "minute", "second",
+	"microsecond", "extract", "to_days", "to_seconds", "time_to_sec", "unix_timestamp", "datediff", "timestampdiff",
+}
+
 func (f *Facts) recordParameterUses(c *Call) {
 	hasOperand := func(predicate func(*sqlvalue.Type) bool) bool {
 		for i, argument := range c.Function.Arguments() {
@@ -42,6 +48,7 @@ func (f *Facts) recordParameterUses(c *Call) {
 	use := useAnyType
 	switch {
 	case strings.HasPrefix(c.Name, "cast as"), slices.Contains(textOperandFunctions, c.Name), c.Function.Type.Class() == sqlvalue.ClassString,
+		slices.Contains(temporalOperandFunctions, c.Name), c.Function.Type.Kind.IsTemporal(),
 		hasOperand(func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() }):
 		return
 	case hasOperand((*sqlvalue.Type).IsNumber), c.Function.Type.IsNumber() && !c.Function.Type.IsBoolean:

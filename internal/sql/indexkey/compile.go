@@ -133,6 +133,8 @@ func getKeyType(t *sqlvalue.Type) (_ catalog.Type, isIndexable bool) {
 	keyType := catalog.Type{Kind: catalog.KindVarChar, Length: maxKeyLength, Collation: t.Collation}
 	if t.IsBinaryString() {
 		keyType.Kind = catalog.KindVarBinary
+	} else if t.Coercibility == sqlvalue.CoercibilityNumeric { // The text of a date is compared in the collation of the other operand.
+		keyType.Collation = defaultSettings.Collation
 	}
 	return keyType, t.Kind.IsString()
 }

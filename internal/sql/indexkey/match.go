@@ -25,6 +25,8 @@ func (m *Matcher) Matches(part *catalog.IndexPart, e plan.Expression) bool {
 	switch {
 	case !isCall:
 		return false
+	case part.Key != nil && e.Type().Kind.IsText() && e.Type().Collation != part.Key.Type.Collation:
+		return false
 	case part.Key != nil:
 		key := getCompiledKey(m.Table, part)
 		return key != nil && m.isEquivalent(key, key.Value, e) && m.hasSameResults(key)

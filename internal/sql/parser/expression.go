@@ -99,7 +99,9 @@ func (c *cursor) continueOperators(left ast.Expression, lowest, highest preceden
 			left, highest = c.parsePredicate(left), precedenceComparison
 			continue
 		}
-		c.Advance()
+		if text := c.Advance().Text; text == "&&" || text == "||" && operator.name == ast.OperatorOr {
+			c.query.DeprecatedOperators = append(c.query.DeprecatedOperators, text)
+		}
 		switch highest = operator.precedence; {
 		case operator.name == "is":
 			if left = c.parseTruthTest(left); !c.Previous.Is("null") && !c.Token.Is("is") {
@@ -213,6 +215,9 @@ func (c *cursor) parseUnary() ast.Expression {
 	if operator.Text == "!" && c.Token.Is("!") && c.isAdjacent() {
 		// MySQL reads this as one negation.
 		c.Fail(sqlerror.NewUnsupported("the operator !!; write NOT NOT"))
+	}
+	if operator.Text == "!" {
+		c.query.DeprecatedOperators = append(c.query.DeprecatedOperators, operator.Text)
 	}
 	defer c.leaveSubtree(c.enterSubtree())
 	if name == "+" {

@@ -189,6 +189,15 @@ type Window struct {
 	Calls []WindowCall
 }
 
+// RecordWindowFunctions records the functions of node in facts if it is a Window.
+func RecordWindowFunctions(facts *expression.Facts, node Node) {
+	if window, isWindow := node.(*Window); isWindow {
+		for _, call := range window.Calls {
+			facts.RecordWindowFunction(call.Function)
+		}
+	}
+}
+
 // Distinct keeps the first of the rows that are equal in Keys. The other columns of Input pass through.
 type Distinct struct {
 	Input Node

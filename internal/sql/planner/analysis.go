@@ -23,6 +23,7 @@ func (b *Builder) analyzeNode(node plan.Node) {
 	for _, e := range expressions {
 		b.Facts.Record(e, isFilter || isJoin)
 	}
+	plan.RecordWindowFunctions(&b.Facts, node)
 	switch node := node.(type) {
 	case *plan.Project:
 		for _, item := range slices.Backward(node.Items) {

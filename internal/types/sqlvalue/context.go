@@ -63,7 +63,18 @@ type Settings struct {
 	MaxPacketSize int
 	// BlockEncryptionMode is empty for the default.
 	BlockEncryptionMode string
+	// MySQLVersion, such as 80400, selects among the conversions that differ between MySQL's releases. 0 selects the oldest, which reject the least.
+	MySQLVersion int
 }
+
+// DerivesParameterTypes reports whether MySQLVersion gives each placeholder a type at PREPARE, instead of treating its value as a literal.
+func (s *Settings) DerivesParameterTypes() bool { return s.MySQLVersion >= 80022 }
+
+// DeprecatesLogicalSymbols reports whether MySQLVersion warns of &&, || and !.
+func (s *Settings) DeprecatesLogicalSymbols() bool { return s.MySQLVersion >= 80017 }
+
+// validatesASCII reports whether MySQLVersion rejects a byte above 127 in a binary string for an ascii column.
+func (s *Settings) validatesASCII() bool { return s.MySQLVersion >= 80022 }
 
 // Warning is one row of SHOW WARNINGS.
 type Warning struct {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -41,7 +42,11 @@ func (s storer) convertString(v Value) string {
 	}
 	text, isExact := Transcode(original, t.Collation, from)
 	invalidOffset := -1
-	if validLength := GetValidLength(text, t.Collation); validLength < len(text) {
+	validLength := GetValidLength(text, t.Collation)
+	if s.requiresASCII(v.Type) && !IsASCII(text) {
+		validLength = strings.IndexFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
+	}
+	if validLength < len(text) {
 		text, invalidOffset = text[:validLength], validLength
 	} else if !isExact {
 		invalidOffset = findInconvertible(original, t.Collation, from)
@@ -71,6 +76,15 @@ func (s storer) convertString(v Value) string {
 		s.warnDataTruncated()
 	}
 	return kept
+}
+
+// requiresASCII reports whether the column is in ascii, and MySQL validates a value of type source that it does not have to convert.
+// It copies a BLOB column to a TEXT, and an ascii column to another, without that.
+func (s storer) requiresASCII(source *Type) bool {
+	t := &s.column.Type
+	isValidated := source.IsBinaryString() && (!source.IsColumn || t.Kind != catalog.KindText) ||
+		source.Collation == t.Collation && source.Coercibility == CoercibilityLiteral
+	return isValidated && s.validatesASCII() && t.Kind.IsText() && t.Collation.CharsetName() == "ascii"
 }
 
 // isVarCharCopy reports whether MySQL copies a column or variable without conversion, and so has another error for a long value.

@@ -1,8 +1,6 @@
-"""With mysql2's execute(), `? - model_year` and `ABS(model_year - ?)` on a YEAR column fail with 1690 if the difference is negative. Likewise for BIT.
+"""With mysql2's execute(), a negative difference of a placeholder and a YEAR or BIT column is computed, as in MySQL.
 
-Harm: answer (a false error). REGRESSION of 4f1e365d: 0f2a4aab equals MySQL 8.4. Promise: SQL-1, CLIENT-5. Needs: plain use.
-Likely cause: ParameterContexts.ListDeclaredTypes (internal/sql/expression/declared_parameter.go) declares an integer beside a YEAR or BIT operand
-of arithmetic, so mysql2 sends an integer and the subtraction is unsigned. MySQL computes these statements in DOUBLE.
+If the placeholder is declared as an integer, mysql2 sends one, and the unsigned subtraction fails with error 1690.
 Control: the same statements with query(), which interpolates on the client.
 The script installs mysql2 3.27.0 with npm, as test/clients does.
 """

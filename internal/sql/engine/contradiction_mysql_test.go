@@ -1,0 +1,72 @@
+//go:build mysql
+
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/sql/engine/enginetest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+const contradictionSchema = "CREATE TABLE t (id INT PRIMARY KEY, big BIGINT, amount DOUBLE(8,3), price FLOAT(8,2), duration TIME, at DATETIME, " +
+	"handle VARCHAR(9) COLLATE utf8mb3_unicode_ci UNIQUE, n INT, KEY (at)); " +
+	"INSERT INTO t VALUES (1, 9007199254740992, -0.211, 0.1, '10:00', '2024-01-02', 'mira', 1), (2, 9007199254740993, 1, 0.2, '11:00', NULL, 'otto', 1)"
+
+// Each pair of statements means the same, but has two outcomes in MySQL 8.4. Transload gives the outcome of equivalent for both.
+func TestMySQLContradictsItself(t *testing.T) {
+	server := mysqltest.Start(t)
+	for _, test := range []struct{ name, setup, statement, equivalent string }{
+		{"invalid parameter in a lookup key", "SET @v = ''; PREPARE a FROM 'DELETE FROM t WHERE id = 77 + ?'; PREPARE b FROM 'DELETE FROM t WHERE id + 0 = 77 + ?'",
+			"EXECUTE a USING @v", "EXECUTE b USING @v"},
+		{"signedness of a user variable", "SET @v = -3; PREPARE a FROM 'SELECT @v > 2 FROM t'; SET @v = 18446744073709551615",
+			"EXECUTE a", "FLUSH TABLES; EXECUTE a"},
+		{"text variable of a program", "CREATE PROCEDURE find(v VARCHAR(20)) SELECT id FROM t WHERE big = v",
+			"CALL find('9007199254740993')", "SELECT id FROM t WHERE big = '9007199254740993'"},
+		{"invalid character in a unique key", "SET NAMES utf8mb3",
+			"SELECT n FROM t WHERE handle = 'mira🌻'", "SELECT n FROM t WHERE handle IN ('mira🌻', 'absent')"},
+		{"scaled DOUBLE", "DO 0", "SELECT id FROM t WHERE amount = -0.211", "SELECT id FROM t WHERE amount + 0 = -0.211"},
+		{"BETWEEN equal literals", "DO 0", "SELECT n FROM t WHERE at BETWEEN '2024-01-01 23:59:59.6' AND '2024-01-01 23:59:59.6'",
+			"SELECT n FROM t WHERE at >= '2024-01-01 23:59:59.6' AND at <= '2024-01-01 23:59:59.6'"},
+		{"TIME BETWEEN with NULL", "DO 0",
+			"SELECT id FROM t WHERE duration NOT BETWEEN '09:00' AND NULL", "SELECT id FROM t WHERE NOT (duration >= '09:00' AND duration <= NULL)"},
+		{"TIME IN parameters", "SET @v = '10:00'; PREPARE a FROM 'SELECT id FROM t WHERE duration IN (?, ?)'; PREPARE b FROM 'SELECT id FROM t WHERE duration = ?'",
+			"EXECUTE a USING @v, @v", "EXECUTE b USING @v"},
+		{"text of a sum", "DO 0", "SELECT CONCAT(SUM(price)) FROM t", "SELECT CONCAT(SUM(price)) FROM t GROUP BY n"},
+		{"shifted parameter", "SET @v = '3'; PREPARE a FROM 'SELECT ? << 1 AS n'", "EXECUTE a USING @v", "SELECT @v << 1 AS n"},
+		{"largest unsigned parameter", "SET @v = '18446744073709551615'; PREPARE a FROM 'SELECT CAST(? AS UNSIGNED) AS n'",
+			"EXECUTE a USING @v", "SELECT CAST(@v AS UNSIGNED) AS n"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			connection, client := connectToEmptyDatabase(t, server), enginetest.Start(t).Connect(t)
+			executeOnBoth := func(statements string) (inMySQL, actual string) {
+				for statement := range strings.SplitSeq(statements, "; ") {
+					inMySQL = executeOnMySQL(t, connection, statement)
+					actual, _ = executeOnEngine(t, client, statement)
+				}
+				return inMySQL, actual
+			}
+			executeOnBoth(contradictionSchema + "; " + test.setup)
+			contradicting, actual := executeOnBoth(test.statement)
+			expected, actualEquivalent := executeOnBoth(test.equivalent)
+			require.NotEqual(t, expected, contradicting)
+			require.Equal(t, expected, actual)
+			require.Equal(t, expected, actualEquivalent)
+		})
+	}
+	t.Run("width of a computed integer", func(t *testing.T) {
+		connection := connectToEmptyDatabase(t, server)
+		for statement := range strings.SplitSeq(contradictionSchema, "; ") {
+			executeOnMySQL(t, connection, statement)
+		}
+		getType := func(modifier string) uint8 {
+			result, err := connection.Execute("SELECT " + modifier + " MONTH(at) FROM t GROUP BY 1")
+			require.NoError(t, err)
+			return result.Fields[0].Type
+		}
+		require.NotEqual(t, getType(""), getType("SQL_BIG_RESULT"))
+	})
+}

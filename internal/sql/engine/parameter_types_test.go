@@ -1,0 +1,57 @@
+package engine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/engine/enginetest"
+)
+
+// A driver whose numbers are doubles sends an integer only for a placeholder that is declared as one.
+func TestPlaceholderIsDeclaredAsInteger(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("CREATE TABLE t (big BIGINT, y YEAR, b BIT(8), day DATE)")
+	for item, expected := range map[string]wire.Type{
+		"? - y": wire.TypeVarChar, "b - ?": wire.TypeVarChar, "? - YEAR(day)": wire.TypeVarChar,
+		"big - ?": wire.TypeInt64, "big & ?": wire.TypeInt64, "LAG(big, 1, ?) OVER ()": wire.TypeUint64,
+	} {
+		statement, err := client.Prepare("SELECT " + item + " FROM t")
+		require.NoError(t, err)
+		_, err = client.Describe(t.Context(), statement)
+		require.NoError(t, err)
+		require.Equal(t, []wire.Type{expected}, statement.ParameterTypes, item)
+	}
+}
+
+func TestDateTimeParameterMatchesTime(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("CREATE TABLE t (duration TIME); INSERT INTO t VALUES ('10:00'), ('11:00')")
+	parameter := wire.NewValue(wire.TypeDateTime, []byte("2024-01-01 10:00:00"))
+	result := client.MustExecute("SELECT NULLIF(duration, ?), CASE duration WHEN ? THEN 1 ELSE 0 END FROM t", parameter, parameter)
+	require.Equal(t, "NULL,1; 11:00:00,0", result.String())
+}
+
+func TestConversionsFollowMySQLVersion(t *testing.T) {
+	t.Parallel()
+	const setup = "SET @city = '東京', @five = 5, @three = 3; PREPARE store_text FROM 'UPDATE IGNORE t SET latin = ?'; " +
+		"PREPARE store_quotient FROM 'UPDATE t SET n = ? / ?'; PREPARE multiply FROM 'SELECT 7 * (? / ?)'"
+	engine := enginetest.Start(t)
+	client := engine.Connect(t)
+	client.MustExecute("CREATE TABLE t (n INT, latin VARCHAR(9) CHARSET latin1, code VARCHAR(9) CHARSET ascii); INSERT INTO t VALUES (); " + setup)
+	client.RequireError("EXECUTE store_text USING @city", 3988)
+	client.RequireError("EXECUTE store_quotient USING @five, @three", sqlerror.NotSupportedYet)
+	client.RequireError("EXECUTE multiply USING @five, @three", sqlerror.NotSupportedYet)
+	client.RequireError("UPDATE t SET code = x'41FF'", sqlerror.IncorrectColumnValue)
+
+	// These are the results of MySQL 5.7.20 and 8.0.21.
+	client.MustExecute("SET GLOBAL transload_mysql_version = 80021")
+	client = engine.Connect(t)
+	client.MustExecute(setup + "; EXECUTE store_text USING @city; EXECUTE store_quotient USING @five, @three; UPDATE t SET code = x'41FF'")
+	require.Equal(t, "2,??,41FF", client.MustExecute("SELECT n, latin, HEX(code) FROM t").String())
+	require.Equal(t, "11.6667", client.MustExecute("EXECUTE multiply USING @five, @three").String())
+}

@@ -1,0 +1,202 @@
+package expression
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// invalidParameterTypes maps the type of a converted string to an equal type, whose identity marks a lossy conversion.
+var invalidParameterTypes = func() map[*sqlvalue.Type]*sqlvalue.Type {
+	marked := map[*sqlvalue.Type]*sqlvalue.Type{}
+	for _, t := range []*sqlvalue.Type{
+		sqlvalue.TypeSigned, decimalParameterTypes[sqlvalue.MaxScale], sqlvalue.TypeDouble, sqlvalue.TypeDate, dateTimeParameterTypes[1], timeParameterTypes[1],
+	} {
+		marked[t] = new(*t)
+	}
+	return marked
+}()
+
+// IsInvalidParameterType reports whether ParameterContexts.Convert gave t to a string that is not wholly a value of its context.
+func IsInvalidParameterType(t *sqlvalue.Type) bool {
+	for _, marked := range invalidParameterTypes {
+		if t == marked {
+			return true
+		}
+	}
+	return false
+}
+
+// InvalidParameter is a Parameter whose type satisfies IsInvalidParameterType. As in MySQL, only its evaluation warns, so
+// a strict write accepts it in a branch that is not taken.
+type InvalidParameter struct{ Parameter }
+
+// Eval implements Expression.
+func (p *InvalidParameter) Eval(ctx *Context) (sqlvalue.Datum, error) {
+	ctx.Warn(sqlerror.IncorrectValue, "Truncated incorrect %s value in parameter %d", p.ValueType.Kind, p.Index+1)
+	return ctx.Parameters[p.Index], ctx.TakeError()
+}
+
+// Convert returns parameters with each string, and each DATETIME beside a TIME, converted to the type of its context. It does not modify parameters.
+func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (converted []sqlvalue.Value, isChanged bool) {
+	converted = parameters
+	for index, context := range p {
+		// A larger index is that of a variable of a stored program.
+		if index >= len(parameters) {
+			continue
+		}
+		value, isValid := context.convertValue(state, parameters[index])
+		if !isValid {
+			value.Type = invalidParameterTypes[value.Type]
+		}
+		if value.Type == parameters[index].Type && (value.Type.Class() != sqlvalue.ClassString || value.Datum == parameters[index].Datum) {
+			continue
+		}
+		if !isChanged {
+			converted, isChanged = slices.Clone(parameters), true
+		}
+		converted[index] = value
+	}
+	return converted, isChanged
+}
+
+func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	switch {
+	case c == contextQuotient, c == contextStoredQuotient:
+		if v, isValid = contextInteger.convertValue(state, v); isValid && v.Type == sqlvalue.TypeSigned {
+			if v.Type = quotientOperandType; c == contextStoredQuotient {
+				v.Type = storedQuotientOperandType
+			}
+		}
+		return v, isValid
+	case v.Type.Class() == sqlvalue.ClassString && c != contextComparedTime:
+		return c.convertString(state, v)
+	case v.Type.Kind == catalog.KindDateTime && (c == contextTime || c == contextComparedTime):
+		converted := sqlvalue.Value{Type: timeParameterTypes[1]}
+		if !v.IsNull() {
+			converted.Datum, _ = state.ToTime(v) // Every DATETIME has a time.
+		}
+		return converted, true
+	}
+	return v, true
+}
+
+func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	switch _, isString := v.Datum.(string); {
+	case v.IsNull(): // It has the type of an earlier execution's string.
+		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
+	case !isString:
+		return v, true
+	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDouble:
+		return c.convertToNumber(state, v)
+	case c == contextTruncatedInteger && (strings.HasPrefix(v.Datum.(string), "-") || !strings.ContainsAny(v.Datum.(string), ".eE")):
+		return contextUnsigned.convertToNumber(state, v)
+	case c == contextTruncatedInteger:
+		return truncateToInteger(state, v)
+	case c == contextIntegerOperand:
+		return contextUnsigned.convertComparedNumber(state, v)
+	case c == contextComparedInteger:
+		return contextInteger.convertComparedNumber(state, v)
+	case c == contextComparedDecimal:
+		return contextDecimal.convertComparedNumber(state, v)
+	case c == contextComparedDate:
+		return removeDateSuffix(state, v), true
+	case c == contextTime:
+		return convertToTime(state, v)
+	default:
+		return c.convertToDate(state, v)
+	}
+}
+
+// convertComparedNumber keeps an invalid string unless it is blank, which raises a warning only as a parameter.
+func (c parameterContext) convertComparedNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	if number, isValid := c.convertToNumber(state, v); isValid || strings.Trim(v.Datum.(string), " ") == "" {
+		return number, isValid
+	}
+	return v, true
+}
+
+func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	text := strings.Trim(v.Datum.(string), " ")
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && (c == contextInteger || c == contextUnsigned && integer >= 0) {
+		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeSigned}, true
+	}
+	if integer, err := strconv.ParseUint(text, 10, 64); err == nil && c == contextUnsigned {
+		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeUnsigned}, true
+	}
+	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
+	if state.Try(func(trial *sqlvalue.Context) { number.Datum = trial.ToDecimal(v) }) {
+		return number, true
+	}
+	double := sqlvalue.Value{Type: sqlvalue.TypeDouble}
+	if isValid = state.Try(func(trial *sqlvalue.Context) { double.Datum = trial.ToDouble(v) }); c == contextDouble || isValid && text != "" {
+		return double, isValid
+	}
+	if c == contextInteger || c == contextUnsigned {
+		number, _ = truncateToInteger(state, v)
+	}
+	return number, false
+}
+
+func truncateToInteger(state *State, v sqlvalue.Value) (number sqlvalue.Value, isValid bool) {
+	number.Type = sqlvalue.TypeSigned
+	isValid = state.Try(func(c *sqlvalue.Context) { number.Datum = c.ToInteger(v).Saturate() })
+	return number, isValid
+}
+
+// removeDateSuffix drops an invalid suffix of the string v, such as Z or +0000 UTC, which MySQL ignores even in a strict write.
+func removeDateSuffix(state *State, v sqlvalue.Value) sqlvalue.Value {
+	var date sqlvalue.DateTime
+	isValid := false
+	if state.Try(func(trial *sqlvalue.Context) {
+		date, isValid = trial.ToComparedDateTime(v, sqlvalue.DateTextParameter)
+		isValid = isValid && !trial.HasFailed()
+	}) || !isValid {
+		return v
+	}
+	trimmed := sqlvalue.Value{Type: v.Type, Datum: state.ToUTF8(sqlvalue.Value{Type: dateTimeParameterTypes[1], Datum: date})}
+	if _, isWhole := state.ParseTemporal(trimmed, false, sqlvalue.DateRules{}); isWhole {
+		return trimmed
+	}
+	return v
+}
+
+func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
+	converted.Type = timeParameterTypes[1]
+	isValid = state.Try(func(trial *sqlvalue.Context) {
+		if duration, hasValue := trial.ToTime(v); hasValue {
+			converted.Datum = duration
+		}
+	})
+	if parsed, isWhole := state.ParseTemporal(v, true, sqlvalue.DateRules{}); parsed.HasDate {
+		isValid = isWhole
+	}
+	return converted, isValid
+}
+
+func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
+	const minDateLength = len("2000-01-01")
+	date, isValid := state.ParseTemporal(v, false, sqlvalue.DateRules{AllowInvalidDates: state.Mode.AllowInvalidDates})
+	hasValue := isValid
+	if !isValid {
+		state.Try(func(trial *sqlvalue.Context) { date, hasValue = trial.ToDateTime(v, trial.GetDateRules()) })
+	}
+	if hasValue {
+		converted.Datum = sqlvalue.NewDateTime(date.Fields)
+	}
+	if text := v.Datum.(string); c == contextDateOrTime && (!isValid || len(text) < minDateLength || text[len("2000")] != '-') {
+		return v, true
+	}
+	if converted.Type = dateTimeParameterTypes[1]; c == contextDate && (!date.HasTime || !isValid) {
+		converted = sqlvalue.Value{Type: sqlvalue.TypeDate}
+		if hasValue {
+			date.Hour, date.Minute, date.Second, date.Microsecond = 0, 0, 0, 0
+			converted.Datum = sqlvalue.NewDateTime(date.Fields)
+		}
+	}
+	return converted, isValid
+}
