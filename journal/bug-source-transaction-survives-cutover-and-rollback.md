@@ -10,6 +10,6 @@ Found by an independent model's test.
 
 **What failed.** MySQL 5.7.20 returns no rows for `IN (SELECT ... FROM INNODB_TRX)`, so the leader joins the lists itself. A tester then found two gaps: a waiter got the named lock of the ended session, and a source without `performance_schema` showed no holder. The check now runs again in the freeze, and falls back to `INNODB_TRX` (`TestRollbackEndsANamedLockThatIsTakenAfterItsChecks`, `TestRollbackEndsLockHoldersWithoutThePerformanceSchema`).
 
-**Still open.** A source without `performance_schema` shows no named lock. MySQL 5.7 shows named locks only to an instrument that is off by default, and only those taken after it is enabled: `test/repro/open/loss/mysql57_named_lock_survives_rollback.py`. Ending every older session would break each pool's connections at each rollback.
+**Named locks** that a source does not show are covered in [named-locks-at-a-switch.md](named-locks-at-a-switch.md).
 
 **Test.** `TestRollbackEndsSourceSessionsWhoseLocksTheClusterIgnored`. **Cost.** Two queries before the freeze and two in it, and 120 ms on MySQL 5.7.

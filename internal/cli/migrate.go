@@ -19,11 +19,9 @@ const sourcePasswordVariable = "TRANSLOAD_SOURCE_PASSWORD"
 
 func newMigrateCommand() *cobra.Command {
 	return newGroupCommand("migrate", "Take over from a MySQL server",
-		newCheckCommand(), newStartCommand(), newMigrationStatusCommand(), newWaitCommand(),
-		newPlainMigrationCommand(admin.PauseMigration, "pause", "Stop reading from the source until `migrate resume`"),
+		newCheckCommand(), newStartCommand(), newMigrationStatusCommand(), newWaitCommand(), newPauseCommand(),
 		newResumeCommand(), newThrottleCommand(), newVerifyCommand(), newCutoverCommand(), newAbortCommand(), newRollbackCommand(),
-		newRecopyCommand(), newPromoteCommand(), newProxyCommand(),
-		newPlainMigrationCommand(admin.FinishMigration, "finish", "End the reverse stream and forget the source's credentials"),
+		newRecopyCommand(), newPromoteCommand(), newProxyCommand(), newFinishCommand(),
 	)
 }
 
@@ -148,9 +146,18 @@ func newWaitCommand() *cobra.Command {
 	})
 }
 
-func newPlainMigrationCommand(operation admin.Operation[admin.Empty, migration.Status], name, summary string) *cobra.Command {
-	return newRemoteCommand(&cobra.Command{Use: name, Short: summary}, func(ctx context.Context, session *remote) error {
-		return callAndPrint(ctx, session, operation, admin.Empty{}, printMigrationStatus)
+func newPauseCommand() *cobra.Command {
+	return newRemoteCommand(&cobra.Command{Use: "pause", Short: "Stop reading from the source until `migrate resume`"}, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.PauseMigration, admin.Empty{}, printMigrationStatus)
+	})
+}
+
+func newFinishCommand() *cobra.Command {
+	command := &cobra.Command{Use: "finish", Short: "End the reverse stream, take the old source offline, and forget its credentials"}
+	var request migration.FinishRequest
+	command.Flags().BoolVar(&request.KeepsSourceReadable, "keep-source-readable", false, "do not set offline_mode on the old source, whose clients then read stale rows")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		return callAndPrint(ctx, session, admin.FinishMigration, request, printMigrationStatus)
 	})
 }
 

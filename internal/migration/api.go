@@ -141,6 +141,12 @@ type RollbackRequest struct {
 	RepeatedCall
 }
 
+// FinishRequest ends the migration.
+type FinishRequest struct {
+	// KeepsSourceReadable omits offline_mode after a cutover.
+	KeepsSourceReadable bool `json:"keeps_source_readable,omitempty"`
+}
+
 // Status describes the migration. It never contains a password.
 type Status struct {
 	Phase          Phase    `json:"phase"`
@@ -252,7 +258,7 @@ type StreamStatus struct {
 type ReverseStreamStatus struct {
 	Running         bool   `json:"running"`
 	LagTransactions uint64 `json:"lag_transactions"`
-	// IsRelaxed says that the source neither syncs its binlog nor orders its commits, in order to keep up.
+	// IsRelaxed says that the source has more applier workers and syncs its binlog less often, in order to keep up.
 	IsRelaxed bool   `json:"relaxed,omitempty"`
 	Error     string `json:"error,omitempty"`
 }

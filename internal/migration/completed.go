@@ -26,6 +26,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	if err == nil {
 		err = session.stopEventScheduler(startContext, current) // A restart of the source starts it.
 	}
+	if err == nil {
+		err = t.reserveNamedLocks(startContext, session, current)
+	}
 	refill := memoryRefill{term: t, session: session}
 	if err == nil && current.Reverse != nil {
 		err = t.detectSourceRestart(startContext, session)
@@ -67,6 +70,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			if err == nil {
 				err = t.extendSchemaFence(ctx, session)
 			}
+		}
+		if err == nil {
+			err = t.reserveNamedLocks(ctx, session, current)
 		}
 		if err == nil && !areEventsFenced {
 			areEventsFenced, err = t.completeEventFence(ctx, session, current)

@@ -57,7 +57,6 @@ func (s controlSession) endMaintenance(ctx context.Context) error {
 
 // executeOnProbeChannel also supports the versions of MySQL 8 that have no reverse stream.
 func (s controlSession) executeOnProbeChannel(ctx context.Context, statements ...string) error {
-	const firstVersionWithSourceKeywords = 80023
 	for _, statement := range statements {
 		if s.VersionNumber() < firstVersionWithSourceKeywords {
 			statement = source.MySQL57.Translate(statement)

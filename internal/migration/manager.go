@@ -40,6 +40,8 @@ type Config struct {
 	ListPeerSQLAddresses func() []string
 	// CallProxies returns the responses of the members that answer, by SQL address, and whether those are all members.
 	CallProxies func(context.Context, proxy.Request) (responses map[string]proxy.Response, isComplete bool)
+	// PauseEvents waits for the event runs that have committed, and keeps the others from committing until its context ends.
+	PauseEvents func(context.Context) error
 	Logger      *slog.Logger
 }
 

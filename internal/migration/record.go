@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 const (
@@ -73,6 +74,8 @@ type record struct {
 	Cleanup *sourceCleanup `json:"cleanup,omitempty"`
 	// CleanupFailure says what Finish has left on the source.
 	CleanupFailure string `json:"cleanup_failure,omitempty"`
+	// OfflineModeNote is the result of takeSourceOffline.
+	OfflineModeNote string `json:"offline_mode_note,omitempty"`
 	// IsDetached means that the record comes from a backup, and that no operator has resumed it.
 	IsDetached bool `json:"is_detached,omitempty"`
 	// HasUnfinishedRollback means that a restore or recovery has set PhaseRolledBack, so the source may lack the cluster's writes.
@@ -95,7 +98,7 @@ type attempt struct {
 	// Deadline is by the clock of the leader that began the attempt. Timeout bounds the effect of skew.
 	Deadline time.Time     `json:"deadline"`
 	Timeout  time.Duration `json:"timeout"`
-	// StartsReverseStream and Notes go into the result of a cutover.
+	// StartsReverseStream and Notes go into the result of the attempt.
 	StartsReverseStream bool     `json:"starts_reverse_stream,omitempty"`
 	Notes               []string `json:"notes,omitempty"`
 	// SourceStart is the result of ReadServerStart before the attempt, or empty.
@@ -137,6 +140,8 @@ type reverseStream struct {
 	Password string `json:"password"`
 	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
 	Skipped gtid.Set `json:"skipped"`
+	// CutoverSettings is the result of engine.ExportSettings at the cutover. If it is nil, every setting counts as changed.
+	CutoverSettings map[string]string `json:"cutover_settings,omitempty"`
 	// Restrictions are read whenever the stream starts.
 	Restrictions sourceRestrictions `json:"restrictions,omitzero"`
 	// Tuning is nil after a cutover with a member of an earlier release.
@@ -196,6 +201,13 @@ func (r *record) addToTransaction(transaction *logentry.Transaction, state *stat
 		}
 	}
 	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: recordName, Value: encoded}, scope)
+	// The record stays through an aborted second cutover.
+	switch r.Phase {
+	case PhaseRestoringSource, PhaseRolledBack:
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: txn.NamedLockFenceRecordName, Value: []byte(PhaseRolledBack)})
+	case PhaseCompleted:
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: txn.NamedLockFenceRecordName})
+	}
 	transaction.Conditions.Records = append(transaction.Conditions.Records, logentry.RecordWrite{Name: recordName, Value: state.Record(recordName)})
 	return nil
 }

@@ -28,7 +28,8 @@ const (
 	reverseUser  = binlogserver.ReverseUser
 	probeUser    = "transload_probe"
 
-	firstVersionWithOpenSSL = 50728
+	firstVersionWithOpenSSL        = 50728
+	firstVersionWithSourceKeywords = 80023
 
 	reverseStatusInterval = 500 * time.Millisecond
 	// reverseStepTimeout bounds a connection attempt of the channel, and one reading of its status.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
@@ -72,6 +73,15 @@ func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Dur
 		current, readError := readRecord(t.machine.State())
 		isRepeated = errors.Is(err, errApplierFailed) && readError == nil && current.hasAddedWorkers() && poll.Sleep(checkContext, minimumRetryDelay) == nil
 	}
+	if err == nil {
+		err = t.validateSettingsForSource(checkContext, checked)
+	}
+	// The fence would end a body between two of its commits, and neither side would run the rest.
+	eventPause, resumeEvents := context.WithCancel(ctx)
+	defer resumeEvents()
+	if err == nil {
+		err = t.manager.config.PauseEvents(eventPause)
+	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
@@ -99,7 +109,7 @@ func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout
 		var measurementError, lockError error
 		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
 			if _, measurementError = t.measureReverseStream(sessionContext, session); measurementError == nil {
-				lockError = t.endStaleLockHolders(sessionContext, session, false)
+				lockError = t.endRowLockHolders(sessionContext, session, false)
 			}
 			return measurementError
 		})
@@ -147,6 +157,10 @@ func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
 	failpoint.Trigger("rollback-after-drain")
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		endRollbackDrain(updated, transaction, err)
+		state := t.machine.State()
+		if _, hasChanged := updated.Reverse.listChangedSettings(state)[eventSchedulerVariable]; hasChanged && updated.Phase == PhaseRestoringSource && !updated.Fence.IsExternal {
+			updated.Fence.StopsEventScheduler = t.manager.config.Engine.IsEventSchedulerOn(state)
+		}
 		return nil
 	})
 }
@@ -178,7 +192,10 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 			if err := checkUnfencePrivileges(ctx, current); err != nil {
 				return err
 			}
-			if err := t.endStaleLockHolders(ctx, session, true); err != nil {
+			if err := t.endRowLockHolders(ctx, session, true); err != nil {
+				return err
+			}
+			if _, err := t.endNamedLockHolders(ctx, session, current); err != nil {
 				return err
 			}
 			return t.confirmReverseStreamEnd(ctx, session)
@@ -214,12 +231,16 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
+	warnings, err := session.copyChangedSettings(ctx, current.Reverse.listChangedSettings(t.machine.State()))
+	if err != nil {
+		return err
+	}
 	if err := session.liftFenceWithoutEvents(ctx, current); err != nil {
 		return err
 	}
 	failpoint.Trigger("after-unfence")
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		updated.Attempt.OriginalValues = updated.getOriginalValues()
+		updated.Attempt.OriginalValues, updated.Attempt.Notes = updated.getOriginalValues(), warnings
 		updated.Phase, updated.Reverse = PhaseRolledBack, nil
 		return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
 	})
@@ -270,7 +291,7 @@ func (t *term) finishRollback(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	if warnings = append(warnings, skipWarnings...); current.Fence.WasReadOnly && !current.Fence.IsExternal {
+	if warnings = slices.Concat(current.Attempt.Notes, warnings, skipWarnings); current.Fence.WasReadOnly && !current.Fence.IsExternal {
 		warnings = append(warnings, "The source keeps read_only = ON, which it had before the cutover.")
 	}
 	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {

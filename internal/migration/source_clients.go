@@ -103,22 +103,20 @@ func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSessi
 	}
 }
 
-// endStaleLockHolders precedes the unfencing of a rollback. The cluster has ignored the row locks and named locks of the source's
-// sessions, so a later write of their holders could overwrite its commits. Under the fence, no session takes an exclusive row lock.
-// It can take a named lock, so a second call, with isInFreeze, follows the source's last transaction from the cluster.
-func (t *term) endStaleLockHolders(ctx context.Context, session controlSession, isInFreeze bool) error {
+// endRowLockHolders precedes the freeze of a rollback. The cluster has ignored the row locks of the source's sessions, so a
+// later write of their holders could overwrite its commits. Under the fence, no session takes an exclusive row lock.
+// It can take a shared one, so a second call, with isInFreeze, follows the source's last transaction from the cluster.
+func (t *term) endRowLockHolders(ctx context.Context, session controlSession, isInFreeze bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	isInstrumented, err := session.ReadVariable(ctx, "performance_schema")
 	if err != nil {
 		return err
 	}
-	query := "SELECT PROCESSLIST_ID FROM performance_schema.threads JOIN (SELECT THREAD_ID FROM performance_schema.data_locks WHERE LOCK_TYPE = 'TABLE' " +
-		"UNION SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'USER LEVEL LOCK') holders USING (THREAD_ID) " +
-		"WHERE PROCESSLIST_ID <> CONNECTION_ID()"
+	query := "SELECT DISTINCT PROCESSLIST_ID FROM performance_schema.data_locks JOIN performance_schema.threads USING (THREAD_ID) WHERE LOCK_TYPE = 'TABLE'"
 	if session.Dialect() == source.MySQL57 || isInstrumented != "1" {
 		if isInFreeze {
-			return nil // Such a source shows no named lock.
+			return nil // endNamedLockHolders ends every session of such a source.
 		}
 		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_lock_structs > 0"
 		if err := poll.Sleep(ctx, transactionCacheIdleTime); err != nil {

@@ -51,6 +51,8 @@ type term struct {
 	rollbackWaiterCount atomic.Int32
 	// needsLowerReverseLag is true while a rollback waits for that.
 	needsLowerReverseLag atomic.Bool
+	// releasedLockNames are the named locks whose holders the last cutover has ended. Only switchTask uses them.
+	releasedLockNames []string
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
 	// hasComparedSchema is true if the last checkSchemaAfterFailover of this term left nothing for the freeze to compare.

@@ -78,6 +78,7 @@ type drainedCluster struct {
 	executed       gtid.Set
 	catalogVersion uint64
 	tuning         *reverseTuning
+	settings       map[string]string
 	preparedXIDs   []string
 	// reverseStreamError is why the source could not follow this state, or nil.
 	reverseStreamError error
@@ -94,7 +95,7 @@ func enableWrites(current *record, transaction *logentry.Transaction, cluster dr
 		}
 		// The condition keeps DDL on other databases from committing between Skipped and the scope that refuses it.
 		transaction.Conditions.CatalogVersion = &cluster.catalogVersion
-		current.Reverse = &reverseStream{Password: reversePassword, Skipped: cluster.executed.Subtract(final), Tuning: cluster.tuning}
+		current.Reverse = &reverseStream{Password: reversePassword, Skipped: cluster.executed.Subtract(final), Tuning: cluster.tuning, CutoverSettings: cluster.settings}
 		current.Reverse.ServerStart, current.Reverse.HasExactLocalAccounts = current.Attempt.SourceStart, true
 	}
 	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &logentry.Gate{Mode: logentry.GateOpen}

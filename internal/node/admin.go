@@ -27,7 +27,7 @@ func (n *node) newAdminServer() (*admin.Server, error) {
 	admin.RecopyTables.Handle(server, n.migration.Recopy)
 	admin.SetProxy.Handle(server, n.migration.SetProxy)
 	admin.Promote.Handle(server, n.migration.Promote)
-	admin.FinishMigration.Handle(server, ignoreRequest(n.migration.Finish))
+	admin.FinishMigration.Handle(server, n.migration.Finish)
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
 	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))

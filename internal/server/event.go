@@ -51,7 +51,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 	})
 }
 
-// eventDrainTimeout bounds the wait of a planned leader change for the events that it would cut short.
+// eventDrainTimeout bounds the wait of a planned leader change or a rollback for the events that it would cut short.
 const eventDrainTimeout = 10 * time.Second
 
 // PauseLocalEvents waits for the runs that have committed, which no leader could repeat, and fails if one is still running after
@@ -66,7 +66,7 @@ func (s *Server) PauseLocalEvents(ctx context.Context) error {
 	}) {
 		if stored, isRunning := s.committedEvents.Load(p); isRunning {
 			event := stored.(*catalog.Object)
-			return fmt.Errorf("event %s has committed a part of its body, and a leader change would skip the rest; wait for it, or end it with KILL %d",
+			return fmt.Errorf("event %s has committed a part of its body, and a leader change or rollback would skip the rest; wait for it, or end it with KILL %d",
 				catalog.QuoteQualifiedName(event.Database, event.Name), p.ConnectionID)
 		}
 	}

@@ -21,6 +21,8 @@ func (s *session) parseLocalStatement(cursor lexer.Cursor) (parsed localStatemen
 		parsed = s.showSessionState
 	case cursor.Accept(adminKeyword, "PROXIED", "SESSIONS"):
 		parsed = s.showProxiedSessions
+	case cursor.Accept(adminKeyword, "NAMED", "LOCKS"):
+		parsed = s.showNamedLocks
 	case cursor.Accept(adminKeyword):
 		parsed, err = s.parseAdmin(&cursor)
 	case cursor.Accept("KILL"):

@@ -47,3 +47,19 @@ func (s *session) showProxiedSessions(_ context.Context, writer engine.ResultWri
 	}
 	return writeTable(writer, []column{newTextColumn("id"), newTextColumn("user"), newTextColumn("host"), newTextColumn("node"), newTextColumn("library")}, rows...)
 }
+
+// showNamedLocks executes TRANSLOAD NAMED LOCKS, with which a cutover finds the sessions to end on a Transload source.
+func (s *session) showNamedLocks(_ context.Context, writer engine.ResultWriter) error {
+	if err := s.checkGlobalPrivilege(accounts.Process); err != nil {
+		return err
+	}
+	requests, err := s.server.config.Transactions.ListNamedLocks()
+	if err != nil {
+		return err
+	}
+	var rows [][]string
+	for _, request := range requests {
+		rows = append(rows, []string{strconv.FormatUint(request.SessionID, 10), request.Name})
+	}
+	return writeTable(writer, []column{newTextColumn("id"), newTextColumn("name")}, rows...)
+}

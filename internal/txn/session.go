@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,13 +10,9 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 )
-
-// maxNamedLockCount bounds the named locks of one session.
-const maxNamedLockCount = 10000
 
 // Session owns the locks of one connection that outlive transactions. Its locks never block its own
 // transactions. All of them exist on the leader only.
@@ -70,11 +65,6 @@ func (h CommitHook) Run(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
 	return h(epoch)
 }
 
-type namedLock struct {
-	grant grant
-	count int
-}
-
 // NewSession returns a session without locks. FindNamedLockOwner reports id.
 func (m *Manager) NewSession(id uint64) *Session { return &Session{manager: m, id: id} }
 
@@ -92,7 +82,7 @@ func (s *Session) HasLocks() bool {
 }
 
 // Err returns ErrSessionLocksLost if the session held locks when the leader changed, or table locks when the writes of
-// their database moved, or named locks through a rollback and the next cutover, or if a migration has written despite its locks.
+// their database moved, or named locks at a rollback, or if a migration has written despite its locks.
 // The session is unusable from then on.
 func (s *Session) Err() error {
 	if s.hasLostLocks {
@@ -103,7 +93,7 @@ func (s *Session) Err() error {
 	}
 	for _, scope := range [...]*lockScope{s.named, s.tables, s.global, s.temporary.scope} {
 		if scope != nil && (scope.table.epoch.Context().Err() != nil || scope == s.tables && s.hasMovedTable() ||
-			scope == s.named && s.namedPeriod.HasAuthorityReturned() || s.hasLostLocksToMigration()) {
+			scope == s.named && (s.namedPeriod.HasAuthorityReturned() || areNamedLocksFenced(scope.table.epoch)) || s.hasLostLocksToMigration()) {
 			s.Close()
 			s.hasLostLocks = true
 			return ErrSessionLocksLost
@@ -131,72 +121,6 @@ func (s *Session) newScope() (*lockScope, error) {
 		return nil, err
 	}
 	return &lockScope{table: table, session: s}, nil
-}
-
-func getNamedLockKey(name string) string { return namedLockPrefix + strings.ToLower(name) }
-
-// AcquireNamedLock is GET_LOCK. It reports false after timeout; a negative timeout is unlimited.
-func (s *Session) AcquireNamedLock(ctx context.Context, name string, timeout time.Duration) (bool, error) {
-	scope, err := s.newScope()
-	if err != nil {
-		return false, ConvertError(err)
-	}
-	s.named = cmp.Or(s.named, scope)
-	key := getNamedLockKey(name)
-	held := s.namedLocks[key]
-	if held == nil && len(s.namedLocks) >= maxNamedLockCount {
-		return false, sqlerror.New(1206, "A session cannot hold more than %d named locks", maxNamedLockCount)
-	}
-	if timeout < 0 {
-		timeout = math.MaxInt64
-	}
-	granted, err := s.named.acquire(ctx, []byte(key), modeExclusive, timeout)
-	isBusy := errors.Is(err, ErrLockWaitTimeout) || errors.Is(err, ErrLockNotAvailable)
-	if errors.Is(err, ErrDeadlock) {
-		return false, ErrNamedLockDeadlock
-	}
-	if err == nil || isBusy {
-		err = s.named.table.epoch.ConfirmLeadership(ctx)
-	}
-	if err != nil || isBusy {
-		s.named.revert(granted, 0)
-		return false, ConvertError(err)
-	}
-	if held == nil {
-		if len(s.namedLocks) == 0 {
-			s.namedLocks, s.namedPeriod = map[string]*namedLock{}, s.named.table.epoch.GatePeriod()
-		}
-		held = &namedLock{grant: granted}
-		s.namedLocks[key] = held
-	}
-	held.count++
-	return true, nil
-}
-
-// ReleaseNamedLock undoes one AcquireNamedLock, and reports whether the session held the lock.
-func (s *Session) ReleaseNamedLock(name string) bool {
-	key := getNamedLockKey(name)
-	held := s.namedLocks[key]
-	if held == nil {
-		return false
-	}
-	if held.count--; held.count == 0 {
-		s.named.revert(held.grant, 0)
-		delete(s.namedLocks, key)
-	}
-	return true
-}
-
-// ReleaseNamedLocks is RELEASE_ALL_LOCKS. It returns the number of acquisitions undone.
-func (s *Session) ReleaseNamedLocks() (count int) {
-	for _, held := range s.namedLocks {
-		count += held.count
-	}
-	if s.named != nil {
-		s.named.release()
-	}
-	s.named, s.namedLocks = nil, nil
-	return count
 }
 
 // TableLock names a table, which need not exist. A shared lock blocks writers, and an exclusive one

@@ -153,10 +153,8 @@ func checkEventStartedUnderTheFence(t *testing.T, delaySeconds int) bool {
 	k := newTakeover(t, mysqltest.Start(t, mysqltest.MySQL57, "--event-scheduler=ON").Endpoint, 1)
 	k.execute("CREATE TABLE runs (id INT AUTO_INCREMENT PRIMARY KEY)")
 	k.follow()
-	k.execute(fmt.Sprintf("CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL %d SECOND DO BEGIN DO GET_LOCK('gate', 60); INSERT INTO runs VALUES (); END",
-		delaySeconds))
-	gate := k.openSession(k.source)
-	clustertest.Execute(t, gate, "DO GET_LOCK('gate', 0)")
+	k.execute(fmt.Sprintf("CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL %d SECOND DO "+
+		"BEGIN WHILE @@global.read_only DO DO SLEEP(0.05); END WHILE; INSERT INTO runs VALUES (); END", delaySeconds))
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 	k.armFailpoint("rollback-after-drain", failpoint.StopAction)
 	waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "2m")
@@ -167,12 +165,11 @@ func checkEventStartedUnderTheFence(t *testing.T, delaySeconds int) bool {
 	}
 	k.execute("SET GLOBAL event_scheduler = ON")
 	clustertest.WaitUntil(t, func() error {
-		return k.source.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE STATE = 'User lock'").Scan(new(int))
+		return k.source.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE STATE = 'User sleep'").Scan(new(int))
 	})
 	clustertest.Restart(t, k.Nodes[0])
 	output, err := waitForRollback()
 	require.NoError(t, err, output)
-	clustertest.Execute(t, gate, "DO RELEASE_LOCK('gate')")
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 	cluster := k.connect(k.Leader())
 	clustertest.Execute(t, cluster, "DO SLEEP(2)")

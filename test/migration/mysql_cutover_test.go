@@ -324,3 +324,12 @@ func TestRestartedSourceIsFencedAgain(t *testing.T) {
 	require.Empty(t, k.Status().Migration.SourceOnlyGTIDSet)
 	k.requireSameData()
 }
+
+func TestCutoverNamesAVersionThatCannotFollowTheCluster(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MySQL80)
+	k.follow()
+	k.requireRefusal("it is MySQL 8.0.21, and the reverse stream needs 8.0.23 or later", "migrate", "cutover")
+	holder, bystander := k.acquireNamedLock(k.source), k.openSession(k.source)
+	k.RunCLI("migrate", "cutover", "--no-reverse-stream")
+	require.Equal(t, []bool{false, true}, []bool{isSessionOpen(t, holder), isSessionOpen(t, bystander)})
+}

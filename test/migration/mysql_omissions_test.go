@@ -25,7 +25,10 @@ func listExclusions(output string) (exclusions []string) {
 
 // tryLogin returns 0 if the leader accepts the password, and otherwise the error number.
 func (k *takeover) tryLogin(user, password string) int {
-	endpoint := k.Leader().Endpoint
+	return k.tryLoginAt(k.Leader().Endpoint, user, password)
+}
+
+func (k *takeover) tryLoginAt(endpoint sqlclient.Endpoint, user, password string) int {
 	endpoint.User, endpoint.Password = user, password
 	pool := endpoint.Open("")
 	defer pool.Close()

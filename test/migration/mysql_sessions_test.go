@@ -39,12 +39,9 @@ func TestRollbackEndsSourceSessionsWhoseLocksTheClusterIgnored(t *testing.T) {
 		clustertest.Execute(t, namedLocker, "DO GET_LOCK('job', 0)")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 		k.RunCLI("migrate", "rollback")
-		isAlive := func(session *sql.Conn) bool {
-			_, err := session.ExecContext(t.Context(), "COMMIT")
-			return err == nil
-		}
 		hidesNamedLocks := queryValue(t, k.source, "SELECT VERSION() LIKE '5.7%'") == "1"
-		require.Equal(t, []bool{false, false, true, hidesNamedLocks}, []bool{isAlive(locker), isAlive(writer), isAlive(reader), isAlive(namedLocker)})
+		require.Equal(t, []bool{false, false, !hidesNamedLocks, false},
+			[]bool{isSessionOpen(t, locker), isSessionOpen(t, writer), isSessionOpen(t, reader), isSessionOpen(t, namedLocker)})
 	})
 }
 
@@ -52,8 +49,8 @@ func TestIdleReaderOfTheOldSourceDoesNotBlockTheRollback(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
 		k.execute("CREATE TABLE notes (id INT PRIMARY KEY)")
 		k.follow()
-		clustertest.Execute(t, k.openSession(k.source), "BEGIN", "SELECT * FROM notes")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		clustertest.Execute(t, k.openSession(k.source), "BEGIN", "SELECT * FROM notes")
 		clustertest.Execute(t, k.connect(k.Leader()), "CREATE INDEX added ON notes (id)", "INSERT INTO notes VALUES (2)")
 		k.RunCLI("migrate", "rollback")
 		require.Equal(t, "2", queryValue(t, k.source, "SELECT id FROM notes"))
@@ -72,12 +69,12 @@ func TestRollbackEndsLockHoldersWithoutThePerformanceSchema(t *testing.T) {
 }
 
 func TestRollbackEndsANamedLockThatIsTakenAfterItsChecks(t *testing.T) {
-	k, _ := newRestartableTakeover(t, 1)
-	k.follow()
-	k.RunCLI("migrate", "cutover")
-	locker := k.openSession(k.source)
-	output, err := k.pauseAtFailpoint("rollback-before-drain", func() { clustertest.Execute(t, locker, "DO GET_LOCK('job', 0)") }, "migrate", "rollback")
-	require.NoError(t, err, output)
-	_, err = locker.ExecContext(t.Context(), "DO 1")
-	require.Error(t, err)
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		var holder *sql.Conn
+		output, err := k.pauseAtFailpoint("rollback-before-drain", func() { holder = k.acquireNamedLock(k.source) }, "migrate", "rollback")
+		require.NoError(t, err, output)
+		require.False(t, isSessionOpen(t, holder))
+	})
 }

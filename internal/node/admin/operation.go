@@ -46,7 +46,7 @@ var (
 	AbortMigration  = Operation[migration.AbortRequest, migration.Status]{"migrate_abort", false}
 	RollBack        = Operation[migration.RollbackRequest, migration.Status]{"migrate_rollback", true}
 	Promote         = Operation[migration.PromoteRequest, migration.Status]{"migrate_promote", true}
-	FinishMigration = Operation[Empty, migration.Status]{"migrate_finish", true}
+	FinishMigration = Operation[migration.FinishRequest, migration.Status]{"migrate_finish", true}
 
 	AddMember          = Operation[MemberRequest, Empty]{"member_add", false}
 	RemoveMember       = Operation[MemberRequest, Empty]{"member_remove", false}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // SettingsImport is what the cluster takes from the global variables of a source.
@@ -54,6 +55,23 @@ func ImportSettings(globals map[string]string) SettingsImport {
 		}
 	}
 	return result
+}
+
+// ExportSettings returns, by name, the stored global values that a rollback gives to the source, in state after writes.
+func ExportSettings(state *statemachine.State, writes ...logentry.RecordWrite) map[string]string {
+	settings := map[string]string{}
+	for _, name := range migratedVariables {
+		value := state.Record(SettingRecordPrefix + name)
+		for _, write := range writes {
+			if write.Name == SettingRecordPrefix+name {
+				value = write.Value
+			}
+		}
+		if value != nil && !slices.Contains(optInVariables, name) && !strings.HasPrefix(name, "transload_") {
+			settings[name] = string(value)
+		}
+	}
+	return settings
 }
 
 func (i *SettingsImport) addUnsupported(name, reason string) {

@@ -1,8 +1,4 @@
-"""CUT-8: a session of MySQL 5.7 keeps a named lock through a cutover and a rollback, although the cluster has granted it meanwhile.
-
-Trigger: the first holder then writes a value that it has read before the cutover. Control: the source is MySQL 8.4.
-Cause: MySQL 5.7 does not show the holders of named locks by default, so the rollback cannot end them.
-"""
+"""A session of MySQL 5.7 does not keep a named lock through a cutover and a rollback."""
 import contextlib
 
 import pymysql

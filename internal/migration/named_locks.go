@@ -1,0 +1,149 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/server/proxy"
+)
+
+// Neither side knows the named locks (GET_LOCK) of the other, and a session that only holds one never meets a fence.
+// A cutover and a rollback therefore end the source's holders in the freeze. txn.NamedLockFenceRecordName ends the cluster's.
+
+// maxReservedLockCount bounds the names that reserveNamedLocks acquires.
+const maxReservedLockCount = 1000
+
+// errNamedLocksHidden means that any session of the source may hold a named lock.
+var errNamedLocksHidden = errors.New("the source does not show its named locks")
+
+// namedLockRequest is a granted or pending GET_LOCK on the source.
+type namedLockRequest struct {
+	connectionID uint64
+	name         string
+}
+
+// queryNamedLocks runs query, which returns the fields of each namedLockRequest.
+func queryNamedLocks(ctx context.Context, conn *source.Conn, query string) (requests []namedLockRequest, err error) {
+	rows, err := conn.Query(ctx, query)
+	if isRefusal(err) {
+		return nil, errNamedLocksHidden
+	}
+	for _, row := range rows {
+		id, err := strconv.ParseUint(row[0], 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("parse the owner of a named lock: %w", err)
+		}
+		requests = append(requests, namedLockRequest{id, row[1]})
+	}
+	return requests, err
+}
+
+func (s mysqlServer) listNamedLocks(ctx context.Context) ([]namedLockRequest, error) {
+	// MySQL 5.7 starts with the instrument disabled, and never shows a lock that was acquired meanwhile.
+	if s.conn.Dialect() == source.MySQL57 {
+		return nil, errNamedLocksHidden
+	}
+	rows, err := s.conn.Query(ctx, `SELECT 1 FROM performance_schema.setup_instruments WHERE NAME = 'wait/lock/metadata/sql/mdl' AND ENABLED = 'YES'
+		AND (SELECT ENABLED FROM performance_schema.setup_consumers WHERE NAME = 'global_instrumentation') = 'YES'
+		AND @@performance_schema_max_metadata_locks < 0 AND @@performance_schema_max_thread_instances < 0`)
+	if isRefusal(err) || err == nil && len(rows) == 0 {
+		return nil, errNamedLocksHidden
+	} else if err != nil {
+		return nil, err
+	}
+	return queryNamedLocks(ctx, s.conn, `SELECT t.PROCESSLIST_ID, l.OBJECT_NAME
+		FROM performance_schema.metadata_locks l STRAIGHT_JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID
+		WHERE l.OBJECT_TYPE = 'USER LEVEL LOCK' AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> CONNECTION_ID() ORDER BY l.LOCK_STATUS = 'GRANTED'`)
+}
+
+func (s transloadServer) listNamedLocks(ctx context.Context) ([]namedLockRequest, error) {
+	return queryNamedLocks(ctx, s.conn, "TRANSLOAD NAMED LOCKS")
+}
+
+// listDirectNamedLocks omits the locks of the migration, and those of proxied sessions, which their node ends with error 1152.
+func listDirectNamedLocks(ctx context.Context, conn *source.Conn, ownUser string) ([]namedLockRequest, error) {
+	server := newSourceServer(conn)
+	requests, err := server.listNamedLocks(ctx)
+	requests = slices.DeleteFunc(requests, func(request namedLockRequest) bool { return conn.IsOwnSession(request.connectionID) })
+	if len(requests) == 0 {
+		return nil, err
+	}
+	clients, err := server.listClients(ctx, ownUser, func() map[string]proxy.Response { return nil })
+	isProxied := map[uint64]bool{}
+	for _, client := range clients {
+		isProxied[client.connectionID] = client.node != ""
+	}
+	return slices.DeleteFunc(requests, func(request namedLockRequest) bool { return isProxied[request.connectionID] }), err
+}
+
+// endNamedLockHolders ends the direct sessions of the source that hold or wait for a named lock, and returns the names.
+// If the source does not show its locks, it ends all client sessions.
+func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+	if names, err = t.endVisibleNamedLockHolders(ctx, session, current); !errors.Is(err, errNamedLocksHidden) {
+		return names, err
+	}
+	ids, err := session.ListClientSessionIDs(ctx)
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	deniedIDs, err := session.KillSessions(ctx, ids)
+	t.logger.Warn("ended the sessions of a source that does not show its named locks", "session_count", len(ids), "denied_count", len(deniedIDs))
+	// A managed source has sessions that no account of the operator may end.
+	if len(deniedIDs) > 0 && !current.Fence.IsExternal {
+		return nil, fmt.Errorf("%w, and its connection %d may hold one: %w", errNamedLocksHidden, deniedIDs[0], errKillDenied)
+	}
+	return nil, err
+}
+
+var errKillDenied = errors.New("end it with KILL, or grant CONNECTION_ADMIN and SYSTEM_USER (SUPER on MySQL 5.7) to the source account")
+
+func (t *term) endVisibleNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+	requests, err := listDirectNamedLocks(ctx, session.Conn, current.Source.User)
+	if err != nil || len(requests) == 0 {
+		return nil, err
+	}
+	var ids []uint64
+	for _, request := range requests {
+		ids, names = append(ids, request.connectionID), append(names, request.name)
+	}
+	deniedIDs, err := session.KillSessions(ctx, slices.Compact(ids))
+	if len(deniedIDs) > 0 {
+		return names, fmt.Errorf("connection %d of the source holds a named lock: %w", deniedIDs[0], errKillDenied)
+	}
+	t.logger.Warn("ended the source's sessions with named locks", "lock_count", len(requests))
+	return names, err
+}
+
+// reserveNamedLocks keeps a client that reconnects to the fenced source from acquiring its lock there again. It ends the current holders,
+// and acquires their locks, and those that the freeze has released, for as long as session lasts.
+func (t *term) reserveNamedLocks(ctx context.Context, session controlSession, current record) error {
+	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
+	defer cancel()
+	names, err := t.endVisibleNamedLockHolders(ctx, session, current)
+	if err != nil && !errors.Is(err, errNamedLocksHidden) && !errors.Is(err, errKillDenied) {
+		return err
+	}
+	names, t.releasedLockNames = slices.Compact(slices.Sorted(slices.Values(append(names, t.releasedLockNames...)))), nil
+	if len(names) == 0 {
+		return nil
+	}
+	// A session releases its locks shortly after KILL has returned.
+	waitSeconds := 1
+	if errors.Is(err, errKillDenied) {
+		waitSeconds = 0
+	}
+	var calls []string
+	for _, name := range names[:min(len(names), maxReservedLockCount)] {
+		calls = append(calls, fmt.Sprintf("GET_LOCK(_utf8mb4 X'%x', %d)", name, waitSeconds))
+	}
+	// AND limits the statement to one timeout. The next call finds the holder that has caused it.
+	if err := session.Execute(ctx, "DO "+strings.Join(calls, " AND ")); !isRefusal(err) {
+		return err
+	}
+	return nil
+}
