@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/program"
 )
 
 // privileges caches the privileges of the accounts under which the session has run, while the set of accounts is unchanged.
@@ -108,11 +109,11 @@ func (s *Session) switchToDefiner(object *catalog.Object) error {
 }
 
 // checkProgramAccess requires that the definer, which is the current account, may still run the program of call.
-func (s *Session) checkProgramAccess(call *invocation) error {
+func (s *Session) checkProgramAccess(call *program.Invocation) error {
 	return s.checkAccess(func(access *accounts.Access) error {
-		switch object := call.program.object; object.Kind {
+		switch object := call.Program.Object; object.Kind {
 		case catalog.ObjectTrigger:
-			call.rowAccess = access
+			call.RowAccess = access
 			return access.CheckTable(accounts.Trigger, object.Database, object.Table)
 		case catalog.ObjectProcedure, catalog.ObjectFunction:
 			return access.CheckRoutineDefiner(object)

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
 )
 
 // planBytesPerExpandedNode estimates the memory of a plan for each node that wildcards, views, common table expressions and aliases add.
@@ -21,14 +22,14 @@ type environment struct {
 	session *Session
 	ctx     *expression.Context
 	// program is nil outside stored programs.
-	program *invocation
+	program *program.Invocation
 	// target supplies the types of the placeholders, and receives the variables of program that the statement uses.
 	target *queryPlan
 }
 
 // bindQuery binds the query of target, and charges the memory of its plan.
-func (s *Session) bindQuery(ctx *expression.Context, program *invocation, target *queryPlan, tree ast.Statement) (*binder.Statement, error) {
-	bound, err := binder.Bind(ctx, &environment{s, ctx, program, target}, s.database, tree)
+func (s *Session) bindQuery(ctx *expression.Context, call *program.Invocation, target *queryPlan, tree ast.Statement) (*binder.Statement, error) {
+	bound, err := binder.Bind(ctx, &environment{s, ctx, call, target}, s.database, tree)
 	if err != nil {
 		return nil, err
 	}
@@ -54,14 +55,14 @@ func (e *environment) BindParameter(index int) expression.Expression {
 }
 
 func (e *environment) BindProgramVariable(name ast.Variable) expression.Expression {
-	found, target := e.program.findVariable(name), e.target
+	found, target := e.program.FindVariable(name), e.target
 	if found == nil {
 		return nil
 	}
 	if !slices.Contains(target.variables, name) {
 		target.variables = append(target.variables, name)
 	}
-	return &expression.Parameter{Index: len(target.parameterTypes) + slices.Index(target.variables, name), ValueType: found.valueType}
+	return &expression.Parameter{Index: len(target.parameterTypes) + slices.Index(target.variables, name), ValueType: found.Type()}
 }
 
 func (e *environment) BindSystemVariable(variable *ast.Variable) (expression.Expression, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -23,7 +24,7 @@ type compiledObjects struct {
 	// lastTable is tables[lastKey]. It saves the hashing for each row of a scan.
 	lastKey   compiledTableKey
 	lastTable *compiledTable
-	programs  map[*catalog.Object]*program
+	programs  map[*catalog.Object]*program.Program
 }
 
 // compiledTableKey has the session settings that binding may build into an expression.
@@ -50,7 +51,7 @@ type compiledTable struct {
 func (s *Session) getCompiled(schema *catalog.Catalog) *compiledObjects {
 	if s.compiled.tables == nil || s.compiled.catalogVersion != schema.Version {
 		s.variableTypes.routineTypes = nil
-		s.compiled = compiledObjects{catalogVersion: schema.Version, tables: map[compiledTableKey]*compiledTable{}, programs: map[*catalog.Object]*program{}}
+		s.compiled = compiledObjects{catalogVersion: schema.Version, tables: map[compiledTableKey]*compiledTable{}, programs: map[*catalog.Object]*program.Program{}}
 	}
 	return &s.compiled
 }
@@ -152,7 +153,7 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 	destination := expression.Destination{Column: target, Strict: session.values.Mode.Strict}
 	return func(row rowcodec.Row) (cell rowcodec.Value, err error) {
 		destination.RowNumber++
-		session.diagnostics, session.values.IsStrict = diagnostics{}, destination.Strict
+		session.diagnostics, session.values.IsStrict = program.Diagnostics{}, destination.Strict
 		err = session.runRecovering(func() error {
 			value, t, err := compiled.Evaluate(sqlContext, row)
 			if err == nil {

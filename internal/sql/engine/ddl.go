@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
@@ -220,7 +221,7 @@ func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), er
 }
 
 // bindDefinitionQuery binds a query that a DDL statement contains. program may be nil.
-func (s *Session) bindDefinitionQuery(ctx *expression.Context, program *invocation, text string) (bound *binder.Statement, err error) {
+func (s *Session) bindDefinitionQuery(ctx *expression.Context, call *program.Invocation, text string) (bound *binder.Statement, err error) {
 	query, err := parser.ParseQuery(text, s.getSyntaxMode())
 	if err != nil {
 		return nil, err
@@ -229,7 +230,7 @@ func (s *Session) bindDefinitionQuery(ctx *expression.Context, program *invocati
 		return nil, sqlerror.NewUnsupported("placeholders in DDL")
 	}
 	err = s.runWithoutTransaction(ctx, func() error {
-		if bound, err = s.bindQuery(ctx, program, &queryPlan{query: query}, query.Tree); err != nil {
+		if bound, err = s.bindQuery(ctx, call, &queryPlan{query: query}, query.Tree); err != nil {
 			return err
 		}
 		return s.checkQueryPrivileges(bound)
@@ -323,7 +324,7 @@ func (s *Session) executeText(ctx *expression.Context, f *frame, text string) (R
 }
 
 // executeTextInProgram is executeText for a statement that sees the variables of program, which may be nil.
-func (s *Session) executeTextInProgram(ctx *expression.Context, program *invocation, writer ResultWriter, text string) (Result, error) {
+func (s *Session) executeTextInProgram(ctx *expression.Context, call *program.Invocation, writer ResultWriter, text string) (Result, error) {
 	statement, remainder, err := s.parse(text)
 	if err == nil && (remainder != "" || statement.ParameterCount > 0) {
 		err = sqlerror.NewUnsupported("placeholders in this statement")
@@ -331,5 +332,5 @@ func (s *Session) executeTextInProgram(ctx *expression.Context, program *invocat
 	if err != nil {
 		return Result{}, err
 	}
-	return s.executeCommand(ctx, &frame{writer: writer, program: program}, statement.command)
+	return s.executeCommand(ctx, &frame{writer: writer, program: call}, statement.command)
 }

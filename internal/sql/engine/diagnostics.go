@@ -8,46 +8,18 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // maxWarnings bounds max_error_count.
 const maxWarnings = 1024
 
-// condition is one row of SHOW WARNINGS.
-type condition struct {
-	Level   string
-	Code    uint16
-	Message string
-	// SQLState is empty if it is that of Code.
-	SQLState string `json:",omitempty"`
-}
-
-func newCondition(level string, raised *sqlerror.Error) condition {
-	return condition{Level: level, Code: raised.Number, Message: raised.Message, SQLState: raised.SQLState}
-}
-
-func (c *condition) toError() *sqlerror.Error {
-	converted := sqlerror.New(c.Code, "%s", c.Message)
-	if c.SQLState != "" {
-		converted.SQLState = c.SQLState
-	}
-	return converted
-}
-
-// diagnostics are the warnings of the last statement.
-type diagnostics struct {
-	Warnings []condition
-	Count    int
-	// handled is set while the conditions are those for which a handler was activated.
-	handled *handledCondition
-}
-
 func (s *Session) reportWarning(warning sqlvalue.Warning) {
-	s.addCondition(condition{Level: choose(warning.IsNote, "Note", "Warning"), Code: warning.Number, Message: warning.Message})
+	s.addCondition(program.Condition{Level: choose(warning.IsNote, "Note", "Warning"), Code: warning.Number, Message: warning.Message})
 }
 
-func (s *Session) addCondition(added condition) {
+func (s *Session) addCondition(added program.Condition) {
 	d := &s.diagnostics
 	if added.Level == "Note" && !s.settings.recordsNotes {
 		return
@@ -63,7 +35,7 @@ func (s *Session) WarningCount() uint16 { return uint16(min(s.diagnostics.Count,
 
 func (s *Session) clearWarnings() {
 	if s.diagnostics.Count > 0 {
-		s.diagnostics = diagnostics{}
+		s.diagnostics = program.Diagnostics{}
 		s.stateVersion++
 	}
 }
@@ -72,7 +44,7 @@ func (s *Session) clearWarnings() {
 // are added to those if keepsWarnings is set or run fails.
 func (s *Session) runWithOwnDiagnostics(keepsWarnings bool, run func() error) (err error) {
 	outer := s.diagnostics
-	s.diagnostics = diagnostics{}
+	s.diagnostics = program.Diagnostics{}
 	defer func() {
 		remaining := s.diagnostics.Warnings
 		if s.diagnostics = outer; keepsWarnings || err != nil {
@@ -87,10 +59,10 @@ func (s *Session) runWithOwnDiagnostics(keepsWarnings bool, run func() error) (e
 func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *ast.GetDiagnostics) error {
 	conditions, rowCount := s.diagnostics.Warnings, s.counters.RowCount
 	switch {
-	case get.IsStacked && (f.program == nil || f.program.handled == nil):
+	case get.IsStacked && f.program.GetStackedConditions() == nil:
 		return &sqlerror.Error{Number: 3004, SQLState: "0Z002", Message: "GET STACKED DIAGNOSTICS when handler not active"}
 	case get.IsStacked:
-		conditions = f.program.handled.conditions
+		conditions = f.program.GetStackedConditions()
 	}
 	formatText := func(text string) sqlvalue.Value {
 		return sqlvalue.Value{Datum: text, Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityImplicit)}
@@ -99,18 +71,18 @@ func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *
 	if get.ConditionNumber != nil {
 		number, err := s.evaluateConditionNumber(ctx, f, get.ConditionNumber)
 		if sqlerror.HasNumber(err, sqlerror.UnknownColumn) { // MySQL only adds it to the conditions.
-			s.addCondition(newCondition("Error", toSQLError(err)))
+			s.addCondition(program.NewCondition("Error", toSQLError(err)))
 			return nil
 		} else if err != nil {
 			return err
 		}
 		if number < 1 || number > len(conditions) {
 			// As in MySQL, the statement succeeds and assigns nothing.
-			s.addCondition(condition{Level: "Error", Code: 1758, SQLState: "35000", Message: "Invalid condition number"})
+			s.addCondition(program.Condition{Level: "Error", Code: 1758, SQLState: "35000", Message: "Invalid condition number"})
 			s.counters.RowCount = -1
 			return nil
 		}
-		selected := conditions[number-1].toError()
+		selected := conditions[number-1].ToError()
 		items["returned_sqlstate"], items["message_text"] = formatText(selected.SQLState), formatText(selected.Message)
 		items["mysql_errno"] = sqlvalue.Value{Datum: int64(selected.Number), Type: sqlvalue.TypeSigned}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -46,7 +47,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 	s.refreshSettings()
 	sqlContext := s.NewContext(ctx)
 	return s.runRecovering(func() error {
-		var body *program
+		var body *program.Program
 		err := s.runWithoutTransaction(sqlContext, func() error {
 			schema, err := s.getCatalog(sqlContext)
 			if err != nil {
@@ -67,7 +68,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 		if err != nil {
 			return err
 		}
-		return s.runProgram(sqlContext, &invocation{program: body}, discardedResults{})
+		return s.runProgram(sqlContext, &program.Invocation{Program: body}, discardedResults{})
 	})
 }
 
@@ -97,7 +98,7 @@ func (e *Engine) CompleteEvent(ctx context.Context, event *catalog.Object) error
 }
 
 // newScheduleEvaluator returns ddl.Session.Evaluate. It evaluates an expression once, however often the statement is planned.
-func (s *Session) newScheduleEvaluator(ctx *expression.Context, program *invocation) func(string) (sqlvalue.Value, error) {
+func (s *Session) newScheduleEvaluator(ctx *expression.Context, call *program.Invocation) func(string) (sqlvalue.Value, error) {
 	values := map[string]sqlvalue.Value{}
 	return func(text string) (sqlvalue.Value, error) {
 		if value, isEvaluated := values[text]; isEvaluated {
@@ -110,7 +111,7 @@ func (s *Session) newScheduleEvaluator(ctx *expression.Context, program *invocat
 		if query.IsExpression = true; mayStartTransaction(query) || query.ParameterCount > 0 {
 			return nullValue, sqlerror.NewUnsupported("subqueries or stored functions in the schedule of an event")
 		}
-		value, err := s.evaluate(ctx, &frame{program: program}, query)
+		value, err := s.evaluate(ctx, &frame{program: call}, query)
 		if err == nil {
 			value = expression.NewValue(value.Datum, value.Type)
 			values[text] = value

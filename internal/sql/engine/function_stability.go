@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -16,7 +17,7 @@ var volatileBuiltins = []string{"rand", "random_bytes", "sysdate", "uuid"}
 
 // isStableCall reports whether a call of p may be evaluated before the rows are read, and any number of times. Functions with side
 // effects are often declared DETERMINISTIC only because the binlog demands it, so the body must confirm the declaration.
-func (s *Session) isStableCall(p *program, arguments []expression.Expression) bool {
+func (s *Session) isStableCall(p *program.Program, arguments []expression.Expression) bool {
 	if !p.IsDeterministic || slices.ContainsFunc(arguments, func(e expression.Expression) bool { return len(expression.ListColumns(e)) > 0 }) {
 		return false
 	}
@@ -33,7 +34,7 @@ func (s *Session) isStableCall(p *program, arguments []expression.Expression) bo
 			case *ast.Call:
 				found = found || slices.Contains(volatileBuiltins, node.Name) || sessionFunctions[node.Name] != nil && !sessionFunctions[node.Name].IsStable
 			case *ast.Table: // A view can call a function.
-				found = found || s.statement.catalog.Object(catalog.ObjectView, cmp.Or(node.Name.Database, p.object.Database), node.Name.Name) != nil
+				found = found || s.statement.catalog.Object(catalog.ObjectView, cmp.Or(node.Name.Database, p.Object.Database), node.Name.Name) != nil
 			}
 			return !found
 		})

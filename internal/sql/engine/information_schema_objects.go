@@ -8,11 +8,12 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 )
 
 // This file describes views, triggers and routines.
 
-func listRoutines(describe func(*listing, *program) error) func(*expression.Context, *Session) ([]expression.Row, error) {
+func listRoutines(describe func(*listing, *program.Program) error) func(*expression.Context, *Session) ([]expression.Row, error) {
 	return func(ctx *expression.Context, s *Session) ([]expression.Row, error) {
 		l, err := s.newListing(ctx)
 		if err != nil {
@@ -25,7 +26,7 @@ func listRoutines(describe func(*listing, *program) error) func(*expression.Cont
 			// A routine whose body cannot run here is still listed, so that a dump includes it.
 			routine, err := s.getProgram(l.schema, object)
 			if err != nil {
-				routine = &program{Program: &ast.Program{}, object: object}
+				routine = program.New(l.schema, object, &ast.Program{})
 			}
 			if err := describe(l, routine); err != nil {
 				return nil, err
@@ -60,19 +61,19 @@ func describeTriggers(l *listing, table *catalog.Table) {
 }
 
 // describeDeclaredType returns the columns from DATA_TYPE to the full type, for the text of a type or "".
-func (l *listing) describeDeclaredType(routine *program, text string) ([]any, error) {
+func (l *listing) describeDeclaredType(routine *program.Program, text string) ([]any, error) {
 	if text == "" {
 		return []any{"", nil, nil, nil, nil, nil, nil, nil, nil}, nil
 	}
-	declared, err := l.newVariable(routine, "", text)
+	declared, err := routine.NewVariable("", text)
 	if err != nil {
 		return nil, err
 	}
-	return describeType(&declared.column.Type), nil
+	return describeType(&declared.Column().Type), nil
 }
 
-func describeRoutine(l *listing, routine *program) error {
-	object := routine.object
+func describeRoutine(l *listing, routine *program.Program) error {
+	object := routine.Object
 	returnType, err := l.describeDeclaredType(routine, routine.ReturnType)
 	l.add(slices.Concat([]any{object.Name, "def", object.Database, object.Name, string(object.Kind)}, returnType, []any{
 		"SQL", choose[any](canReadDefinition(l.access, object), routine.BodyText, nil), nil, "SQL", "SQL", choose(routine.IsDeterministic, "YES", "NO"),
@@ -82,7 +83,7 @@ func describeRoutine(l *listing, routine *program) error {
 	return err
 }
 
-func describeParameters(l *listing, routine *program) error {
+func describeParameters(l *listing, routine *program.Program) error {
 	// Position 0 is the result of a function.
 	for position, parameter := range append([]ast.ProgramParameter{{Type: routine.ReturnType}}, routine.Parameters...) {
 		if parameter.Type == "" {
@@ -93,8 +94,8 @@ func describeParameters(l *listing, routine *program) error {
 			return err
 		}
 		mode := choose(parameter.In, "IN", "") + choose(parameter.Out, "OUT", "")
-		l.add(slices.Concat([]any{"def", routine.object.Database, routine.object.Name, position, choose[any](position > 0, mode, nil),
-			choose[any](position > 0, parameter.Name, nil)}, columns, []any{string(routine.object.Kind)})...)
+		l.add(slices.Concat([]any{"def", routine.Object.Database, routine.Object.Name, position, choose[any](position > 0, mode, nil),
+			choose[any](position > 0, parameter.Name, nil)}, columns, []any{string(routine.Object.Kind)})...)
 	}
 	return nil
 }

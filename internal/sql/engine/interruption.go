@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
@@ -11,14 +12,9 @@ import (
 // Errors 1213, 1290 and 1152, and that of a full disk, tell a client to repeat its work. Where the cluster causes them, nothing of the
 // statement may remain. ConvertErrorAfterCommit enforces that for a statement that has committed.
 
-// signalError marks an error of SIGNAL or RESIGNAL, which may have any number.
-type signalError struct{ error }
-
-func (e signalError) Unwrap() error { return e.error }
-
 // IsInterruption reports whether err comes from the state of the cluster, such as its leader, quorum or gate, instead of from SQL.
 func IsInterruption(err error) bool {
-	if _, isSignal := errors.AsType[signalError](err); isSignal || err == nil || errors.Is(err, txn.ErrDeadlock) {
+	if _, isSignal := errors.AsType[program.SignalError](err); isSignal || err == nil || errors.Is(err, txn.ErrDeadlock) {
 		return false
 	}
 	err = txn.ConvertError(err)
@@ -57,7 +53,7 @@ func (s *Session) HasCommitted() bool { return s.hasCommitted }
 // ConvertErrorAfterCommit returns the error of a statement that has committed a change: 1180 if err would tell the client that nothing
 // was applied, and otherwise err. As in MySQL, a deadlock and the error of SIGNAL stay unchanged.
 func ConvertErrorAfterCommit(err error) error {
-	if _, isSignal := errors.AsType[signalError](err); isSignal || err == nil {
+	if _, isSignal := errors.AsType[program.SignalError](err); isSignal || err == nil {
 		return err
 	}
 	switch cause := toSQLError(txn.ConvertError(err)); {

@@ -73,9 +73,9 @@ func (s *Session) setParameters(f *frame, target *queryPlan, parameters []sqlval
 		values[i] = parameter.Datum
 	}
 	for i := 0; i < len(target.variables) && err == nil; i++ {
-		variable := f.program.findVariable(target.variables[i])
-		if err = variable.checkPrivilege(accounts.Select); err == nil {
-			values[len(parameters)+i], err = s.values.Decode(&variable.column.Type, *variable.cell)
+		variable := f.program.FindVariable(target.variables[i])
+		if err = variable.CheckPrivilege(accounts.Select); err == nil {
+			values[len(parameters)+i], err = variable.Decode(&s.values)
 		}
 	}
 	s.values.Parameters = values

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
@@ -30,37 +31,6 @@ func isStackExhausted() bool { return runtime.Callers(maxStackFrameCount, make([
 
 const routineAccessDenied = 1370
 
-// program is a parsed trigger, procedure or function.
-type program struct {
-	*ast.Program
-	object *catalog.Object
-	// collation is that of the database, which variables have by default.
-	collation catalog.Collation
-	types     map[string]catalog.Type
-}
-
-// invocation is one execution of a program.
-type invocation struct {
-	// memory accounts for the parameters and local variables, which outlive each statement.
-	memory expression.MemoryAccount
-
-	program *program
-	// scope is the innermost block.
-	scope *scope
-	// table, before and after are set in a trigger.
-	table         *catalog.Table
-	before, after rowcodec.Row
-	// rowAccess has the privileges of a trigger's definer. It is nil if the engine has no accounts.
-	rowAccess *accounts.Access
-	// isAssigned marks the cells of after that a BEFORE trigger has set.
-	isAssigned []bool
-	result     *variable
-	// hasResult is true after RETURN, even if a handler caught its error.
-	hasResult bool
-	// handled is the condition whose handler is running.
-	handled *handledCondition
-}
-
 // parseStoredProgram refuses a program that a source created under an unsupported sql_mode, or with unsupported syntax.
 func (s *Session) parseStoredProgram(object *catalog.Object) (*ast.Program, error) {
 	if _, unsupported := sysvar.SplitSQLMode(object.SQLMode); len(unsupported) > 0 {
@@ -73,7 +43,7 @@ func (s *Session) parseStoredProgram(object *catalog.Object) (*ast.Program, erro
 	return parsed, err
 }
 
-func (s *Session) getProgram(schema *catalog.Catalog, object *catalog.Object) (*program, error) {
+func (s *Session) getProgram(schema *catalog.Catalog, object *catalog.Object) (*program.Program, error) {
 	compiled := s.getCompiled(schema)
 	if found := compiled.programs[object]; found != nil {
 		return found, nil
@@ -83,12 +53,12 @@ func (s *Session) getProgram(schema *catalog.Catalog, object *catalog.Object) (*
 	if err != nil {
 		return nil, err
 	}
-	compiled.programs[object] = &program{Program: parsed, object: object, collation: schema.GetProgramCollation(object), types: map[string]catalog.Type{}}
+	compiled.programs[object] = program.New(schema, object, parsed)
 	return compiled.programs[object], nil
 }
 
 // findRoutine returns a procedure or function that the account may execute with argumentCount arguments.
-func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, name ast.Name, argumentCount int) (*program, error) {
+func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, name ast.Name, argumentCount int) (*program.Program, error) {
 	name, err := s.qualify(name)
 	if err != nil {
 		return nil, err
@@ -114,27 +84,27 @@ func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, 
 }
 
 // newInvocation evaluates and assigns the argument of each IN parameter in turn.
-func (s *Session) newInvocation(ctx *expression.Context, p *program, evaluateArgument func(index int) (sqlvalue.Value, error)) (*invocation, error) {
-	call := &invocation{program: p, scope: &scope{variables: map[string]*variable{}}}
+func (s *Session) newInvocation(ctx *expression.Context, p *program.Program, evaluateArgument func(index int) (sqlvalue.Value, error)) (*program.Invocation, error) {
+	call := &program.Invocation{Program: p}
+	call.EnterScope()
 	for i, parameter := range p.Parameters {
-		created, err := s.newVariable(p, parameter.Name, parameter.Type)
+		created, err := call.DeclareVariable(parameter.Name, parameter.Type)
 		if err == nil && parameter.In {
 			var argument sqlvalue.Value
 			if argument, err = evaluateArgument(i); err == nil {
-				err = created.assign(ctx, argument)
+				err = s.storeProgramVariable(ctx, created, argument)
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		call.scope.variables[parameter.Name] = created
 	}
 	return call, nil
 }
 
 // runProgram executes a program in its own database, sql_mode and collation, and with its definer's privileges. writer may be nil.
-func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer ResultWriter) error {
-	object := call.program.object
+func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, writer ResultWriter) error {
+	object := call.Program.Object
 	var depth uint64
 	for _, other := range s.running {
 		depth += choose[uint64](other.Key() == object.Key(), 1, 0)
@@ -166,14 +136,9 @@ func (s *Session) runProgram(ctx *expression.Context, call *invocation, writer R
 			return err
 		}
 	}
-	call.memory.Pool = &s.engine.memory
-	defer call.memory.Reset()
-	if err := call.chargeParameters(); err != nil {
-		return err
-	}
-	runner := interpreter{session: s, frame: &frame{reusesPlans: true, writer: writer, program: call}, callerStrictState: s.strict, invocation: call}
+	host := &programHost{session: s, frame: frame{reusesPlans: true, writer: writer, program: call}, callerStrictState: s.strict}
 	s.setStrictState(s.strict.enterStatement(strictNowhere))
-	return s.runWithOwnDiagnostics(object.Kind != catalog.ObjectTrigger, func() error { return runner.runBody(ctx) })
+	return s.runWithOwnDiagnostics(object.Kind != catalog.ObjectTrigger, func() error { return call.Run(ctx, host, &s.engine.memory) })
 }
 
 func (s *Session) setSQLMode(sqlMode string) {
@@ -188,12 +153,13 @@ func (s *Session) fireTrigger(ctx *expression.Context, trigger *catalog.Object, 
 	if err != nil {
 		return err
 	}
-	return s.runProgram(ctx, &invocation{program: p, table: table, before: before, after: after, isAssigned: isAssigned}, nil)
+	row := program.TriggerRow{Table: table, Before: before, After: after, IsAssigned: isAssigned}
+	return s.runProgram(ctx, &program.Invocation{Program: p, TriggerRow: row}, nil)
 }
 
 // bindStoredFunction returns the expression that calls a stored function.
 func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arguments []expression.Expression, views []*catalog.Object) (expression.Expression, error) {
-	var p *program
+	var p *program.Program
 	err := s.runInViews(views, func() (err error) {
 		p, err = s.findRoutine(ctx, catalog.ObjectFunction, name, len(arguments))
 		if sqlerror.HasNumber(err, routineAccessDenied) {
@@ -204,11 +170,11 @@ func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arg
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.newVariable(p, p.object.Name, p.ReturnType)
+	result, err := p.NewVariable(p.Object.Name, p.ReturnType)
 	if err != nil {
 		return nil, err
 	}
-	object, resultType := p.object, result.valueType
+	object, resultType := p.Object, result.Type()
 	if resultType.Class() == sqlvalue.ClassString {
 		resultType = resultType.With(func(t *sqlvalue.Type) { t.IsFromStoredFunction = true })
 	}
@@ -232,7 +198,7 @@ func (s *Session) callStoredFunction(ctx *expression.Context, object *catalog.Ob
 		return expression.EvaluateValue(ctx, arguments[index])
 	})
 	if err == nil {
-		call.result, err = s.newVariable(p, object.Name, p.ReturnType)
+		call.Result, err = p.NewVariable(object.Name, p.ReturnType)
 	}
 	if err == nil {
 		err = s.runInViews(views, func() error { return s.runProgram(ctx, call, nil) })
@@ -240,7 +206,7 @@ func (s *Session) callStoredFunction(ctx *expression.Context, object *catalog.Ob
 	if err != nil {
 		return nil, err
 	}
-	value, err := call.result.read(ctx)
+	value, err := call.Result.Read(ctx)
 	return value.Datum, err
 }
 
@@ -252,7 +218,7 @@ func (f *frame) findTarget(argument ast.Argument) *ast.Variable {
 	return argument.Variable
 }
 
-func (s *Session) findProcedure(ctx *expression.Context, command *ast.ProcedureCall) (found *program, err error) {
+func (s *Session) findProcedure(ctx *expression.Context, command *ast.ProcedureCall) (found *program.Program, err error) {
 	err = s.runWithoutTransaction(ctx, func() (err error) {
 		found, err = s.findRoutine(ctx, catalog.ObjectProcedure, command.Procedure, len(command.Arguments))
 		return err
@@ -269,12 +235,12 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 	for i, argument := range command.Arguments {
 		values[i] = argument.Value
 		if target := f.findTarget(argument); p.Parameters[i].Out && !f.returnsToClient(argument) &&
-			(target == nil || target.Scope != ast.ScopeUser && f.program.findVariable(*target) == nil) {
+			(target == nil || target.Scope != ast.ScopeUser && f.program.FindVariable(*target) == nil) {
 			return Result{}, sqlerror.New(1414, "OUT or INOUT argument %d for routine %s.%s is not a variable or NEW pseudo-variable in BEFORE trigger",
-				i+1, p.object.Database, p.object.Name)
+				i+1, p.Object.Database, p.Object.Name)
 		}
 	}
-	var call *invocation
+	var call *program.Invocation
 	err = s.runAssignment(ctx, values, func() (err error) {
 		call, err = s.newInvocation(ctx, p, func(index int) (sqlvalue.Value, error) { return s.evaluateStrictly(ctx, f, values[index]) })
 		return err
@@ -282,7 +248,7 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 	if err != nil {
 		return Result{}, err
 	}
-	parameters, wasReadOnly := call.scope.variables, s.isReadOnlyHere()
+	wasReadOnly := s.isReadOnlyHere()
 	if err = s.runProgram(ctx, call, f.writer); errors.Is(err, commit.ErrNotLeader) && !s.statement.isRunning {
 		if wasReadOnly {
 			return Result{}, ErrProcedureNeedsLeader
@@ -294,7 +260,7 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 	for i := 0; i < len(p.Parameters) && err == nil; i++ {
 		if p.Parameters[i].Out {
 			var value sqlvalue.Value
-			if value, err = parameters[p.Parameters[i].Name].read(ctx); err == nil && f.returnsToClient(command.Arguments[i]) {
+			if value, err = call.FindVariable(ast.Variable{Name: p.Parameters[i].Name}).Read(ctx); err == nil && f.returnsToClient(command.Arguments[i]) {
 				output.addValue(p.Parameters[i].Name, value)
 			} else if err == nil {
 				err = s.assignOutput(ctx, f, *f.findTarget(command.Arguments[i]), value)

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -48,7 +49,7 @@ type replicaEvaluator struct {
 }
 
 func (e replicaEvaluator) NewContext(settings sqlvalue.Settings) *expression.Context {
-	e.statement.catalog, e.values.Settings, e.diagnostics = e.writer.statement.catalog, settings, diagnostics{}
+	e.statement.catalog, e.values.Settings, e.diagnostics = e.writer.statement.catalog, settings, program.Diagnostics{}
 	e.values.ClearCache()
 	return e.Session.NewContext(context.Background())
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
-	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -43,7 +43,7 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 		if len(planned.columns.schema) != len(query.Into) {
 			return sqlerror.New(1222, "The used SELECT statements have a different number of columns")
 		}
-		restoreVariables := f.program.saveVariables(query.Into)
+		restoreVariables := f.program.SaveVariables(query.Into)
 		result.AffectedRows = 0
 		foundRowCount, err := planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
 			if result.AffectedRows == s.getSelectLimit(planned) {
@@ -65,24 +65,9 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 		return err
 	})
 	if err == nil && result.AffectedRows == 0 {
-		expression.Warn(ctx, errNoData)
+		expression.Warn(ctx, program.ErrNoData)
 	}
 	return result, err
-}
-
-// saveVariables returns a function that restores the values of the program's variables among targets.
-func (i *invocation) saveVariables(targets []ast.Variable) (restore func()) {
-	saved := map[*rowcodec.Value]rowcodec.Value{}
-	for _, target := range targets {
-		if found := i.findVariable(target); found != nil {
-			saved[found.cell] = *found.cell
-		}
-	}
-	return func() {
-		for cell, value := range saved {
-			*cell = value
-		}
-	}
 }
 
 // assignSelectedRow evaluates the detached items, for which row has no values, and assigns the targets in order.
@@ -92,7 +77,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 	s.values.Parameters = slices.Clone(s.values.Parameters)
 	for i, target := range planned.query.Into {
 		var err error
-		isLocal, value := target.Scope != ast.ScopeUser && f.program.findVariable(target) != nil, row[i]
+		isLocal, value := target.Scope != ast.ScopeUser && f.program.FindVariable(target) != nil, row[i]
 		if index := slices.IndexFunc(planned.detachedItems, func(d plan.Definition) bool { return d.Column.ID == planned.root.Columns[i] }); index >= 0 {
 			previous := s.widenStrictScope(choose(isLocal, strictInQueries, strictNowhere))
 			value.Datum, err = planned.detachedItems[index].Value.Eval(ctx)
@@ -108,7 +93,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 			if isReadByLaterSubquery(planned.query, i) {
 				return sqlerror.NewUnsupported("a subquery of SELECT ... INTO that reads the earlier target %s", target.Name)
 			}
-			value, err = f.program.findVariable(target).read(ctx)
+			value, err = f.program.FindVariable(target).Read(ctx)
 			s.values.Parameters[len(planned.parameterTypes)+index] = value.Datum
 		}
 		if err != nil {
@@ -125,8 +110,8 @@ func (s *Session) resetTargets(ctx *expression.Context, f *frame, targets []ast.
 		_ = s.assign(ctx, f, targets[0], choose(isOverflow, sqlvalue.Value{Datum: int64(0), Type: sqlvalue.TypeSigned}, nullValue))
 	}
 	for _, target := range targets {
-		if found := f.program.findVariable(target); found != nil && target.Scope != ast.ScopeUser {
-			found.resetAfterError()
+		if found := f.program.FindVariable(target); found != nil && target.Scope != ast.ScopeUser {
+			found.ResetAfterError()
 			return
 		}
 	}

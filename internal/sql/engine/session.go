@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -54,7 +55,7 @@ type Session struct {
 	undo                  sessionUndo
 	prepared              map[string]*Statement
 	counters              Counters
-	diagnostics           diagnostics
+	diagnostics           program.Diagnostics
 	stateVersion          uint64
 	// reported is nil without session tracking.
 	reported    *reportedState

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -14,7 +15,7 @@ import (
 // not committed. If it fails before they are known to be committed, no value that derives from them may stay in the session.
 type sessionUndo struct {
 	counters    Counters
-	diagnostics diagnostics
+	diagnostics program.Diagnostics
 	// userVariables has the previous value of each assigned variable. Typ is nil if the variable did not exist.
 	userVariables map[string]sqlvalue.Value
 	// systemVariables has the previous value of each assigned session variable, or nil for the built-in default.

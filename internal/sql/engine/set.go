@@ -21,7 +21,7 @@ import (
 func (s *Session) executeSet(ctx *expression.Context, f *frame, command *ast.Set) error {
 	// A stored program runs each assignment of a value as a statement.
 	if first := command.Assignments[0]; first.Scope == ast.ScopeBare && first.Value != nil {
-		if target := f.program.findVariable(first.Variable); target != nil {
+		if target := f.program.FindVariable(first.Variable); target != nil {
 			return s.assignVariable(ctx, f, target, first.Value)
 		}
 	}
@@ -43,10 +43,10 @@ func (s *Session) executeSet(ctx *expression.Context, f *frame, command *ast.Set
 
 func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignment ast.Assignment) (assign func() error, err error) {
 	target := assignment.Variable
-	isSystem := target.Scope != ast.ScopeUser && (target.Scope != ast.ScopeBare || f.program.findVariable(target) == nil)
+	isSystem := target.Scope != ast.ScopeUser && (target.Scope != ast.ScopeBare || f.program.FindVariable(target) == nil)
 	value := sqlvalue.Value{Datum: assignment.Word, Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral)}
 	isWord := assignment.Value == nil || isSystem && assignment.Word != "" && !strings.EqualFold(assignment.Word, "NULL") &&
-		f.program.findVariable(ast.Variable{Name: strings.ToLower(assignment.Word)}) == nil
+		f.program.FindVariable(ast.Variable{Name: strings.ToLower(assignment.Word)}) == nil
 	if !isWord {
 		if value, err = s.evaluate(ctx, f, assignment.Value); err != nil {
 			return nil, err
@@ -120,8 +120,8 @@ func (s *Session) assign(ctx *expression.Context, f *frame, target ast.Variable,
 	if target.Scope == ast.ScopeUser {
 		return s.SetUserVariable(ctx, cmp.Or(target.OriginalName, target.Name), value)
 	}
-	if variable := f.program.findVariable(target); variable != nil {
-		return variable.assign(ctx, value)
+	if variable := f.program.FindVariable(target); variable != nil {
+		return s.storeProgramVariable(ctx, variable, value)
 	}
 	return sqlerror.New(1327, "Undeclared variable: %s", target.Name)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -88,7 +89,7 @@ func (s *Statement) UsesOnlyVariables() bool {
 	case *ast.EndTransaction:
 		return !command.Chain
 	}
-	return readsDiagnostics(s.command)
+	return program.ReadsDiagnostics(s.command)
 }
 
 // IsPlainBegin reports whether the statement is BEGIN or START TRANSACTION without options.
@@ -179,7 +180,7 @@ type frame struct {
 	// parameterSources are the variables of EXECUTE ... USING.
 	parameterSources []ast.Variable
 	// program is nil outside stored programs.
-	program *invocation
+	program *program.Invocation
 }
 
 // Execute runs a statement to its end, including the commit under autocommit. An error is the writer's own or has a
@@ -196,7 +197,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 			defer func() { s.sleepDeadline = time.Time{} }()
 		}
 	}
-	if !readsDiagnostics(statement.command) {
+	if !program.ReadsDiagnostics(statement.command) {
 		s.clearWarnings()
 	}
 	s.variableTypes.triggerTypes = nil
@@ -248,22 +249,6 @@ func (s *Session) stopExecutionTimer() {
 		s.executionTimer.Stop()
 		s.executionTimer = nil
 	}
-}
-
-func readsDiagnostics(command ast.Command) bool {
-	switch command := command.(type) {
-	case *ast.Show:
-		return command.Kind == "warnings" || command.Kind == "errors"
-	case *ast.Query:
-		return command != nil && command.ReadsDiagnostics
-	case *ast.Set:
-		return slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return readsDiagnostics(a.Value) })
-	case *ast.Return:
-		return readsDiagnostics(command.Value)
-	case *ast.GetDiagnostics:
-		return true
-	}
-	return false
 }
 
 // Describe returns the result columns of a statement for COM_STMT_PREPARE, or nil if they are known only at execution.
@@ -339,7 +324,7 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 	case *ast.GetDiagnostics:
 		return Result{}, s.executeGetDiagnostics(ctx, f, command) // It leaves ROW_COUNT() unchanged.
 	case *ast.Signal:
-		err = s.executeSignal(ctx, f, command)
+		err = f.program.ExecuteSignal(ctx, &programHost{session: s, frame: *f}, command)
 	case *ast.Empty:
 	default:
 		err = fmt.Errorf("unexpected command %T", command)
@@ -355,7 +340,7 @@ func (f *frame) keepsRowCount(command ast.Command) bool {
 	set, isSet := command.(*ast.Set)
 	signal, isSignal := command.(*ast.Signal)
 	return isSignal && signal.IsResignal || isSet && !slices.ContainsFunc(set.Assignments, func(a ast.Assignment) bool {
-		return a.Scope != ast.ScopeBare || f.program.findVariable(a.Variable) == nil
+		return a.Scope != ast.ScopeBare || f.program.FindVariable(a.Variable) == nil
 	})
 }
 
@@ -381,7 +366,7 @@ func (s *Session) reportError(ctx context.Context, err error) error {
 		return failed.error
 	}
 	converted := convertError(ctx, err)
-	s.addCondition(newCondition("Error", converted))
+	s.addCondition(program.NewCondition("Error", converted))
 	if errors.Is(err, commit.ErrNotLeader) { // The statement may read ROW_COUNT() when it runs on the leader.
 		return txn.ConvertError(err)
 	}

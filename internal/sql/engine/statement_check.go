@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -39,11 +40,12 @@ func (b definitionBinder) checkProgram(object *catalog.Object) error {
 	}
 	b.session.SetCurrentDatabase(object.Database)
 	b.session.setSQLMode(object.SQLMode)
-	call := &invocation{program: compiled, scope: &scope{variables: map[string]*variable{}}, table: schema.Table(object.Database, object.Table)}
-	if call.table != nil {
-		call.before, call.after = make(rowcodec.Row, len(call.table.Columns)), make(rowcodec.Row, len(call.table.Columns))
-		call.isAssigned = make([]bool, len(call.table.Columns))
+	call := &program.Invocation{Program: compiled}
+	if table := schema.Table(object.Database, object.Table); table != nil {
+		columnCount := len(table.Columns)
+		call.TriggerRow = program.TriggerRow{Table: table, Before: make(rowcodec.Row, columnCount), After: make(rowcodec.Row, columnCount), IsAssigned: make([]bool, columnCount)}
 	}
+	call.EnterScope()
 	checker := commandChecker{definitionBinder: b, frame: frame{program: call}}
 	for _, parameter := range compiled.Parameters {
 		checker.declareVariables(parameter.Type, parameter.Name)
@@ -75,7 +77,7 @@ func (c *commandChecker) runCheck(check func() error) {
 func (c *commandChecker) declareVariables(typeText string, names ...string) {
 	for _, name := range names {
 		c.runCheck(func() (err error) {
-			c.frame.program.scope.variables[name], err = c.session.newVariable(c.frame.program.program, name, typeText)
+			_, err = c.frame.program.DeclareVariable(name, typeText)
 			return err
 		})
 	}
@@ -98,10 +100,9 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 		case *ast.Query:
 			c.checkQueries(command)
 		case *ast.Block:
-			call := c.frame.program
-			call.scope = &scope{parent: call.scope, variables: map[string]*variable{}}
+			c.frame.program.EnterScope()
 			c.checkCommands(command.Statements...)
-			call.scope = call.scope.parent
+			c.frame.program.LeaveScope()
 		case *ast.DeclareVariables:
 			c.checkQueries(command.Default)
 			c.declareVariables(command.Type, command.Names...)

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
@@ -284,7 +285,7 @@ func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) erro
 		return nil
 	}
 	if s.current.Isolation != txn.RepeatableRead {
-		s.addCondition(condition{Level: "Warning", Code: 138, Message: "WITH CONSISTENT SNAPSHOT was ignored because this phrase can only be used with REPEATABLE READ isolation level."})
+		s.addCondition(program.Condition{Level: "Warning", Code: 138, Message: "WITH CONSISTENT SNAPSHOT was ignored because this phrase can only be used with REPEATABLE READ isolation level."})
 		return nil
 	}
 	_, err := s.transaction.Snapshot(ctx)

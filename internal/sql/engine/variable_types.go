@@ -5,6 +5,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -19,7 +20,7 @@ type variableRead struct {
 type variableTypes struct {
 	// plannedQuery is the query that is being planned, and program is nil or has that query.
 	plannedQuery *ast.Query
-	program      *invocation
+	program      *program.Invocation
 	// triggerTypes last for one statement, because MySQL keeps them with the table and not with the session.
 	routineTypes, triggerTypes map[variableRead]*sqlvalue.Type
 	// prepared is nil, or belongs to the running prepared statement.
@@ -60,7 +61,7 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
 	read, firstType := variableRead{v.plannedQuery, name}, currentType
 	if v.program != nil {
-		types := choose(v.program.table != nil, &v.triggerTypes, &v.routineTypes)
+		types := choose(v.program.Table != nil, &v.triggerTypes, &v.routineTypes)
 		if *types == nil {
 			*types = map[variableRead]*sqlvalue.Type{}
 		}

@@ -1,4 +1,4 @@
-package engine
+package program
 
 import (
 	"fmt"
@@ -12,15 +12,33 @@ import (
 // maxCursorBytes bounds the rows of one open cursor, which are read when it opens.
 const maxCursorBytes = 64 << 20
 
-var errNoData = sqlerror.New(1329, "No data - zero rows fetched, selected, or processed")
+// ErrNoData is the condition NOT FOUND of FETCH and SELECT ... INTO.
+var ErrNoData = sqlerror.New(1329, "No data - zero rows fetched, selected, or processed")
+
+// CursorRows holds the unread rows of an open cursor.
+type CursorRows struct {
+	rows                   [][]sqlvalue.Value
+	columnCount, byteCount int
+}
+
+// Reset starts a result with columnCount columns.
+func (c *CursorRows) Reset(columnCount int) { *c = CursorRows{columnCount: columnCount} }
+
+// AddRow takes ownership of row, which has byteCount bytes.
+func (c *CursorRows) AddRow(ctx *expression.Context, row []sqlvalue.Value, byteCount int) error {
+	if c.byteCount += byteCount; c.byteCount > maxCursorBytes {
+		return sqlerror.New(3170, "Memory capacity of %d bytes for a cursor exceeded", maxCursorBytes)
+	}
+	c.rows = append(c.rows, convertCursorRow(ctx, row))
+	return nil
+}
 
 type cursor struct {
 	query *ast.Query
 	// scope resolves the variables of query.
-	scope       *scope
-	isOpen      bool
-	rows        [][]sqlvalue.Value
-	columnCount int
+	scope  *scope
+	isOpen bool
+	CursorRows
 	// pendingFetchCount counts the failed fetches. As in MySQL, the next FETCH reads one more row for each.
 	pendingFetchCount int
 }
@@ -45,15 +63,13 @@ func (i *interpreter) runCursorOperation(ctx *expression.Context, operation *ast
 	case found.columnCount != len(operation.Into):
 		return sqlerror.New(1328, "Incorrect number of FETCH variables")
 	}
-	defer i.session.setStrictState(i.session.strict)
-	i.session.setStrictState(i.callerStrictState)
 	for found.pendingFetchCount++; found.pendingFetchCount > 0; found.pendingFetchCount-- {
 		if len(found.rows) == 0 {
-			return errNoData
+			return ErrNoData
 		}
 		row := found.rows[0]
 		found.rows = found.rows[1:]
-		if err := i.session.assignAll(ctx, i.frame, operation.Into, row); err != nil {
+		if err := i.host.AssignFetchedRow(ctx, operation.Into, row); err != nil {
 			return err
 		}
 	}
@@ -63,21 +79,7 @@ func (i *interpreter) runCursorOperation(ctx *expression.Context, operation *ast
 func (i *interpreter) openCursor(ctx *expression.Context, opened *cursor) error {
 	current := i.scope
 	i.scope, opened.pendingFetchCount = opened.scope, 0
-	err := i.session.runPlan(ctx, i.frame, opened.query, func(planned *queryPlan) error {
-		byteCount := 0
-		opened.rows, opened.columnCount = nil, len(planned.columns.schema)
-		foundRowCount, err := planned.root.Run(ctx, opened.query.CountsAllRows, func(row expression.Row) error {
-			if byteCount += expression.EstimateRowSize(row); byteCount > maxCursorBytes {
-				return sqlerror.New(3170, "Memory capacity of %d bytes for a cursor exceeded", maxCursorBytes)
-			}
-			opened.rows = append(opened.rows, convertCursorRow(ctx, toTypedValues(row, planned.columns.schema)))
-			return nil
-		})
-		if err == nil {
-			i.session.counters.FoundRows = foundRowCount
-		}
-		return err
-	})
+	err := i.host.ReadCursorRows(ctx, opened.query, &opened.CursorRows)
 	i.scope, opened.isOpen = current, err == nil
 	if err != nil {
 		return fmt.Errorf("open cursor: %w", err)

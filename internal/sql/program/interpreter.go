@@ -1,4 +1,4 @@
-package engine
+package program
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 // scope holds the declarations of one block.
 type scope struct {
 	parent     *scope
-	variables  map[string]*variable
+	variables  map[string]*Variable
 	conditions map[string]ast.Condition
 	cursors    map[string]*cursor
 	handlers   []*ast.DeclareHandler
@@ -46,15 +46,12 @@ func isNewError(err error) bool {
 // interpreter runs the control flow of a stored program. Each SQL statement and expression in it is planned like a client's,
 // with the program's variables as parameters.
 type interpreter struct {
-	session *Session
-	frame   *frame
-	// callerStrictState applies to FETCH, which MySQL runs as a part of the invoking statement.
-	callerStrictState strictState
-	*invocation
+	host Host
+	*Invocation
 }
 
 func (i *interpreter) runBody(ctx *expression.Context) error {
-	err := i.run(ctx, i.program.Body)
+	err := i.run(ctx, i.Program.Body)
 	if unhandled, ok := errors.AsType[unhandledError](err); ok {
 		return unhandled.error
 	}
@@ -63,8 +60,8 @@ func (i *interpreter) runBody(ctx *expression.Context) error {
 		return sqlerror.New(1308, "LEAVE or ITERATE with no matching label: %s", jump.jump.Label)
 	case isTransfer:
 		return nil
-	case err == nil && i.result != nil && !i.hasResult:
-		return sqlerror.New(1321, "FUNCTION %s ended without RETURN", i.program.object.Name)
+	case err == nil && i.Result != nil && !i.hasResult:
+		return sqlerror.New(1321, "FUNCTION %s ended without RETURN", i.Program.Object.Name)
 	}
 	return err
 }
@@ -104,28 +101,26 @@ func (i *interpreter) run(ctx *expression.Context, statement ast.Command) error 
 
 // runInstruction calls execute, which runs statement or a part of it, and then the handler for its error or warning.
 func (i *interpreter) runInstruction(ctx *expression.Context, statement ast.Command, execute func(*expression.Context) error) error {
-	s, isDeclaration := i.session, false
+	isDeclaration := false
 	switch statement.(type) {
 	case *ast.DeclareCondition, *ast.DeclareCursor, *ast.DeclareHandler:
 		isDeclaration = true
 	}
-	if !readsDiagnostics(statement) && !isDeclaration {
-		// Each statement has its own warnings and, outside functions and triggers, its own NOW().
-		if s.clearWarnings(); !s.statement.isRunning {
-			ctx = s.NewContext(ctx.Context)
-		}
+	if !ReadsDiagnostics(statement) && !isDeclaration {
+		i.host.ClearWarnings()
+		ctx = i.host.BeginStatement(ctx)
 	}
-	warningCount := len(s.diagnostics.Warnings)
+	warningCount := len(i.host.Diagnostics().Warnings)
 	err := execute(ctx)
-	warnings := s.diagnostics.Warnings[min(warningCount, len(s.diagnostics.Warnings)):]
+	warnings := i.host.Diagnostics().Warnings[min(warningCount, len(i.host.Diagnostics().Warnings)):]
 	if signal, isSignal := statement.(*ast.Signal); isNewError(err) && (!isSignal || !signal.IsResignal) {
-		s.counters.RowCount = -1
+		i.host.RecordFailure()
 	}
 	switch statement.(type) {
 	case *ast.GetDiagnostics:
 		warnings = nil
 	case *ast.Return: // As in MySQL, a handler for one of its warnings continues after it.
-		if err == nil && !i.hasHandler(warnings) {
+		if err == nil && !i.HasHandler(warnings) {
 			return &transfer{returns: true}
 		}
 	}
@@ -144,7 +139,7 @@ func (i *interpreter) runAssignments(ctx *expression.Context, set *ast.Set) erro
 }
 
 func (i *interpreter) runBlock(ctx *expression.Context, block *ast.Block) error {
-	entered := &scope{parent: i.scope, variables: map[string]*variable{}}
+	entered := &scope{parent: i.scope, variables: map[string]*Variable{}}
 	for _, statement := range block.Statements {
 		if handler, isHandler := statement.(*ast.DeclareHandler); isHandler {
 			entered.handlers = append(entered.handlers, handler)
@@ -163,25 +158,20 @@ func (i *interpreter) runBlock(ctx *expression.Context, block *ast.Block) error 
 }
 
 // evaluateCondition evaluates an expression of IF, CASE or a loop.
-func (i *interpreter) evaluateCondition(ctx *expression.Context, f *frame, query *ast.Query) (sqlvalue.Value, error) {
+func (i *interpreter) evaluateCondition(ctx *expression.Context, parameters []sqlvalue.Value, query *ast.Query) (sqlvalue.Value, error) {
 	if !query.ReadsDiagnostics {
-		i.session.clearWarnings()
+		i.host.ClearWarnings()
 	}
-	if !i.session.statement.isRunning {
-		ctx = i.session.NewContext(ctx.Context)
-	}
-	conditionFrame := *f
-	conditionFrame.isCondition = true
-	return i.session.evaluate(ctx, &conditionFrame, query)
+	return i.host.EvaluateCondition(i.host.BeginStatement(ctx), query, parameters)
 }
 
-func (i *interpreter) isTrue(ctx *expression.Context, f *frame, condition *ast.Query) (bool, error) {
-	value, err := i.evaluateCondition(ctx, f, condition)
+func (i *interpreter) isTrue(ctx *expression.Context, parameters []sqlvalue.Value, condition *ast.Query) (bool, error) {
+	value, err := i.evaluateCondition(ctx, parameters, condition)
 	if err != nil {
 		return false, err
 	}
 	isTrue, err := expression.IsTrue(ctx, value.Datum, value.Type)
-	if err == nil && !condition.ReadsDiagnostics && i.hasHandler(i.session.diagnostics.Warnings) {
+	if err == nil && !condition.ReadsDiagnostics && i.HasHandler(i.host.Diagnostics().Warnings) {
 		return false, errConditionWarning
 	}
 	return isTrue, err
@@ -192,31 +182,30 @@ var errConditionWarning = errors.New("handled warning in the condition of a cont
 
 func (i *interpreter) handleControlResult(ctx *expression.Context, err error) error {
 	if errors.Is(err, errConditionWarning) {
-		return i.handle(ctx, nil, i.session.diagnostics.Warnings)
+		return i.handle(ctx, nil, i.host.Diagnostics().Warnings)
 	}
 	if isNewError(err) {
-		i.session.counters.RowCount = -1
+		i.host.RecordFailure()
 	}
 	return i.handle(ctx, err, nil)
 }
 
 func (i *interpreter) runConditional(ctx *expression.Context, conditional *ast.Conditional) error {
-	f := i.frame
+	var parameters []sqlvalue.Value
 	if conditional.Operand != nil {
-		operand, err := i.evaluateCondition(ctx, f, conditional.Operand)
+		operand, err := i.evaluateCondition(ctx, parameters, conditional.Operand)
 		if err != nil {
 			return err
-		} else if !conditional.Operand.ReadsDiagnostics && i.hasHandler(i.session.diagnostics.Warnings) {
+		} else if !conditional.Operand.ReadsDiagnostics && i.HasHandler(i.host.Diagnostics().Warnings) {
 			return errConditionWarning
 		}
-		f = new(*f)
-		f.parameters = []sqlvalue.Value{operand}
+		parameters = []sqlvalue.Value{operand}
 	}
 	for _, branch := range conditional.Branches {
-		if branch.Condition != nil && conditional.Operand != nil && f.parameters[0].IsNull() {
+		if branch.Condition != nil && conditional.Operand != nil && parameters[0].IsNull() {
 			continue
 		} else if branch.Condition != nil {
-			if isTaken, err := i.isTrue(ctx, f, branch.Condition); err != nil {
+			if isTaken, err := i.isTrue(ctx, parameters, branch.Condition); err != nil {
 				return err
 			} else if !isTaken {
 				continue
@@ -233,7 +222,7 @@ func (i *interpreter) runConditional(ctx *expression.Context, conditional *ast.C
 func (i *interpreter) runLoop(ctx *expression.Context, loop *ast.Loop) error {
 	for ctx.Err() == nil {
 		if loop.While != nil {
-			if continues, err := i.isTrue(ctx, i.frame, loop.While); !continues || err != nil {
+			if continues, err := i.isTrue(ctx, nil, loop.While); !continues || err != nil {
 				return err
 			}
 		}
@@ -248,7 +237,7 @@ func (i *interpreter) runLoop(ctx *expression.Context, loop *ast.Loop) error {
 			return err
 		}
 		if loop.Until != nil {
-			if ends, err := i.isTrue(ctx, i.frame, loop.Until); ends || err != nil {
+			if ends, err := i.isTrue(ctx, nil, loop.Until); ends || err != nil {
 				return err
 			}
 		}
@@ -273,25 +262,22 @@ func (i *interpreter) runSimple(ctx *expression.Context, statement ast.Command) 
 	case *ast.CursorOperation:
 		return i.runCursorOperation(ctx, statement)
 	case *ast.Return:
-		if i.result == nil {
+		if i.Result == nil {
 			return sqlerror.New(1313, "RETURN is only allowed in a FUNCTION")
 		}
-		value, err := i.session.evaluateStrictly(ctx, i.frame, statement.Value)
-		if i.hasResult = true; err == nil {
-			err = i.result.assign(ctx, value)
-		}
-		return err
+		i.hasResult = true
+		return i.host.AssignResult(ctx, i.Result, statement.Value)
 	default:
-		_, err = i.session.executeCommand(ctx, i.frame, statement)
+		err = i.host.ExecuteCommand(ctx, statement)
 	}
 	return err
 }
 
 // declareVariables evaluates the default once for each variable, as MySQL does. The default sees none of them.
 func (i *interpreter) declareVariables(ctx *expression.Context, declaration *ast.DeclareVariables) error {
-	declared := make(map[string]*variable, len(declaration.Names))
+	declared := make(map[string]*Variable, len(declaration.Names))
 	for _, name := range declaration.Names {
-		created, err := i.session.newVariable(i.program, name, declaration.Type)
+		created, err := i.Program.NewVariable(name, declaration.Type)
 		if declared[name] = created; err != nil {
 			return unhandledError{err}
 		}
@@ -300,7 +286,7 @@ func (i *interpreter) declareVariables(ctx *expression.Context, declaration *ast
 			if declaration.Default == nil {
 				return nil
 			}
-			return i.session.assignVariable(ctx, i.frame, created, declaration.Default)
+			return i.host.AssignVariable(ctx, created, declaration.Default)
 		}); err != nil {
 			return err
 		}
