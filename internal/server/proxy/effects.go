@@ -53,8 +53,6 @@ type effects struct {
 	// readsRowCount and readsFoundRows stand for calls that report on an earlier command, and hasSelect for a statement that replaces the latter.
 	readsRowCount, readsFoundRows, hasSelect bool
 	isKill, isAdmin                          bool
-	// calculatesFoundRows stands for SQL_CALC_FOUND_ROWS.
-	calculatesFoundRows bool
 	// mayReadUngated requires CheckClusterRead. needsConfirmedRoute is for statements that can have effects or send results before that.
 	mayReadUngated, needsConfirmedRoute bool
 	control                             transactionControl
@@ -183,8 +181,6 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.readsRowCount = e.readsRowCount || !e.hasSeveralStatements
 	case next.Text == "(" && token.Is("FOUND_ROWS"):
 		e.readsFoundRows = e.readsFoundRows || !e.hasSeveralStatements || !e.hasSelect
-	case token.Is("SQL_CALC_FOUND_ROWS"):
-		e.calculatesFoundRows = true
 	case token.Is("RENAME"):
 		e.mayRenameTable = true
 	case token.Is("FROM") && e.expressionLevels&1 == 0 && isAtTableName(*cursor), token.Is("JOIN") && isAtTableName(*cursor):

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/wire"
 )
 
@@ -92,6 +94,32 @@ func (s *Session) prepareStatement(ctx context.Context, payload []byte) (err err
 	return nil
 }
 
+// readParsingSettings leaves FOUND_ROWS() unchanged. On the source a SELECT would replace it, so the values come from the session
+// tracking of an assignment that changes nothing.
+func (s *Session) readParsingSettings(ctx context.Context) (snapshot, error) {
+	if s.side == Cluster || !s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK) {
+		return readSnapshot(ctx, s.getBackend(s.side), snapshotRequest{})
+	}
+	if err := executeStatements(ctx, s.source, formatParsingAssignments(func(name string) string { return "@@session." + name })); err != nil {
+		return nil, err
+	}
+	var settings snapshot
+	if s.source.database != "" {
+		settings = snapshot{"SET character_set_client = utf8mb4", "USE " + catalog.QuoteIdentifier(s.source.database)}
+	}
+	return append(settings, formatParsingAssignments(func(name string) string {
+		return formatSystemValue([]byte(s.source.changedVariables[name]), columnType{code: mysql.MYSQL_TYPE_STRING})
+	})), nil
+}
+
+func formatParsingAssignments(formatValue func(name string) string) string {
+	assignments := make([]string, len(parsingVariables))
+	for index, name := range parsingVariables {
+		assignments[index] = "@@session." + name + " = " + formatValue(name)
+	}
+	return "SET " + strings.Join(assignments, ", ")
+}
+
 // saveParsingSettings precedes a change of those settings, since a statement keeps the ones that it was prepared with.
 func (s *Session) saveParsingSettings(ctx context.Context) (err error) {
 	var settings snapshot
@@ -100,7 +128,7 @@ func (s *Session) saveParsingSettings(ctx context.Context) (err error) {
 			continue
 		}
 		if settings == nil {
-			if settings, err = readSnapshot(ctx, s.getBackend(s.side), snapshotRequest{}); err != nil {
+			if settings, err = s.readParsingSettings(ctx); err != nil {
 				return err
 			}
 		}
@@ -124,7 +152,7 @@ func (s *Session) ensurePrepared(ctx context.Context, id uint32, statement *prep
 	}
 	target := s.getBackend(s.side)
 	if statement.settings != nil {
-		current, readErr := readSnapshot(ctx, target, snapshotRequest{})
+		current, readErr := s.readParsingSettings(ctx)
 		if readErr != nil {
 			return readErr
 		}

@@ -46,6 +46,8 @@ type responseReader struct {
 	hasOutputParameters bool
 	// changedVariables has the system variables that the server has reported, with their values.
 	changedVariables map[string]string
+	// database is the default database that the server has reported last.
+	database string
 	// nextTransaction and hasChangedParsing have the meanings of those effects. The reader's user resets them.
 	nextTransaction   change
 	hasChangedParsing bool
@@ -212,7 +214,8 @@ func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChange
 			r.hasChangedParsing = r.hasChangedParsing || slices.Contains(parsingVariables, string(text))
 			relayed = relayed.AppendVariable(string(text), r.changedVariables[string(text)])
 		case kind == mysql.SESSION_TRACK_SCHEMA:
-			relayed = relayed.AppendDatabase(string(text))
+			r.database = string(text)
+			relayed = relayed.AppendDatabase(r.database)
 		case kind == characteristicsChange && len(text) > 0:
 			r.nextTransaction = set
 		case kind == characteristicsChange:

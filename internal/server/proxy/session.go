@@ -282,9 +282,9 @@ func (s *Session) beginCommand(ctx context.Context, found *effects) error {
 	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
 		return s.failMove(s.side, newObstacleError(obstacleRowCounts))
 	}
-	// On the source, a later saveParsingSettings would replace the count that this command calculates.
-	protectsFoundRows := found.calculatesFoundRows && s.side == Source && !found.readsRowCount && !found.readsFoundRows && !found.readsDiagnostics
-	if s.exported = nil; found.changesParsing || found.executesByName || protectsFoundRows {
+	// On the source, the saveParsingSettings of a later EXECUTE would replace the ROW_COUNT() of this command.
+	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && (found.writesRows || found.hasSelect) && !found.readsRowCount && !found.readsDiagnostics
+	if s.exported = nil; found.changesParsing || found.executesByName || protectsRowCount {
 		return s.saveParsingSettings(ctx)
 	}
 	return nil

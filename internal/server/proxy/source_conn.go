@@ -98,8 +98,9 @@ func (p *Proxy) connectToSource(ctx context.Context, login *Login) (*sourceConn,
 	} else if err != nil {
 		return nil, convertConnectError(err)
 	}
-	row, _, err := queryRow(ctx, conn, "CAST(CURRENT_USER() AS BINARY)")
+	row, _, err := queryRow(ctx, conn, "CAST(CURRENT_USER() AS BINARY)", "CAST(DATABASE() AS BINARY)")
 	if err == nil {
+		conn.database = string(row[1])
 		name := string(row[0])
 		separator := strings.LastIndexByte(name, '@')
 		err = login.CheckAccount(accounts.Name{User: name[:max(separator, 0)], Host: strings.ToLower(name[separator+1:])})
