@@ -122,7 +122,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		c.releaseWorker(parsed)
 	}
 	c.session.engine.SetReadConfirmed(c.pendingRead.TakeConfirmation() && isRead)
-	c.session.hasCommitted = false
+	c.session.hasCommitted, c.session.trackedGTIDs = false, ""
 	result, forwarded, err := c.route(ctx, parsed)
 	c.session.engine.SetReadConfirmed(false)
 	if c.proxied != nil && !isFatal(err) && !engine.IsInterruption(err) && !sqlerror.HasNumber(err, sqlerror.OptionPrevents) {
@@ -166,9 +166,10 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		}
 	}
 	if c.encoder.Started {
+		completion.StateChanges = completion.StateChanges.AppendGTIDs(c.session.trackedGTIDs)
 		return wire.WriteEnd(c.writer, c.login.Capabilities, completion)
 	}
-	completion.StateChanges = c.session.engine.TakeStateChanges()
+	completion.StateChanges = c.session.engine.TakeStateChanges().AppendGTIDs(c.session.trackedGTIDs)
 	return wire.WriteOK(c.writer, completion)
 }
 

@@ -104,9 +104,9 @@ func (f *forwardedSession) serveRequest() error {
 		engine.ReportSharedReads(received.usedObjects)
 	}
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
-	f.session.hasCommitted = false
+	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
 	reply, err := f.execute(&received)
-	reply.hasNoCommit = !f.session.hasCommitted
+	reply.hasNoCommit, reply.trackedGTIDs = !f.session.hasCommitted, f.session.trackedGTIDs
 	if err != nil {
 		if f.link.ctx.Err() != nil || f.session.server.ctx.Err() != nil {
 			return errLinkClosed // The error may be only the interruption. The follower derives the outcome itself.

@@ -59,6 +59,8 @@ type session struct {
 	holdsRemoteLocks func() bool
 	// hasCommitted is true once the client's current statement has committed a change, here or on the leader.
 	hasCommitted bool
+	// trackedGTIDs is the GTID set for the response to that statement, or empty.
+	trackedGTIDs string
 }
 
 func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.ReadCloser, error)) *session {
@@ -157,6 +159,8 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	if err != nil {
 		return result, err
 	}
+	ctx, recorder := s.beginGTIDTracking(ctx)
+	defer s.endGTIDTracking(recorder, parsed)
 	switch {
 	case parsed.local != nil:
 		return result, parsed.local(ctx, writer)

@@ -7,6 +7,7 @@ import (
 	"github.com/go-mysql-org/go-mysql/mysql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 )
 
@@ -26,7 +27,9 @@ func openTrackingSession(t *testing.T, endpoint sqlclient.Endpoint, database str
 	}
 	require.Empty(t, readChanges("SET @v = 1"))
 	readChanges("SET session_track_system_variables = CONCAT(@@global.session_track_system_variables, ',transaction_isolation')")
+	readChanges("SET session_track_gtids = OWN_GTID")
 	return func() {
+		requireGTIDReports(t, connection, func(statement string) string { return readChanges(statement).GTID })
 		for _, step := range []struct{ statement, variable, expected string }{
 			{"SET NAMES latin1", "character_set_client", "latin1"},
 			{"SET NAMES latin1", "character_set_client", "latin1"},
@@ -46,6 +49,45 @@ func openTrackingSession(t *testing.T, endpoint sqlclient.Endpoint, database str
 			require.Empty(t, readChanges(statement).Variables, statement)
 		}
 	}
+}
+
+// requireGTIDReports requires a session with session_track_gtids = OWN_GTID. execute returns the GTID set of a statement's response.
+func requireGTIDReports(t *testing.T, connection *protocol.Conn, execute func(statement string) string) {
+	parseSet := func(text string) gtid.Set {
+		set, err := gtid.Parse(text)
+		require.NoError(t, err)
+		return set
+	}
+	readExecutedSet := func() gtid.Set {
+		execute("DO (SELECT COUNT(*) FROM entries)") // A read of a table makes a follower current.
+		result, err := connection.Execute("SELECT @@global.gtid_executed")
+		require.NoError(t, err)
+		return parseSet(string(result.Values[0][0].AsString()))
+	}
+	const insertion, deletion = "INSERT INTO entries (id) VALUES (-7)", "DELETE FROM entries WHERE id = -7"
+	seen := readExecutedSet()
+	for _, step := range []struct {
+		statement     string
+		expectedCount uint64
+	}{
+		{insertion, 1}, {"DO 1", 0}, {deletion, 1}, {deletion, 0}, {"BEGIN", 0}, {insertion, 0}, {"ROLLBACK", 0},
+		{"BEGIN", 0}, {insertion, 0}, {"BEGIN", 1}, {deletion, 0}, {"COMMIT", 1}, {"COMMIT", 0},
+		{"BEGIN", 0}, {insertion, 0}, {"CREATE TABLE tracked (id INT PRIMARY KEY)", 2}, {"CREATE INDEX copy ON tracked (id)", 1}, {"DROP TABLE tracked", 1}, {deletion, 1},
+	} {
+		reported := parseSet(execute(step.statement))
+		require.Equal(t, step.expectedCount, reported.Count(), step.statement)
+		require.False(t, seen.Intersects(reported), "%s reported %s after %s", step.statement, reported, seen)
+		seen.AddSet(reported)
+	}
+	require.True(t, readExecutedSet().ContainsSet(seen))
+	for _, statement := range []string{"SET session_track_gtids = ALL_GTIDS", insertion, deletion} {
+		reported := parseSet(execute(statement))
+		require.True(t, reported.ContainsSet(seen), statement)
+		require.True(t, reported.Count() > seen.Count() || statement[0] == 'S', statement)
+		seen = reported
+	}
+	require.Empty(t, execute("ROLLBACK"))
+	execute("SET session_track_gtids = OWN_GTID")
 }
 
 func testSessionTracking(t *testing.T, endpoint sqlclient.Endpoint) {

@@ -50,7 +50,7 @@ func writeCompletion(packets PacketWriter, header byte, completion Completion) e
 // WriteEnd writes the packet that follows the last row of a result set.
 func WriteEnd(packets PacketWriter, capabilities Capabilities, completion Completion) error {
 	if capabilities.Has(mysql.CLIENT_DEPRECATE_EOF) {
-		return writeCompletion(packets, mysql.EOF_HEADER, Completion{Status: completion.Status, WarningCount: completion.WarningCount})
+		return writeCompletion(packets, mysql.EOF_HEADER, Completion{Status: completion.Status, WarningCount: completion.WarningCount, StateChanges: completion.StateChanges})
 	}
 	payload := binary.LittleEndian.AppendUint16(append(packets.BeginPacket(), mysql.EOF_HEADER), completion.WarningCount)
 	return packets.EndPacket(binary.LittleEndian.AppendUint16(payload, completion.Status))

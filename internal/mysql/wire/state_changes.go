@@ -18,3 +18,12 @@ func (c StateChanges) AppendVariable(name, value string) StateChanges {
 func (c StateChanges) AppendDatabase(name string) StateChanges {
 	return AppendString(append(c, mysql.SESSION_TRACK_SCHEMA), AppendString(nil, name))
 }
+
+// AppendGTIDs adds the GTID set that session_track_gtids selects, unless it is empty.
+func (c StateChanges) AppendGTIDs(set string) StateChanges {
+	const textEncoding = 0
+	if set == "" {
+		return c
+	}
+	return AppendString(append(c, mysql.SESSION_TRACK_GTIDS), AppendString([]byte{textEncoding}, set))
+}

@@ -216,6 +216,8 @@ func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChange
 		case kind == mysql.SESSION_TRACK_SCHEMA:
 			r.database = string(text)
 			relayed = relayed.AppendDatabase(r.database)
+		case kind == mysql.SESSION_TRACK_GTIDS: // The encoding, a zero byte, reads as an empty text.
+			relayed = relayed.AppendGTIDs(string(change.ReadString()))
 		case kind == characteristicsChange && len(text) > 0:
 			r.nextTransaction = set
 		case kind == characteristicsChange:

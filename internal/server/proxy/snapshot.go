@@ -53,7 +53,10 @@ type snapshotRequest struct {
 	classifiesZone bool
 }
 
-func isTrackingVariable(name string) bool { return strings.HasPrefix(name, "session_track_") }
+// isTrackingVariable is false for session_track_gtids, which the proxy does not depend on, and which therefore moves with the session.
+func isTrackingVariable(name string) bool {
+	return strings.HasPrefix(name, "session_track_") && name != "session_track_gtids"
+}
 
 func isTransferableVariable(name string) bool {
 	definition := sysvar.Lookup(name)

@@ -61,3 +61,18 @@ func (s *Session) isTrackedVariable(name string) bool {
 	}
 	return false
 }
+
+// GTIDTracking is a value of session_track_gtids.
+type GTIDTracking string
+
+// The values of GTIDTracking.
+const (
+	TrackNoGTIDs  GTIDTracking = "OFF"
+	TrackOwnGTIDs GTIDTracking = "OWN_GTID"
+	TrackAllGTIDs GTIDTracking = "ALL_GTIDS"
+)
+
+// GetGTIDTracking returns session_track_gtids.
+func (s *Session) GetGTIDTracking() GTIDTracking {
+	return GTIDTracking(s.getText("session_track_gtids"))
+}

@@ -16,7 +16,7 @@ var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increme
 	div_precision_increment event_scheduler explicit_defaults_for_timestamp foreign_key_checks group_concat_max_len innodb_lock_wait_timeout
 	innodb_rollback_on_timeout interactive_timeout local_infile lock_wait_timeout long_query_time max_allowed_packet max_execution_time
 	max_sp_recursion_depth max_user_connections net_read_timeout net_write_timeout optimizer_switch password_history password_require_current password_reuse_interval
-	require_secure_transport sql_mode sql_notes sql_require_primary_key sql_safe_updates sql_select_limit time_zone transaction_isolation
+	require_secure_transport session_track_gtids sql_mode sql_notes sql_require_primary_key sql_safe_updates sql_select_limit time_zone transaction_isolation
 	transaction_read_only transload_character_set_client_handshake transload_mysql_version wait_timeout`)
 
 // hasGlobalEffect reports whether the global value of a variable changes what the cluster does.
@@ -53,7 +53,6 @@ var singleValuedVariables = map[string]struct {
 	"new":                                {"OFF", "statements behave as in MySQL 8.4"},
 	"old":                                {"OFF", "statements behave as in MySQL 8.4"},
 	"restrict_fk_on_non_standard_key":    {"ON", "a new foreign key must reference a unique key"},
-	"session_track_gtids":                {"OFF", "responses carry no GTIDs"},
 	"session_track_state_change":         {"OFF", "responses do not report changes of session state"},
 	"session_track_transaction_info":     {"OFF", "responses do not report the state of the transaction"},
 	"skip_show_database":                 {"OFF", "every account may run SHOW DATABASES"},
