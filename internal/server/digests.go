@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/plancache"
+	"github.com/transload/transload/internal/sql/systemtable"
 )
 
 // A digest has digestShardCount summaries, so that connections that run the same statement rarely share a mutex.
@@ -17,7 +17,7 @@ type digestKey struct{ database, text string }
 
 type digestShards [digestShardCount]struct {
 	mutex   sync.Mutex
-	summary engine.DigestSummary
+	summary systemtable.DigestSummary
 }
 
 // digestTable sums the statements of a node's clients. Concurrent insertions may each exceed maxDigestCount by one.
@@ -53,7 +53,7 @@ func (t *digestTable) getShards(key digestKey) *digestShards {
 }
 
 func (t *digestTable) recordExecution(digestText string, finished *execution) {
-	addend := engine.DigestSummary{
+	addend := systemtable.DigestSummary{
 		ExecutionCount: 1, ErrorCount: uint64(min(finished.errorNumber, 1)), AffectedRowCount: finished.affectedRowCount, SentRowCount: finished.sentRowCount,
 		TotalDuration: finished.duration, MinDuration: finished.duration, MaxDuration: finished.duration, FirstSeenAt: finished.endedAt, LastSeenAt: finished.endedAt,
 	}
@@ -63,7 +63,7 @@ func (t *digestTable) recordExecution(digestText string, finished *execution) {
 	shard.mutex.Unlock()
 }
 
-func addSummary(total, addend *engine.DigestSummary) {
+func addSummary(total, addend *systemtable.DigestSummary) {
 	if addend.ExecutionCount == 0 {
 		return
 	}
@@ -84,9 +84,9 @@ func addSummary(total, addend *engine.DigestSummary) {
 	total.TotalDuration += addend.TotalDuration
 }
 
-func (t *digestTable) listSummaries() (summaries []engine.DigestSummary) {
+func (t *digestTable) listSummaries() (summaries []systemtable.DigestSummary) {
 	for key, entry := range t.entries.Range {
-		total, shards := engine.DigestSummary{Database: key.(digestKey).database, Text: key.(digestKey).text}, entry.(*digestShards)
+		total, shards := systemtable.DigestSummary{Database: key.(digestKey).database, Text: key.(digestKey).text}, entry.(*digestShards)
 		for i := range shards {
 			shards[i].mutex.Lock()
 			addSummary(&total, &shards[i].summary)
@@ -99,7 +99,7 @@ func (t *digestTable) listSummaries() (summaries []engine.DigestSummary) {
 	return summaries
 }
 
-// ListDigestSummaries implements engine.Monitor.
-func (s *session) ListDigestSummaries() []engine.DigestSummary {
+// ListDigestSummaries implements systemtable.Monitor.
+func (s *session) ListDigestSummaries() []systemtable.DigestSummary {
 	return s.server.digests.listSummaries()
 }

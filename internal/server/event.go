@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
@@ -29,7 +30,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 	processes, definer := e.server.processes, accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}
 	p := &process{
 		identity:    identity{ConnectionID: processes.allocateID(), Account: definer, User: definer.User, Host: definer.Host},
-		cancelEvent: cancel, database: event.Database, command: engine.ProcessQuery, text: "EVENT " + catalog.QuoteIdentifier(event.Name),
+		cancelEvent: cancel, database: event.Database, command: systemtable.ProcessQuery, text: "EVENT " + catalog.QuoteIdentifier(event.Name),
 	}
 	processes.add(p)
 	defer processes.remove(p)

@@ -11,14 +11,14 @@ import (
 
 	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/transport"
 	"github.com/transload/transload/internal/txn"
 )
 
 const (
-	// lockReportService answers a call with an engine.LockReport, or an error if the node does not lead.
+	// lockReportService answers a call with an systemtable.LockReport, or an error if the node does not lead.
 	lockReportService = "sql-locks-2"
 	lockReportTimeout = 2 * time.Second
 	// maxTransactionQuerySize is the length of INNODB_TRX.trx_query.
@@ -36,12 +36,12 @@ func truncateText(text string, maxSize int) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxSize)], "?")
 }
 
-func (s *Server) listTransactions() map[uint64]engine.OpenTransaction {
-	transactions := map[uint64]engine.OpenTransaction{}
+func (s *Server) listTransactions() map[uint64]systemtable.OpenTransaction {
+	transactions := map[uint64]systemtable.OpenTransaction{}
 	for _, p := range s.processes.list() {
 		if locks := p.locks.Load(); locks != nil {
 			if status, isOpen := locks.DescribeTransaction(); isOpen {
-				transactions[status.SessionID] = engine.OpenTransaction{TransactionStatus: status, Query: truncateText(p.describe().Query, maxTransactionQuerySize)}
+				transactions[status.SessionID] = systemtable.OpenTransaction{TransactionStatus: status, Query: truncateText(p.describe().Query, maxTransactionQuerySize)}
 			}
 		}
 	}
@@ -49,7 +49,7 @@ func (s *Server) listTransactions() map[uint64]engine.OpenTransaction {
 }
 
 // buildLockReport fails unless this node leads.
-func (s *Server) buildLockReport() (report engine.LockReport, err error) {
+func (s *Server) buildLockReport() (report systemtable.LockReport, err error) {
 	if report.Waits, err = s.config.Transactions.ListLockWaits(); err == nil {
 		report.Transactions = s.listTransactions()
 	}
@@ -57,11 +57,11 @@ func (s *Server) buildLockReport() (report engine.LockReport, err error) {
 }
 
 func (s *Server) serveLockReport(socket net.Conn) {
-	respond := func(context.Context, struct{}) (engine.LockReport, error) { return s.buildLockReport() }
+	respond := func(context.Context, struct{}) (systemtable.LockReport, error) { return s.buildLockReport() }
 	transport.NewCallHandler(respond)(s.ctx, transport.Hello{}, socket)
 }
 
-func (s *Server) fetchLockReport(ctx context.Context) (report engine.LockReport, err error) {
+func (s *Server) fetchLockReport(ctx context.Context) (report systemtable.LockReport, err error) {
 	admission.ReleaseSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, lockReportTimeout)
 	defer cancel()
@@ -72,17 +72,17 @@ func (s *Server) fetchLockReport(ctx context.Context) (report engine.LockReport,
 	dial := func(ctx context.Context, _, service string) (net.Conn, error) {
 		return s.config.Cluster.Dial(ctx, leader, service)
 	}
-	return transport.Call[engine.LockReport](ctx, dial, leader.PeerAddress, lockReportService, struct{}{})
+	return transport.Call[systemtable.LockReport](ctx, dial, leader.PeerAddress, lockReportService, struct{}{})
 }
 
-// ReadLockReport implements engine.Monitor. A follower adds its own READ ONLY transactions to the leader's report.
-func (s *session) ReadLockReport(ctx context.Context) (engine.LockReport, error) {
+// ReadLockReport implements systemtable.Monitor. A follower adds its own READ ONLY transactions to the leader's report.
+func (s *session) ReadLockReport(ctx context.Context) (systemtable.LockReport, error) {
 	report, err := s.server.buildLockReport()
 	if err == nil {
 		return report, nil
 	}
 	if report, err = s.server.fetchLockReport(ctx); err != nil {
-		return engine.LockReport{}, sqlerror.New(sqlerror.OptionPrevents, "Cannot read transactions and lock waits from the leader: %v", err)
+		return systemtable.LockReport{}, sqlerror.New(sqlerror.OptionPrevents, "Cannot read transactions and lock waits from the leader: %v", err)
 	}
 	transactions := s.server.listTransactions()
 	maps.Copy(transactions, report.Transactions)
@@ -91,9 +91,9 @@ func (s *session) ReadLockReport(ctx context.Context) (engine.LockReport, error)
 }
 
 // setLockWaitStates sets the State of the processes that wait for a lock.
-func (s *session) setLockWaitStates(ctx context.Context, processes []engine.Process) {
-	mayWait := func(p engine.Process) bool {
-		return p.Command == engine.ProcessQuery && p.ConnectionID != s.process.ConnectionID
+func (s *session) setLockWaitStates(ctx context.Context, processes []systemtable.Process) {
+	mayWait := func(p systemtable.Process) bool {
+		return p.Command == systemtable.ProcessQuery && p.ConnectionID != s.process.ConnectionID
 	}
 	if !slices.ContainsFunc(processes, mayWait) {
 		return

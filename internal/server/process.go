@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -70,7 +71,7 @@ func (p *process) beginStatement(parsed *statement) {
 	text, commandIndex, now := parsed.getDisplayText(), findCommandIndex(parsed.keyword), time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.command, p.text, p.mode, p.changedAt = engine.ProcessQuery, text, parsed.mode, now
+	p.command, p.text, p.mode, p.changedAt = systemtable.ProcessQuery, text, parsed.mode, now
 	if commandIndex >= 0 {
 		p.counters.commandCounts[commandIndex]++
 	}
@@ -81,24 +82,24 @@ func (p *process) end(database string, outcome statementOutcome) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	duration := time.Since(p.changedAt)
-	if p.command == engine.ProcessQuery {
+	if p.command == systemtable.ProcessQuery {
 		p.counters.record(duration, outcome)
 	}
 	p.command, p.text, p.database, p.changedAt = "", "", database, p.changedAt.Add(duration)
 	return duration
 }
 
-func (p *process) describe() engine.Process {
+func (p *process) describe() systemtable.Process {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	description := engine.Process{
+	description := systemtable.Process{
 		ConnectionID: p.ConnectionID, User: p.User, Host: p.Host, Database: p.database,
 		Command: p.command, Query: p.text, StartedAt: p.changedAt,
 	}
 	switch p.command {
 	case "":
-		description.Command = engine.ProcessSleep
-	case engine.ProcessQuery:
+		description.Command = systemtable.ProcessSleep
+	case systemtable.ProcessQuery:
 		description.State = "running"
 	}
 	return description
@@ -197,7 +198,7 @@ func (l *processList) list() []*process {
 }
 
 // listVisibleProcesses returns the processes that the session may see: all with PROCESS, else its user's own.
-func (s *session) listVisibleProcesses(ctx context.Context) (descriptions []engine.Process) {
+func (s *session) listVisibleProcesses(ctx context.Context) (descriptions []systemtable.Process) {
 	access, err := s.getAccess()
 	seesAll := err == nil && access.HasGlobal(accounts.Process)
 	for _, p := range s.server.processes.list() {
@@ -205,7 +206,7 @@ func (s *session) listVisibleProcesses(ctx context.Context) (descriptions []engi
 			descriptions = append(descriptions, p.describe())
 		}
 	}
-	slices.SortFunc(descriptions, func(left, right engine.Process) int { return int(left.ConnectionID) - int(right.ConnectionID) })
+	slices.SortFunc(descriptions, func(left, right systemtable.Process) int { return int(left.ConnectionID) - int(right.ConnectionID) })
 	s.setLockWaitStates(ctx, descriptions)
 	return descriptions
 }

@@ -3,8 +3,8 @@ package server
 import (
 	"slices"
 
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/systemtable"
 )
 
 // countedCommands are the first keywords that have a Com_ status variable.
@@ -23,7 +23,7 @@ func findCommandIndex(keyword lexer.Token) int {
 	return index
 }
 
-// ReadStatusCounters implements engine.Monitor.
+// ReadStatusCounters implements systemtable.Monitor.
 func (s *session) ReadStatusCounters(isGlobal bool) map[string]uint64 {
 	server := s.server
 	total, locks := server.processes.sumCounters(), server.config.Transactions.GetLockCounters()
@@ -35,7 +35,7 @@ func (s *session) ReadStatusCounters(isGlobal bool) map[string]uint64 {
 	}
 	processes, runningCount := server.processes.list(), uint64(0)
 	for _, p := range processes {
-		if p.describe().Command != engine.ProcessSleep {
+		if p.describe().Command != systemtable.ProcessSleep {
 			runningCount++
 		}
 	}

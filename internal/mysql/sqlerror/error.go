@@ -63,3 +63,8 @@ var additionalSQLStates = map[uint16]string{
 	3516: "22S01", 3616: "22S02", 3617: "22S03", 3726: "22S00", 3731: "22S02", 3732: "22S03",
 	3665: "22035", 3666: "2203F", 3673: "23000",
 }
+
+// NewNoSuchTable returns the error for a table that does not exist.
+func NewNoSuchTable(databaseName, name string) error {
+	return New(NoSuchTable, "Table '%s.%s' doesn't exist", databaseName, name)
+}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
@@ -34,7 +35,7 @@ func (s *Session) findTables(ctx *expression.Context, required accounts.Privileg
 				err = s.checkTableAccess(required, name.Database, name.Name)
 			}
 			if err == nil && schema.Table(name.Database, name.Name) == nil && schema.Object(catalog.ObjectView, name.Database, name.Name) == nil {
-				err = newNoSuchTableError(name.Database, name.Name)
+				err = sqlerror.NewNoSuchTable(name.Database, name.Name)
 			}
 			found = append(found, name)
 		}

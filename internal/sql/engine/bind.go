@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
+	"github.com/transload/transload/internal/sql/systemtable"
 )
 
 // planBytesPerExpandedNode estimates the memory of a plan for each node that wildcards, views, common table expressions and aliases add.
@@ -117,8 +118,8 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 			}
 		}
 	}
-	if lowercase := strings.ToLower(name.Database); systemTables[lowercase] != nil {
-		found.System, err = findSystemTable(lowercase, name.Name, s.GetNameCase())
+	if lowercase := strings.ToLower(name.Database); systemtable.IsSystemDatabase(lowercase) {
+		found.System, err = systemtable.Find(lowercase, name.Name, s.GetNameCase())
 		return found, err
 	}
 	found = binder.Relation{Table: schema.Table(name.Database, name.Name), View: schema.Object(catalog.ObjectView, name.Database, name.Name)}
@@ -127,9 +128,9 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 		e.addObject(found.View)
 		return found, nil
 	}
-	if name.Database == "sys" && name.Name == lockWaitsViewName {
-		return binder.Relation{System: bindLockWaitsView()}, nil
+	if name.Database == "sys" && name.Name == systemtable.LockWaitsViewName {
+		return binder.Relation{System: systemtable.BindLockWaitsView()}, nil
 	}
 	_, err = s.findDatabase(e.ctx, name.Database)
-	return found, cmp.Or(err, newNoSuchTableError(name.Database, name.Name))
+	return found, cmp.Or(err, sqlerror.NewNoSuchTable(name.Database, name.Name))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -194,7 +195,7 @@ func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, ta
 }
 
 func (s *Session) refuseSystemDatabase(name string) error {
-	if systemTables[strings.ToLower(name)] != nil {
+	if systemtable.IsSystemDatabase(strings.ToLower(name)) {
 		return sqlerror.New(1044, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
 	}
 	return nil

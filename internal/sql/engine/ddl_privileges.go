@@ -91,23 +91,6 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 	return access.CheckTable(required, target.Database, target.Name)
 }
 
-// canReadDefinition reports whether the account may see the text of a view, trigger or routine.
-func canReadDefinition(access *accounts.Access, object *catalog.Object) bool {
-	switch {
-	case access == nil || access.Name() == accounts.GetDefiner(object):
-		return true
-	case object.Kind == catalog.ObjectView:
-		return access.CheckTable(accounts.ShowView|accounts.Select, object.Database, object.Name) == nil
-	case object.Kind == catalog.ObjectTrigger:
-		return access.CheckTable(accounts.Trigger, object.Database, object.Table) == nil
-	}
-	return access.HasGlobal(accounts.Select, "SHOW_ROUTINE")
-}
-
-func canSeeRoutine(access *accounts.Access, routine *catalog.Object) bool {
-	return canReadDefinition(access, routine) || access.HasRoutinePrivilege(accounts.GetRoutineLevel(routine.Kind), routine.Database, routine.Name)
-}
-
 // AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
 func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) (err error) {
 	recordCount := len(transaction.Records)

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -124,7 +125,7 @@ func (e *Engine) refuseRecursiveViews(ctx context.Context, current *catalog.Cata
 	}
 	for _, view := range change.PutObjects {
 		if _, err := e.newDefinitionBinder(ctx, next).listFields(view, view.Body); sqlerror.HasNumber(err, sqlerror.ViewRecursion) {
-			return newNoSuchTableError(view.Database, view.Name)
+			return sqlerror.NewNoSuchTable(view.Database, view.Name)
 		}
 	}
 	return nil
@@ -173,7 +174,7 @@ func (e programEnvironment) checkNode(node ast.Node) (err error) {
 		return err
 	case *ast.Table:
 		if strings.EqualFold(node.Name.Database, binder.InformationSchema) {
-			_, err = findSystemTable(binder.InformationSchema, node.Name.Name, catalog.NameCaseSensitive)
+			_, err = systemtable.Find(binder.InformationSchema, node.Name.Name, catalog.NameCaseSensitive)
 		}
 	case *ast.Call:
 		arguments := slices.Repeat([]expression.Expression{expression.Null}, len(node.Arguments))

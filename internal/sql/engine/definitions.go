@@ -9,11 +9,14 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/builtin"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // definitionBinder binds stored definitions in a catalog that need not be committed. It reads no row and checks no privilege.
@@ -139,4 +142,24 @@ func (b definitionBinder) checkObject(object *catalog.Object) error {
 		}
 	}
 	return b.checkProgram(object)
+}
+
+// defineColumns returns the definitions that the result columns of a query have in a view or a new table.
+func (s *Session) defineColumns(schema []binder.Column) (columns []catalog.Column, err error) {
+	for _, result := range schema {
+		column := catalog.Column{Name: result.Name, Nullable: true, Default: &catalog.Default{}}
+		if result.Origin.Table != nil {
+			source := &result.Origin.Table.Columns[result.Origin.Position]
+			if column.Type, column.Comment, column.HasExplicitCollation = source.Type, source.Comment, source.HasExplicitCollation; source.Nullable == result.IsNullable && source.Generated == nil {
+				column.Nullable, column.Default, column.OnUpdateCurrentTimestamp = source.Nullable, source.Default, source.OnUpdateCurrentTimestamp
+			}
+			if source.AutoIncrement {
+				column.Default = &catalog.Default{Value: rowcodec.AppendZero(nil, &source.Type)}
+			}
+		} else if column.Type, err = ddl.ParseType(formatColumnType(result.Type), s.values.Collation); err != nil {
+			return nil, err
+		}
+		columns = append(columns, column)
+	}
+	return columns, nil
 }

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
@@ -21,7 +18,6 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
-	"github.com/transload/transload/internal/types/scalar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -133,50 +129,12 @@ func (e evaluator) EvaluateSchedule(ctx context.Context, settings ddl.Session, t
 	return value, nil
 }
 
-func listEvents(ctx *expression.Context, s *Session) ([]expression.Row, error) {
-	l, err := s.newListing(ctx)
-	if err != nil {
-		return nil, err
-	}
-	originator, err := s.ReadVariable(ctx, "server_id", true)
-	if err != nil {
-		return nil, err
-	}
-	for _, event := range l.schema.ListEvents() {
-		if l.listed.Database != "" && l.listed.Database != event.Database || s.checkEventAccess(event.Database) != nil {
-			continue
-		}
-		progress, err := events.ReadProgress(s.engine.config.Pipeline.Machine().State(), event)
-		if err != nil {
-			return nil, err
-		}
-		schedule := event.Schedule
-		convertTime := func(seconds int64) any {
-			return choose[any](seconds == 0, nil, sqlvalue.NewDateTime(scalar.NewDateTime(time.Unix(seconds, 0).In(ddl.GetEventTimeZone(schedule)))))
-		}
-		timing := []any{"ONE TIME", convertTime(schedule.Start), nil, nil, event.SQLMode, nil}
-		if schedule.IsRecurring() {
-			timing = []any{"RECURRING", nil, schedule.Interval.FormatValue(), schedule.Interval.Unit, event.SQLMode, convertTime(schedule.Start)}
-		}
-		// As in MySQL, only the times of the schedule are in the zone of the event.
-		convertSessionTime := func(seconds int64) any {
-			return sqlvalue.NewDateTime(scalar.NewDateTime(time.Unix(seconds, 0).In(s.values.TimeZone)))
-		}
-		l.add(slices.Concat([]any{"def", event.Database, event.Name, formatDefiner(event), schedule.TimeZone, "SQL", event.Body}, timing, []any{
-			convertTime(schedule.End), string(schedule.Status), choose(schedule.IsPreserved, "PRESERVE", "NOT PRESERVE"),
-			convertSessionTime(schedule.CreatedAt), convertSessionTime(schedule.AlteredAt), convertTime(progress.LastExecuted), schedule.Comment, originator,
-			"utf8mb4", event.Collation.Name(), l.schema.GetProgramCollation(event).Name(),
-		})...)
-	}
-	return l.rows, nil
-}
-
 // describeEventDefinition is SHOW CREATE EVENT.
-func (l *listing) describeEventDefinition(database *catalog.Database, name string) (names string, row expression.Row, err error) {
-	if err := l.checkEventAccess(database.Name); err != nil {
+func (s *Session) describeEventDefinition(schema *catalog.Catalog, database *catalog.Database, name string) (names string, row expression.Row, err error) {
+	if err := s.checkEventAccess(database.Name); err != nil {
 		return "", nil, err
 	}
-	event := l.schema.Object(catalog.ObjectEvent, database.Name, name)
+	event := schema.Object(catalog.ObjectEvent, database.Name, name)
 	if event == nil {
 		return "", nil, ddl.NewUnknownEventError(name)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/systemtable"
 )
 
 // GetNameCase returns lower_case_table_names, which the start of a migration may change while the session is open.
@@ -18,7 +19,7 @@ func (s *Session) GetNameCase() catalog.NameCase {
 }
 
 func (s *Session) findDatabase(ctx *expression.Context, name string) (*catalog.Database, error) {
-	if lowercase := strings.ToLower(name); systemTables[lowercase] != nil {
+	if lowercase := strings.ToLower(name); systemtable.IsSystemDatabase(lowercase) {
 		return &catalog.Database{Name: lowercase, Collation: catalog.CollationUTF8MB3General}, nil
 	}
 	schema, err := s.getCatalog(ctx)
@@ -42,8 +43,4 @@ func (s *Session) qualify(name ast.Name) (ast.Name, error) {
 		}
 	}
 	return name, nil
-}
-
-func newNoSuchTableError(databaseName, name string) error {
-	return sqlerror.New(sqlerror.NoSuchTable, "Table '%s.%s' doesn't exist", databaseName, name)
 }

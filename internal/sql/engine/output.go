@@ -3,13 +3,13 @@ package engine
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -125,45 +125,12 @@ func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row expr
 	return wrapWriterError(err)
 }
 
-// parseColumnList returns the schema of a system table or listing. names is separated by commas. A name that ends with # is
-// an unsigned integer, with - a signed one, with @ a DATETIME, with % a binary string, and with = case-sensitive text. Any other one
-// is text that ignores case.
-func parseColumnList(tableName, names string) []binder.Column {
-	var schema []binder.Column
-	caseSensitive, caseInsensitive := catalog.CollationUTF8MB3Binary, catalog.CollationUTF8MB3General
-	if tableName == "" {
-		// A listing may hold definitions with any character.
-		caseSensitive, caseInsensitive = catalog.CollationUTF8MB4Binary, catalog.CollationDefault
-	}
-	for name := range strings.SplitSeq(names, ",") {
-		column := binder.Column{Name: trimColumnMarker(name), IsNullable: true, Table: tableName}
-		switch name[len(name)-1] {
-		case '#':
-			column.Type = sqlvalue.TypeUnsigned
-		case '-':
-			column.Type = sqlvalue.TypeSigned
-		case '@':
-			column.Type = sqlvalue.NewTemporal(catalog.KindDateTime, 0)
-		case '%':
-			column.Type = expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit)
-		case '=':
-			column.Type = expression.GetTextType(caseSensitive, sqlvalue.CoercibilityImplicit)
-		default:
-			column.Type = expression.GetTextType(caseInsensitive, sqlvalue.CoercibilityImplicit)
-		}
-		schema = append(schema, column)
-	}
-	return schema
-}
-
-func trimColumnMarker(name string) string { return strings.Trim(name, "#-@%= \n\t") }
-
-// sendListing sends rows as a result set with the columns that parseColumnList makes of names.
+// sendListing sends rows as a result set with the columns that systemtable.ParseColumnList makes of names.
 func (s *Session) sendListing(f *frame, names string, rows ...expression.Row) error {
 	if f.writer == nil {
 		return errResultSetNotAllowed
 	}
-	columns := s.newResultColumns(parseColumnList("", names))
+	columns := s.newResultColumns(systemtable.ParseColumnList("", names))
 	err := wrapWriterError(f.writer.WriteFields(s.encodeFields(columns.fields)))
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err = s.writeRow(f.writer, &columns, rows[i], false)

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/systemtable"
 )
 
 // The privileges of a query are checked once for each plan. The check starts from the references that the binder found, so
@@ -17,7 +18,7 @@ import (
 // requiresPrivileges is false for the system databases that every account may read.
 func requiresPrivileges(databaseName string) bool {
 	lowercase := strings.ToLower(databaseName)
-	return systemTables[lowercase] == nil || lowercase == "mysql"
+	return !systemtable.IsSystemDatabase(lowercase) || lowercase == "mysql"
 }
 
 // checkTableVisibility keeps an account without any privilege on a table from learning its columns or whether it exists.
@@ -58,7 +59,7 @@ func hideViewError(err error, views []*catalog.Object) error {
 // canExplain reports whether access may see the definition of each view of statement, which its plan shows.
 func canExplain(access *accounts.Access, statement *binder.Statement) bool {
 	return !slices.ContainsFunc(statement.References, func(reference *binder.Reference) bool {
-		return reference.View != nil && !canReadDefinition(access, reference.View)
+		return reference.View != nil && !systemtable.CanReadDefinition(access, reference.View)
 	})
 }
 

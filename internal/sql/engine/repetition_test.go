@@ -9,13 +9,14 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/store/commit"
 )
 
 // runAcrossLeaderLoss runs SET with the values first and last, between which the node stops leading, and counts its commits.
 func runAcrossLeaderLoss(t *testing.T, first, last string) (commitCount uint64, err error) {
 	node := enginetest.Start(t)
-	client := node.ConnectWithOptions(t, engine.SessionOptions{ListProcesses: func(context.Context) []engine.Process {
+	client := node.ConnectWithOptions(t, engine.SessionOptions{ListProcesses: func(context.Context) []systemtable.Process {
 		node.Pipeline.Close()
 		return nil
 	}})

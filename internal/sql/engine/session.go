@@ -12,9 +12,17 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
+
+// Client describes the peer of a session.
+type Client struct {
+	// User is the login name.
+	User, Address string
+	Capabilities  uint32
+}
 
 // SessionOptions describe the connection of a session.
 type SessionOptions struct {
@@ -25,11 +33,11 @@ type SessionOptions struct {
 	// TLSVersion and TLSCipher are empty for a connection without TLS.
 	TLSVersion, TLSCipher string
 	// ListProcesses returns the processes that the session may see. May be nil.
-	ListProcesses func(context.Context) []Process
+	ListProcesses func(context.Context) []systemtable.Process
 	// AdmitLeaderWork precedes a query whose stored functions may write or lock, and may delay it. May be nil.
 	AdmitLeaderWork func(context.Context) error
 	// Monitor may be nil.
-	Monitor Monitor
+	Monitor systemtable.Monitor
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.
 	OpenLocalFile func(name string) (io.ReadCloser, error)
 }
@@ -87,9 +95,8 @@ type Session struct {
 	output     rowBuffer
 	// hasResultSetFailed is true if the error of the running CALL interrupted its last result set.
 	hasResultSetFailed bool
-	// listed restricts the system tables to the database or table of the running SHOW statement or filter. Only the former sees temporary tables.
-	listed            ast.Name
-	listsStoredTables bool
+	// listed restricts the system tables to the database or table of the running SHOW statement.
+	listed ast.Name
 }
 
 // NewSession returns a session that must be closed.
@@ -143,3 +150,6 @@ func (s *Session) SQLMode() string { return s.settings.sqlMode }
 
 // ClientCharacterSet returns character_set_client.
 func (s *Session) ClientCharacterSet() string { return s.settings.clientCharacterSet }
+
+// GetLockSession returns the owner of the session's transactions and locks.
+func (s *Session) GetLockSession() *txn.Session { return s.locks }

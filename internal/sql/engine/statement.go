@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -254,8 +255,12 @@ func (s *Session) stopExecutionTimer() {
 // Describe returns the result columns of a statement for COM_STMT_PREPARE, or nil if they are known only at execution.
 func (s *Session) Describe(ctx context.Context, statement *Statement) (fields []*wire.Field, err error) {
 	query, ok := statement.command.(*ast.Query)
-	if show, isShow := statement.command.(*ast.Show); isShow && showQueries[show.Kind].source != "" {
-		query, err = showQueries[show.Kind].build(show, cmp.Or(show.Object.Database, s.database))
+	if show, isShow := statement.command.(*ast.Show); isShow {
+		showQuery, isFound := systemtable.FindShowQuery(show.Kind)
+		if !isFound {
+			return nil, nil
+		}
+		query, err = showQuery.Build(show, cmp.Or(show.Object.Database, s.database))
 	} else if !ok {
 		return nil, nil
 	}
@@ -395,3 +400,6 @@ func toSQLError(err error) *sqlerror.Error {
 	}
 	return sqlerror.New(sqlerror.UnknownError, "%v", err)
 }
+
+// GetDigestText returns plancache.FormatDigestText of a statement from the plan cache, and "" for any other.
+func (s *Statement) GetDigestText() string { return s.digestText }

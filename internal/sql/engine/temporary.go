@@ -188,7 +188,7 @@ func (s *Session) findTemplate(ctx *expression.Context, name ddl.Name) (template
 			return err
 		}
 		if template = schema.Table(name.Database, name.Name); template == nil {
-			err = newNoSuchTableError(name.Database, name.Name)
+			err = sqlerror.NewNoSuchTable(name.Database, name.Name)
 		}
 		return cmp.Or(s.checkTableAccess(accounts.Select, name.Database, name.Name), err)
 	})

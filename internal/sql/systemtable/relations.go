@@ -1,4 +1,4 @@
-package engine
+package systemtable
 
 import (
 	"cmp"
@@ -8,61 +8,15 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// getNextAutoIncrement prefers the leader's counter, which includes the values of open and rolled-back transactions.
-func (s *Session) getNextAutoIncrement(table *catalog.Table) (last uint64, err error) {
-	pipeline := s.engine.config.Pipeline
-	if table.IsTemporary() {
-		last = s.locks.FindTemporaryTable(table).AutoIncrement
-	} else if epoch, notLeader := pipeline.Epoch(); notLeader == nil {
-		last, err = epoch.Counter(table.AutoIncrementCounterID)
-	} else {
-		view := pipeline.Machine().View()
-		defer view.Close()
-		last, err = view.Counter(table.AutoIncrementCounterID)
-	}
-	next := max(last+1, last)
-	if position := table.FindAutoIncrementColumn(); position >= 0 && table.Columns[position].Type.Kind.IsInteger() {
-		if _, maximum := rowcodec.GetIntegerRange(&table.Columns[position].Type); last == maximum {
-			next = maximum
-		}
-	}
-	return next, err
-}
-
-// hasInitializedCounter is false, as in InnoDB, for a new table that no query has used.
-func (s *Session) hasInitializedCounter(table *catalog.Table) bool {
-	if !table.HasTransactionalEngine() || table.ID <= s.engine.lastQueriedTableID.Load() {
-		return true
-	}
-	next, err := s.getNextAutoIncrement(table)
-	return next > 1 || err != nil
-}
-
-func (e *Engine) recordOpenedTable(database, name string) {
-	if table := e.config.Pipeline.Machine().State().Catalog.Table(database, name); table != nil {
-		e.recordQueriedTables([]*catalog.Table{table})
-	}
-}
-
-func (e *Engine) recordQueriedTables(tables []*catalog.Table) {
-	for _, table := range tables {
-		for last := e.lastQueriedTableID.Load(); last < table.ID && !table.IsTemporary(); last = e.lastQueriedTableID.Load() {
-			e.lastQueriedTableID.CompareAndSwap(last, table.ID)
-		}
-	}
-}
-
 func describeTable(l *listing, table *catalog.Table) {
-	planner := l.engine.statistics
+	planner := l.Statistics
 	getRowCount := func() (uint64, error) { return planner.EstimateRowCount(table) }
 	getDataLength := func() (uint64, error) { return planner.EstimateIndexSize(table.Primary) }
 	getAverageLength := func() (uint64, error) {
@@ -78,8 +32,8 @@ func describeTable(l *listing, table *catalog.Table) {
 		return total, err
 	}
 	var nextValue any
-	if table.FindAutoIncrementColumn() >= 0 && l.hasInitializedCounter(table) {
-		nextValue = lazyValue(func() (uint64, error) { return l.getNextAutoIncrement(table) })
+	if table.FindAutoIncrementColumn() >= 0 && l.HasInitializedCounter(table) {
+		nextValue = lazyValue(func() (uint64, error) { return l.GetNextAutoIncrement(table) })
 	}
 	l.add("def", table.Database, table.Name, "BASE TABLE", table.Engine, 10, formatRowFormat(table), lazyValue(getRowCount), lazyValue(getAverageLength),
 		lazyValue(getDataLength), 0, lazyValue(getIndexLength), 0, nextValue, l.convertCreateTime(table.CreateTime), nil, nil, table.Collation.Name(), nil,
@@ -90,7 +44,7 @@ func formatRowFormat(table *catalog.Table) string {
 	format := "DYNAMIC"
 	for _, option := range table.Options {
 		if option.Name == "ROW_FORMAT" || option.Name == "KEY_BLOCK_SIZE" {
-			format = choose(option.Name == "ROW_FORMAT", option.Value, "COMPRESSED")
+			format = generic.IfElse(option.Name == "ROW_FORMAT", option.Value, "COMPRESSED")
 		}
 	}
 	return format[:1] + strings.ToLower(format[1:])
@@ -100,7 +54,7 @@ func formatCreateOptions(table *catalog.Table) string {
 	var words []string
 	for _, option := range table.Options {
 		if option.Name != "TABLESPACE" {
-			words = append(words, choose(option.Name == "KEY_BLOCK_SIZE", option.Name, strings.ToLower(option.Name))+"="+option.Value)
+			words = append(words, generic.IfElse(option.Name == "KEY_BLOCK_SIZE", option.Name, strings.ToLower(option.Name))+"="+option.Value)
 		}
 	}
 	if table.Partitioning != nil {
@@ -123,18 +77,18 @@ func describeType(t *catalog.Type) []any {
 	case kind.HasLabels():
 		length := 0
 		for _, label := range t.Labels {
-			length = choose(kind == catalog.KindSet, length+min(length, 1)+utf8.RuneCountInString(label), max(length, utf8.RuneCountInString(label)))
+			length = generic.IfElse(kind == catalog.KindSet, length+min(length, 1)+utf8.RuneCountInString(label), max(length, utf8.RuneCountInString(label)))
 		}
 		characters, octets = length, length*t.Collation.MaxBytesPerCharacter()
 	case kind.IsString():
-		characters, octets = t.Length, t.Length*choose(kind == catalog.KindText, 1, t.Collation.MaxBytesPerCharacter())
+		characters, octets = t.Length, t.Length*generic.IfElse(kind == catalog.KindText, 1, t.Collation.MaxBytesPerCharacter())
 	case kind.IsInteger():
 		_, maximum := rowcodec.GetIntegerRange(t)
-		precision, scale = len(strconv.FormatUint(maximum, 10))-choose(kind == catalog.KindMediumInt && t.Unsigned, 1, 0), 0
+		precision, scale = len(strconv.FormatUint(maximum, 10))-generic.IfElse(kind == catalog.KindMediumInt && t.Unsigned, 1, 0), 0
 	case t.Precision != 0:
 		precision, scale = t.Precision, t.Scale
 	case kind.IsNumeric():
-		precision = choose(kind == catalog.KindFloat, 12, 22)
+		precision = generic.IfElse(kind == catalog.KindFloat, 12, 22)
 	case kind == catalog.KindBit:
 		precision = t.Length
 	case kind.IsTemporal() && kind != catalog.KindDate:
@@ -159,7 +113,7 @@ func (l *listing) formatDefault(column *catalog.Column) any {
 		return fmt.Sprintf("0x%X", value.Value)
 	}
 	state := expression.State{ResultCollation: catalog.CollationDefault}
-	state.TimeZone = l.values.TimeZone
+	state.TimeZone = l.ctx.TimeZone
 	text, _ := state.AppendResultCell(nil, &column.Type, column.Default.Value) // The catalog holds only valid cells.
 	return string(text)
 }
@@ -169,14 +123,14 @@ var escapeExpression = strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace
 
 func formatExtra(column *catalog.Column) string {
 	parts := []string{
-		choose(column.AutoIncrement, "auto_increment", ""),
-		choose(column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != ""), "DEFAULT_GENERATED", ""),
-		choose(column.OnUpdateCurrentTimestamp, "on update "+ddl.FormatCurrentTimestamp(&column.Type), ""),
+		generic.IfElse(column.AutoIncrement, "auto_increment", ""),
+		generic.IfElse(column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != ""), "DEFAULT_GENERATED", ""),
+		generic.IfElse(column.OnUpdateCurrentTimestamp, "on update "+ddl.FormatCurrentTimestamp(&column.Type), ""),
 	}
 	if column.Generated != nil {
-		parts = append(parts, choose(column.Generated.Stored, "STORED", "VIRTUAL")+" GENERATED")
+		parts = append(parts, generic.IfElse(column.Generated.Stored, "STORED", "VIRTUAL")+" GENERATED")
 	}
-	parts = append(parts, choose(column.Invisible, "INVISIBLE", ""))
+	parts = append(parts, generic.IfElse(column.Invisible, "INVISIBLE", ""))
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), " ")
 }
 
@@ -192,7 +146,7 @@ func formatColumnKey(table *catalog.Table, position int) (key string) {
 			continue
 		}
 		if key = "MUL"; index.Unique { // The first unique index decides.
-			return choose(len(index.Parts) == 1, "UNI", key)
+			return generic.IfElse(len(index.Parts) == 1, "UNI", key)
 		}
 	}
 	return key
@@ -208,7 +162,7 @@ func describeColumns(l *listing, table *catalog.Table) {
 			continue
 		}
 		l.add(slices.Concat(
-			[]any{"def", table.Database, table.Name, column.Name, i + 1, l.formatDefault(column), choose(column.Nullable, "YES", "NO")},
+			[]any{"def", table.Database, table.Name, column.Name, i + 1, l.formatDefault(column), generic.IfElse(column.Nullable, "YES", "NO")},
 			describeType(&column.Type),
 			[]any{formatColumnKey(table, i), formatExtra(column), granted, column.Comment,
 				escapeExpression(cmp.Or(column.Generated, &catalog.Generated{}).Expression), formatSRID(column)})...)
@@ -217,42 +171,9 @@ func describeColumns(l *listing, table *catalog.Table) {
 
 // describeViewColumns omits a view that does not bind, as MySQL does.
 func describeViewColumns(l *listing, view *catalog.Object) {
-	// The columns of a visible view need no privilege on its tables.
-	defer func(account accounts.Name) { l.account = account }(l.account)
-	if view.SecurityInvoker && l.switchToDefiner(view) != nil {
-		l.account = l.access.Name()
-	}
-	query, err := parser.ParseQuery("SELECT * FROM "+catalog.QuoteQualifiedName(view.Database, view.Name), parser.Mode{})
-	if err != nil {
-		return
-	}
-	described, err := l.describeQuery(l.ctx, query)
-	if err != nil {
-		return
-	}
-	if columns, err := l.defineColumns(described.Columns); err == nil {
+	if columns, err := l.DefineViewColumns(l.ctx, view); err == nil {
 		describeColumns(l, &catalog.Table{Database: view.Database, Name: view.Name, Columns: columns})
 	}
-}
-
-// defineColumns returns the definitions that the result columns of a query have in a view or a new table.
-func (s *Session) defineColumns(schema []binder.Column) (columns []catalog.Column, err error) {
-	for _, result := range schema {
-		column := catalog.Column{Name: result.Name, Nullable: true, Default: &catalog.Default{}}
-		if result.Origin.Table != nil {
-			source := &result.Origin.Table.Columns[result.Origin.Position]
-			if column.Type, column.Comment, column.HasExplicitCollation = source.Type, source.Comment, source.HasExplicitCollation; source.Nullable == result.IsNullable && source.Generated == nil {
-				column.Nullable, column.Default, column.OnUpdateCurrentTimestamp = source.Nullable, source.Default, source.OnUpdateCurrentTimestamp
-			}
-			if source.AutoIncrement {
-				column.Default = &catalog.Default{Value: rowcodec.AppendZero(nil, &source.Type)}
-			}
-		} else if column.Type, err = ddl.ParseType(formatColumnType(result.Type), s.values.Collation); err != nil {
-			return nil, err
-		}
-		columns = append(columns, column)
-	}
-	return columns, nil
 }
 
 func describeIndexes(l *listing, table *catalog.Table) {
@@ -264,22 +185,22 @@ func describeIndexes(l *listing, table *catalog.Table) {
 				const boundingBoxSize = 32
 				part.PrefixLength = boundingBoxSize
 			}
-			getCardinality := lazyValue(func() (uint64, error) { return l.engine.statistics.EstimateCardinality(table, index, i+1) })
-			l.add("def", table.Database, table.Name, choose(index.Unique, 0, 1), table.Database, index.Name, i+1,
-				choose[any](part.Expression == "", column.Name, nil), choose[any](kind == "FULLTEXT", nil, choose(part.Descending, "D", "A")), getCardinality,
-				choose[any](part.PrefixLength > 0, part.PrefixLength, nil), nil, choose(column.Nullable || part.Expression != "", "YES", ""), kind, "",
-				index.Comment, choose(index.Invisible, "NO", "YES"), choose[any](part.Expression != "", escapeExpression(part.Expression), nil))
+			getCardinality := lazyValue(func() (uint64, error) { return l.Statistics.EstimateCardinality(table, index, i+1) })
+			l.add("def", table.Database, table.Name, generic.IfElse(index.Unique, 0, 1), table.Database, index.Name, i+1,
+				generic.IfElse[any](part.Expression == "", column.Name, nil), generic.IfElse[any](kind == "FULLTEXT", nil, generic.IfElse(part.Descending, "D", "A")), getCardinality,
+				generic.IfElse[any](part.PrefixLength > 0, part.PrefixLength, nil), nil, generic.IfElse(column.Nullable || part.Expression != "", "YES", ""), kind, "",
+				index.Comment, generic.IfElse(index.Invisible, "NO", "YES"), generic.IfElse[any](part.Expression != "", escapeExpression(part.Expression), nil))
 		}
 	}
 }
 
 func describeConstraints(l *listing, table *catalog.Table) {
 	add := func(name, kind string, isEnforced bool) {
-		l.add("def", table.Database, name, table.Database, table.Name, kind, choose(isEnforced, "YES", "NO"))
+		l.add("def", table.Database, name, table.Database, table.Name, kind, generic.IfElse(isEnforced, "YES", "NO"))
 	}
 	for _, index := range table.ListUserIndexes() {
 		if index.Unique {
-			add(index.Name, choose(index.Name == catalog.PrimaryKeyName, "PRIMARY KEY", "UNIQUE"), true)
+			add(index.Name, generic.IfElse(index.Name == catalog.PrimaryKeyName, "PRIMARY KEY", "UNIQUE"), true)
 		}
 	}
 	for _, foreignKey := range table.ForeignKeys {
@@ -344,12 +265,12 @@ func formatSRID(column *catalog.Column) any {
 func describePartitions(l *listing, table *catalog.Table) {
 	partitioning := table.Partitioning
 	if partitioning == nil {
-		rowCount := lazyValue(func() (uint64, error) { return l.engine.statistics.EstimateRowCount(table) })
-		size := lazyValue(func() (uint64, error) { return l.engine.statistics.EstimateIndexSize(table.Primary) })
+		rowCount := lazyValue(func() (uint64, error) { return l.Statistics.EstimateRowCount(table) })
+		size := lazyValue(func() (uint64, error) { return l.Statistics.EstimateIndexSize(table.Primary) })
 		l.add("def", table.Database, table.Name, nil, nil, nil, nil, nil, nil, nil, nil, nil, rowCount, 0, size, nil, 0, 0, l.convertCreateTime(table.CreateTime), nil, nil, nil, "", "", nil)
 		return
 	}
-	method := choose(partitioning.Linear, "LINEAR ", "") + partitioning.Method + choose(partitioning.Columns != nil && partitioning.Method != "KEY", " COLUMNS", "")
+	method := generic.IfElse(partitioning.Linear, "LINEAR ", "") + partitioning.Method + generic.IfElse(partitioning.Columns != nil && partitioning.Method != "KEY", " COLUMNS", "")
 	for i := range max(len(partitioning.Partitions), partitioning.Count, 1) {
 		partition := catalog.Partition{Name: "p" + strconv.Itoa(i)}
 		if i < len(partitioning.Partitions) {
@@ -357,9 +278,9 @@ func describePartitions(l *listing, table *catalog.Table) {
 		}
 		var tuples []string
 		for _, tuple := range partition.Values {
-			tuples = append(tuples, fmt.Sprintf(choose(len(tuple) > 1 && partitioning.Method == "LIST", "(%s)", "%s"), strings.Join(tuple, ",")))
+			tuples = append(tuples, fmt.Sprintf(generic.IfElse(len(tuple) > 1 && partitioning.Method == "LIST", "(%s)", "%s"), strings.Join(tuple, ",")))
 		}
 		l.add("def", table.Database, table.Name, partition.Name, nil, i+1, nil, method, nil, cmp.Or(partitioning.Expression, catalog.JoinIdentifiers(partitioning.Columns, ",")),
-			nil, choose[any](tuples != nil, strings.Join(tuples, ","), nil), nil, nil, nil, nil, nil, nil, l.convertCreateTime(table.CreateTime), nil, nil, nil, partition.Comment, "default", nil)
+			nil, generic.IfElse[any](tuples != nil, strings.Join(tuples, ","), nil), nil, nil, nil, nil, nil, nil, l.convertCreateTime(table.CreateTime), nil, nil, nil, partition.Comment, "default", nil)
 	}
 }

@@ -1,9 +1,10 @@
-package engine
+package systemtable
 
 import (
 	"maps"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -20,14 +21,14 @@ const accountColumns = "Host,User=," + privilegeColumns + `,ssl_type,ssl_cipher,
 
 // listAccounts describes all accounts if isChecked, which says that reading the table requires a privilege, or if the session has
 // SELECT on mysql.user. Otherwise it describes the session's own account.
-func listAccounts(isChecked bool, describe func(*listing, *accounts.Account)) func(*expression.Context, *Session) ([]expression.Row, error) {
-	return func(ctx *expression.Context, s *Session) ([]expression.Row, error) {
+func listAccounts(isChecked bool, describe func(*listing, *accounts.Account)) func(*expression.Context, *source) ([]expression.Row, error) {
+	return func(ctx *expression.Context, s *source) ([]expression.Row, error) {
 		l, err := s.newListing(ctx)
 		if err != nil || l.access == nil {
 			return nil, err
 		}
 		seesAll := isChecked || l.access.CheckTable(accounts.Select, "mysql", "user") == nil
-		for _, account := range s.privileges.set.List() {
+		for _, account := range s.ListAccounts() {
 			if seesAll || account.Name == l.access.Name() {
 				describe(l, account)
 			}
@@ -39,9 +40,9 @@ func listAccounts(isChecked bool, describe func(*listing, *accounts.Account)) fu
 func describeAccount(l *listing, account *accounts.Account) {
 	var global accounts.Privilege
 	for _, grant := range account.Grants {
-		global |= choose(grant.Level == accounts.GlobalLevel, grant.Privileges, 0)
+		global |= generic.IfElse(grant.Level == accounts.GlobalLevel, grant.Privileges, 0)
 	}
-	formatFlag := func(isSet bool) string { return choose(isSet, "Y", "N") }
+	formatFlag := func(isSet bool) string { return generic.IfElse(isSet, "Y", "N") }
 	row := []any{account.Host, account.User}
 	for privilege := accounts.Select; privilege <= accounts.CreateTablespace; privilege <<= 1 {
 		row = append(row, formatFlag(global&privilege != 0))
@@ -54,7 +55,7 @@ func describeAccount(l *listing, account *accounts.Account) {
 	if policy.RequiresCurrent != nil {
 		requiresCurrent = formatFlag(*policy.RequiresCurrent)
 	}
-	l.add(append(row, choose(account.RequiresTLS, "ANY", ""), "", "", "", limits.Queries, limits.Updates, limits.Connections, account.MaxConnections,
+	l.add(append(row, generic.IfElse(account.RequiresTLS, "ANY", ""), "", "", "", limits.Queries, limits.Updates, limits.Connections, account.MaxConnections,
 		account.Plugin, string(account.Credential), formatFlag(account.PasswordExpired), changedAt, getOptionalNumber(policy.LifetimeDays),
 		formatFlag(account.Locked), formatFlag(global&accounts.CreateRole != 0), formatFlag(global&accounts.DropRole != 0),
 		getOptionalNumber(policy.HistoryLength), getOptionalNumber(policy.ReuseIntervalDays), requiresCurrent, getOptionalText(account.FormatUserAttributes()))...)
@@ -67,14 +68,14 @@ func getOptionalNumber(number *int) any {
 	return *number
 }
 
-func getOptionalText(text string) any { return choose[any](text == "", nil, text) }
+func getOptionalText(text string) any { return generic.IfElse[any](text == "", nil, text) }
 
 func describeAccountMetadata(l *listing, account *accounts.Account) {
 	l.add(account.User, account.Host, getOptionalText(account.Metadata))
 }
 
 // listPrivileges returns the rows of USER_PRIVILEGES, or of its counterpart for another level.
-func listPrivileges(level accounts.Level) func(*expression.Context, *Session) ([]expression.Row, error) {
+func listPrivileges(level accounts.Level) func(*expression.Context, *source) ([]expression.Row, error) {
 	return listAccounts(false, func(l *listing, account *accounts.Account) {
 		firstRow := len(l.rows)
 		for _, grant := range account.Grants {
@@ -88,7 +89,7 @@ func listPrivileges(level accounts.Level) func(*expression.Context, *Session) ([
 				}
 			}
 			for _, name := range (grant.Privileges &^ accounts.GrantOption).Names() {
-				l.add(append(slices.Clip(prefix), name, choose(grant.Privileges&accounts.GrantOption != 0, "YES", "NO"))...)
+				l.add(append(slices.Clip(prefix), name, generic.IfElse(grant.Privileges&accounts.GrantOption != 0, "YES", "NO"))...)
 			}
 		}
 		if level != accounts.GlobalLevel {
@@ -98,7 +99,7 @@ func listPrivileges(level accounts.Level) func(*expression.Context, *Session) ([
 			l.add(account.String(), "def", "USAGE", "NO")
 		}
 		for _, name := range slices.Sorted(maps.Keys(account.Dynamic)) {
-			l.add(account.String(), "def", name, choose(account.Dynamic[name], "YES", "NO"))
+			l.add(account.String(), "def", name, generic.IfElse(account.Dynamic[name], "YES", "NO"))
 		}
 	})
 }

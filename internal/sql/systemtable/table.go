@@ -1,10 +1,11 @@
-package engine
+package systemtable
 
 import (
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -16,10 +17,10 @@ import (
 
 // systemTableDefinition describes a table whose rows are computed.
 type systemTableDefinition struct {
-	// columns is the input of parseColumnList.
+	// columns is the input of ParseColumnList.
 	columns string
 	// list returns the rows. A value may be a lazyValue.
-	list func(ctx *expression.Context, s *Session) ([]expression.Row, error)
+	list func(ctx *expression.Context, s *source) ([]expression.Row, error)
 }
 
 // lazyValue is computed only if the query uses its column.
@@ -33,7 +34,7 @@ func init() {
 	systemTables["performance_schema"] = newPerformanceSchema()
 	systemTables["mysql"] = map[string]systemTableDefinition{
 		"user": {accountColumns, listAccounts(true, describeAccount)},
-		"time_zone_name": {"Name,Time_zone_id#", func(*expression.Context, *Session) ([]expression.Row, error) {
+		"time_zone_name": {"Name,Time_zone_id#", func(*expression.Context, *source) ([]expression.Row, error) {
 			return []expression.Row{{"UTC", 1}}, nil
 		}},
 	}
@@ -53,8 +54,11 @@ var refusedInformationTables = strings.Fields(`administrable_role_authorizations
 	profiling resource_groups role_column_grants role_routine_grants role_table_grants schemata_extensions table_constraints_extensions
 	tables_extensions tablespaces_extensions view_routine_usage view_table_usage`)
 
-// findSystemTable requires the lowercase name of a system database.
-func findSystemTable(databaseName, name string, nameCase catalog.NameCase) (*binder.SystemTable, error) {
+// IsSystemDatabase reports whether the tables of the database with a lowercase name are computed.
+func IsSystemDatabase(name string) bool { return systemTables[name] != nil }
+
+// Find requires the lowercase name of a system database.
+func Find(databaseName, name string, nameCase catalog.NameCase) (*binder.SystemTable, error) {
 	lowercase := strings.ToLower(name)
 	switch definition, exists := systemTables[databaseName][lowercase]; {
 	case exists:
@@ -66,7 +70,7 @@ func findSystemTable(databaseName, name string, nameCase catalog.NameCase) (*bin
 	case databaseName == "performance_schema", databaseName == "mysql" && slices.Contains(refusedSystemTables, lowercase):
 		return nil, sqlerror.NewUnsupported("%s.%s", databaseName, name)
 	case databaseName != binder.InformationSchema:
-		return nil, newNoSuchTableError(databaseName, name)
+		return nil, sqlerror.NewNoSuchTable(databaseName, name)
 	case strings.HasPrefix(lowercase, "innodb_"), slices.Contains(refusedInformationTables, lowercase):
 		return nil, sqlerror.NewUnsupported("information_schema.%s", strings.ToUpper(name))
 	}
@@ -86,7 +90,7 @@ func setCaseInsensitiveNames(columns []binder.Column) {
 }
 
 func (d systemTableDefinition) bindTable(name string) *binder.SystemTable {
-	table := systemTable{d, parseColumnList(name, d.columns)}
+	table := systemTable{d, ParseColumnList(name, d.columns)}
 	return &binder.SystemTable{Columns: table.columns, List: table.listRows}
 }
 
@@ -96,15 +100,13 @@ type systemTable struct {
 }
 
 func (t systemTable) listRows(ctx *expression.Context, request plan.SystemRequest) ([]expression.Row, error) {
-	session := getSession(ctx)
-	session.statement.hasReadSystemTable = true
+	session := &source{Environment: ctx.Session.(Session).BeginSystemTableRead()}
 	// Frameworks query each of their tables in turn, which would take quadratic time without this restriction. That of a SHOW
 	// statement has precedence.
-	if session.listed == (ast.Name{}) {
+	if session.listed = session.ShownName; session.listed == (ast.Name{}) {
 		foldName := session.GetNameCase().FoldName
 		session.listed = ast.Name{Database: foldName(t.findRequiredName(request, "TABLE_SCHEMA")), Name: foldName(t.findRequiredName(request, "TABLE_NAME"))}
 		session.listsStoredTables = true
-		defer func() { session.listed, session.listsStoredTables = ast.Name{}, false }()
 	}
 	rows, err := t.definition.list(ctx, session)
 	for _, row := range rows {
@@ -115,7 +117,7 @@ func (t systemTable) listRows(ctx *expression.Context, request plan.SystemReques
 					row[i], err = value()
 				}
 			case int:
-				row[i] = choose[sqlvalue.Datum](t.columns[i].Type.Unsigned, uint64(value), int64(value))
+				row[i] = generic.IfElse[sqlvalue.Datum](t.columns[i].Type.Unsigned, uint64(value), int64(value))
 			}
 		}
 	}

@@ -1,17 +1,11 @@
-package engine
+package systemtable
 
 import (
 	"time"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/expression"
 )
-
-// Client describes the peer of a session.
-type Client struct {
-	// User is the login name.
-	User, Address string
-	Capabilities  uint32
-}
 
 // The values of Process.Command that the engine tells apart.
 const (
@@ -30,17 +24,17 @@ type Process struct {
 // GetElapsedSeconds returns the duration of Command.
 func (p *Process) GetElapsedSeconds() int { return int(time.Since(p.StartedAt).Seconds()) }
 
-func (s *Session) listProcesses(ctx *expression.Context) []Process {
-	if s.options.ListProcesses == nil {
+func (s *source) listProcesses(ctx *expression.Context) []Process {
+	if s.ListProcesses == nil {
 		return nil
 	}
-	return s.options.ListProcesses(ctx)
+	return s.ListProcesses(ctx)
 }
 
-func listProcessRows(ctx *expression.Context, s *Session) (rows []expression.Row, _ error) {
+func listProcessRows(ctx *expression.Context, s *source) (rows []expression.Row, _ error) {
 	for _, p := range s.listProcesses(ctx) {
 		rows = append(rows, expression.Row{
-			uint64(p.ConnectionID), p.User, p.Host, choose[any](p.Database == "", nil, p.Database), p.Command, p.GetElapsedSeconds(),
+			uint64(p.ConnectionID), p.User, p.Host, generic.IfElse[any](p.Database == "", nil, p.Database), p.Command, p.GetElapsedSeconds(),
 			p.State, p.Query,
 		})
 	}

@@ -1,4 +1,4 @@
-package engine
+package systemtable
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/transload/transload/internal/base/generic"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
@@ -48,19 +50,13 @@ type DigestSummary struct {
 // IndexLocation names an index.
 type IndexLocation struct{ Table, Index string }
 
-// GetLockSession returns the owner of the session's transactions and locks.
-func (s *Session) GetLockSession() *txn.Session { return s.locks }
-
-// GetDigestText returns plancache.FormatDigestText of a statement from the plan cache, and "" for any other.
-func (s *Statement) GetDigestText() string { return s.digestText }
-
 // LocateIndexes returns the locations, by ID, of the indexes that waits name. That of a dropped index is empty.
-func (e *Engine) LocateIndexes(waits []txn.LockWait) map[uint32]IndexLocation {
+func LocateIndexes(schema *catalog.Catalog, waits []txn.LockWait) map[uint32]IndexLocation {
 	locations := map[uint32]IndexLocation{}
 	for _, wait := range waits {
 		locations[wait.IndexID] = IndexLocation{}
 	}
-	for _, table := range e.config.Pipeline.Machine().State().Catalog.AllTables() {
+	for _, table := range schema.AllTables() {
 		for _, index := range table.ListStoredIndexes() {
 			if _, isNamed := locations[index.ID]; isNamed {
 				locations[index.ID] = IndexLocation{table.QualifiedName(), index.Name}
@@ -84,30 +80,35 @@ func registerDiagnosisTables() {
 		"SUM_TIMER_WAIT#,MIN_TIMER_WAIT#,AVG_TIMER_WAIT#,MAX_TIMER_WAIT#,SUM_ERRORS#,SUM_ROWS_AFFECTED#,SUM_ROWS_SENT#,FIRST_SEEN@,LAST_SEEN@", listDigestRows}
 }
 
-// lockWaitsViewName is not in systemTables, where it would hide a stored database named sys.
-const lockWaitsViewName = "innodb_lock_waits"
+// LockWaitsViewName is not in systemTables, where it would hide a stored database named sys.
+const LockWaitsViewName = "innodb_lock_waits"
 
-func bindLockWaitsView() *binder.SystemTable {
+// BindLockWaitsView returns sys.innodb_lock_waits.
+func BindLockWaitsView() *binder.SystemTable {
 	return defineLockTable("wait_started@,wait_age_secs-,locked_table,locked_index,waiting_trx_id#,waiting_pid#,waiting_query,blocking_trx_id#,blocking_pid#,"+
-		"blocking_query,blocking_trx_started@,sql_kill_blocking_query,sql_kill_blocking_connection", listLockWaitDetails).bindTable(lockWaitsViewName)
+		"blocking_query,blocking_trx_started@,sql_kill_blocking_query,sql_kill_blocking_connection", listLockWaitDetails).bindTable(LockWaitsViewName)
 }
 
-func (s *Session) checkProcessPrivilege() error {
-	return s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Process) })
+func (s *source) checkProcessPrivilege() error {
+	access, err := s.GetAccess()
+	if access == nil {
+		return err
+	}
+	return access.CheckGlobal(accounts.Process)
 }
 
 // defineLockTable returns a table whose listRows receives a report with only the waits for rows and gaps.
-func defineLockTable(columns string, listRows func(*expression.Context, LockReport) []expression.Row) systemTableDefinition {
-	return systemTableDefinition{columns, func(ctx *expression.Context, s *Session) ([]expression.Row, error) {
-		if err := s.checkProcessPrivilege(); err != nil || s.options.Monitor == nil {
+func defineLockTable(columns string, listRows func(*expression.Context, *source, LockReport) []expression.Row) systemTableDefinition {
+	return systemTableDefinition{columns, func(ctx *expression.Context, s *source) ([]expression.Row, error) {
+		if err := s.checkProcessPrivilege(); err != nil || s.Monitor == nil {
 			return nil, err
 		}
-		report, err := s.options.Monitor.ReadLockReport(ctx)
+		report, err := s.Monitor.ReadLockReport(ctx)
 		if err != nil {
 			return nil, err
 		}
 		report.Waits = slices.DeleteFunc(report.Waits, func(wait txn.LockWait) bool { return !wait.Kind.IsDataLock() })
-		return listRows(ctx, report), nil
+		return listRows(ctx, s, report), nil
 	}}
 }
 
@@ -120,10 +121,10 @@ func convertInstant(ctx *expression.Context, instant time.Time) sqlvalue.Datum {
 }
 
 func convertEmptyToNull(text string) sqlvalue.Datum {
-	return choose[sqlvalue.Datum](text == "", nil, text)
+	return generic.IfElse[sqlvalue.Datum](text == "", nil, text)
 }
 
-func listTransactionRows(ctx *expression.Context, report LockReport) (rows []expression.Row) {
+func listTransactionRows(ctx *expression.Context, _ *source, report LockReport) (rows []expression.Row) {
 	levelNames := map[txn.Isolation]string{txn.RepeatableRead: "REPEATABLE READ", txn.ReadCommitted: "READ COMMITTED", txn.Serializable: "SERIALIZABLE"}
 	waitStartTimes := map[txn.LockOwner]time.Time{}
 	for _, wait := range report.Waits {
@@ -133,23 +134,23 @@ func listTransactionRows(ctx *expression.Context, report LockReport) (rows []exp
 		t := report.Transactions[connectionID]
 		waitStartedAt, isWaiting := waitStartTimes[t.LockOwner]
 		rows = append(rows, expression.Row{
-			t.TransactionID, choose(isWaiting, "LOCK WAIT", "RUNNING"), convertInstant(ctx, t.StartedAt), convertInstant(ctx, waitStartedAt),
+			t.TransactionID, generic.IfElse(isWaiting, "LOCK WAIT", "RUNNING"), convertInstant(ctx, t.StartedAt), convertInstant(ctx, waitStartedAt),
 			t.LockCount + t.ChangedRowCount, connectionID, convertEmptyToNull(t.Query), t.LockCount, t.ChangedRowCount,
-			levelNames[t.Isolation], choose(t.IsReadOnly, 1, 0),
+			levelNames[t.Isolation], generic.IfElse(t.IsReadOnly, 1, 0),
 		})
 	}
 	return rows
 }
 
-func listLockWaitRows(_ *expression.Context, report LockReport) (rows []expression.Row) {
+func listLockWaitRows(_ *expression.Context, _ *source, report LockReport) (rows []expression.Row) {
 	for _, wait := range report.Waits {
 		rows = append(rows, expression.Row{"INNODB", wait.Requester.TransactionID, wait.Requester.SessionID, wait.Blocker.TransactionID, wait.Blocker.SessionID})
 	}
 	return rows
 }
 
-func listLockWaitDetails(ctx *expression.Context, report LockReport) (rows []expression.Row) {
-	locations := getSession(ctx).engine.LocateIndexes(report.Waits)
+func listLockWaitDetails(ctx *expression.Context, s *source, report LockReport) (rows []expression.Row) {
+	locations := LocateIndexes(s.State.Catalog, report.Waits)
 	for _, wait := range report.Waits {
 		location, blocker := locations[wait.IndexID], report.Transactions[wait.Blocker.SessionID]
 		rows = append(rows, expression.Row{
@@ -162,13 +163,13 @@ func listLockWaitDetails(ctx *expression.Context, report LockReport) (rows []exp
 	return rows
 }
 
-func listDigestRows(ctx *expression.Context, s *Session) (rows []expression.Row, _ error) {
-	if err := s.checkProcessPrivilege(); err != nil || s.options.Monitor == nil {
+func listDigestRows(ctx *expression.Context, s *source) (rows []expression.Row, _ error) {
+	if err := s.checkProcessPrivilege(); err != nil || s.Monitor == nil {
 		return nil, err
 	}
 	toPicoseconds := func(duration time.Duration) uint64 { return uint64(duration) * 1000 }
-	for _, d := range s.options.Monitor.ListDigestSummaries() {
-		digest := choose[sqlvalue.Datum](d.Text == "", nil, fmt.Sprintf("%x", sha256.Sum256([]byte(d.Text))))
+	for _, d := range s.Monitor.ListDigestSummaries() {
+		digest := generic.IfElse[sqlvalue.Datum](d.Text == "", nil, fmt.Sprintf("%x", sha256.Sum256([]byte(d.Text))))
 		rows = append(rows, expression.Row{
 			convertEmptyToNull(d.Database), digest, convertEmptyToNull(d.Text), d.ExecutionCount, toPicoseconds(d.TotalDuration),
 			toPicoseconds(d.MinDuration), toPicoseconds(d.TotalDuration / time.Duration(d.ExecutionCount)), toPicoseconds(d.MaxDuration),
@@ -179,12 +180,12 @@ func listDigestRows(ctx *expression.Context, s *Session) (rows []expression.Row,
 }
 
 func defineStatusTable(isGlobal bool) systemTableDefinition {
-	return systemTableDefinition{"VARIABLE_NAME,VARIABLE_VALUE", func(_ *expression.Context, s *Session) (rows []expression.Row, _ error) {
+	return systemTableDefinition{"VARIABLE_NAME,VARIABLE_VALUE", func(_ *expression.Context, s *source) (rows []expression.Row, _ error) {
 		values := map[string]string{
-			"Ssl_cipher": s.options.TLSCipher, "Ssl_version": s.options.TLSVersion, "Uptime": strconv.Itoa(int(time.Since(s.engine.startTime).Seconds())),
+			"Ssl_cipher": s.TLSCipher, "Ssl_version": s.TLSVersion, "Uptime": strconv.Itoa(int(time.Since(s.StartTime).Seconds())),
 		}
-		if s.options.Monitor != nil {
-			for name, count := range s.options.Monitor.ReadStatusCounters(isGlobal) {
+		if s.Monitor != nil {
+			for name, count := range s.Monitor.ReadStatusCounters(isGlobal) {
 				values[name] = strconv.FormatUint(count, 10)
 			}
 		}

@@ -1,4 +1,4 @@
-package engine
+package systemtable
 
 import (
 	"maps"
@@ -17,12 +17,16 @@ import (
 // definitionTime is shown for an unknown creation time.
 var definitionTime = sqlvalue.NewDateTime(sqlvalue.Fields{Year: 1970, Month: 1, Day: 1, Second: 1})
 
-// convertCreateTime returns a CreateTime of the catalog in the session's zone.
-func (s *Session) convertCreateTime(seconds int64) sqlvalue.DateTime {
+func (l *listing) convertCreateTime(seconds int64) sqlvalue.DateTime {
+	return ConvertCreateTime(seconds, l.ctx.TimeZone)
+}
+
+// ConvertCreateTime returns a CreateTime of the catalog in zone.
+func ConvertCreateTime(seconds int64, zone *time.Location) sqlvalue.DateTime {
 	if seconds == 0 {
 		return definitionTime
 	}
-	return sqlvalue.NewDateTime(scalar.NewDateTime(time.Unix(seconds, 0).In(s.values.TimeZone)))
+	return sqlvalue.NewDateTime(scalar.NewDateTime(time.Unix(seconds, 0).In(zone)))
 }
 
 func newInformationSchema() map[string]systemTableDefinition {
@@ -95,7 +99,7 @@ func newInformationSchema() map[string]systemTableDefinition {
 
 // listing collects the rows of one system table.
 type listing struct {
-	*Session
+	*source
 	ctx    *expression.Context
 	schema *catalog.Catalog
 	// access is nil if everything is visible.
@@ -103,10 +107,10 @@ type listing struct {
 	rows   []expression.Row
 }
 
-func (s *Session) newListing(ctx *expression.Context) (l *listing, err error) {
-	l = &listing{Session: s, ctx: ctx}
-	if l.schema, err = s.getCatalog(ctx); err == nil {
-		l.access, err = s.getAccess()
+func (s *source) newListing(ctx *expression.Context) (l *listing, err error) {
+	l = &listing{source: s, ctx: ctx}
+	if l.schema, err = s.GetCatalog(ctx); err == nil {
+		l.access, err = s.GetAccess()
 	}
 	return l, err
 }
@@ -119,7 +123,7 @@ func (l *listing) isListed(databaseName, name string) bool {
 	return isSelected && (l.access == nil || l.access.CanSeeTable(databaseName, name))
 }
 
-func listSchemata(ctx *expression.Context, s *Session) ([]expression.Row, error) {
+func listSchemata(ctx *expression.Context, s *source) ([]expression.Row, error) {
 	l, err := s.newListing(ctx)
 	if err != nil {
 		return nil, err
@@ -138,13 +142,13 @@ func listSchemata(ctx *expression.Context, s *Session) ([]expression.Row, error)
 }
 
 // listRelations describes each visible table and view. Either function may be nil.
-func listRelations(describeTable func(*listing, *catalog.Table), describeView func(*listing, *catalog.Object)) func(*expression.Context, *Session) ([]expression.Row, error) {
-	return func(ctx *expression.Context, s *Session) ([]expression.Row, error) {
+func listRelations(describeTable func(*listing, *catalog.Table), describeView func(*listing, *catalog.Object)) func(*expression.Context, *source) ([]expression.Row, error) {
+	return func(ctx *expression.Context, s *source) ([]expression.Row, error) {
 		l, err := s.newListing(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if table := s.findTemporaryTable(s.listed.Database, s.listed.Name); table != nil && describeTable != nil && !s.listsStoredTables {
+		if table := s.FindTemporaryTable(s.listed.Database, s.listed.Name); table != nil && describeTable != nil && !s.listsStoredTables {
 			describeTable(l, table)
 			return l.rows, nil
 		}
@@ -169,13 +173,13 @@ func listRelations(describeTable func(*listing, *catalog.Table), describeView fu
 }
 
 // withSystemTables adds the tables of the system databases to the result of list.
-func withSystemTables(list func(*expression.Context, *Session) ([]expression.Row, error), describe func(*listing, *catalog.Table)) func(*expression.Context, *Session) ([]expression.Row, error) {
-	return func(ctx *expression.Context, s *Session) ([]expression.Row, error) {
+func withSystemTables(list func(*expression.Context, *source) ([]expression.Row, error), describe func(*listing, *catalog.Table)) func(*expression.Context, *source) ([]expression.Row, error) {
+	return func(ctx *expression.Context, s *source) ([]expression.Row, error) {
 		l, err := s.newListing(ctx)
 		if err == nil {
 			l.rows, err = list(ctx, s)
 		}
-		for _, table := range systemCatalog() {
+		for _, table := range ListDefinitions() {
 			if err == nil && l.isListed(table.Database, table.Name) {
 				describe(l, table)
 			}

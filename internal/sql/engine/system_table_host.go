@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/program"
+	"github.com/transload/transload/internal/sql/systemtable"
+	"github.com/transload/transload/internal/txn"
+)
+
+// BeginSystemTableRead implements systemtable.Session.
+func (s *Session) BeginSystemTableRead() systemtable.Environment {
+	s.statement.hasReadSystemTable = true
+	return systemtable.Environment{
+		Host: systemTableHost{s}, ShownName: s.listed, State: s.engine.config.Pipeline.Machine().State(), Statistics: s.engine.statistics, StartTime: s.engine.startTime,
+		TLSVersion: s.options.TLSVersion, TLSCipher: s.options.TLSCipher, Monitor: s.options.Monitor, ListProcesses: s.options.ListProcesses,
+	}
+}
+
+// LocateIndexes is systemtable.LocateIndexes in the newest catalog.
+func (e *Engine) LocateIndexes(waits []txn.LockWait) map[uint32]systemtable.IndexLocation {
+	return systemtable.LocateIndexes(e.config.Pipeline.Machine().State().Catalog, waits)
+}
+
+// systemTableHost implements systemtable.Host.
+type systemTableHost struct{ *Session }
+
+func (h systemTableHost) GetCatalog(ctx *expression.Context) (*catalog.Catalog, error) {
+	return h.getCatalog(ctx)
+}
+
+func (h systemTableHost) GetAccess() (*accounts.Access, error) { return h.getAccess() }
+
+func (h systemTableHost) ListAccounts() []*accounts.Account { return h.privileges.set.List() }
+
+func (h systemTableHost) FindTemporaryTable(database, name string) *catalog.Table {
+	return h.findTemporaryTable(database, name)
+}
+
+func (h systemTableHost) HasInitializedCounter(table *catalog.Table) bool {
+	return h.hasInitializedCounter(table)
+}
+
+func (h systemTableHost) GetNextAutoIncrement(table *catalog.Table) (uint64, error) {
+	return h.getNextAutoIncrement(table)
+}
+
+func (h systemTableHost) GetProgram(schema *catalog.Catalog, object *catalog.Object) (*program.Program, error) {
+	return h.getProgram(schema, object)
+}
+
+func (systemTableHost) FormatViewDefinition(schema *catalog.Catalog, view *catalog.Object) string {
+	return formatViewDefinition(schema, view)
+}
+
+func (h systemTableHost) DefineViewColumns(ctx *expression.Context, view *catalog.Object) ([]catalog.Column, error) {
+	// The columns of a visible view need no privilege on its tables.
+	account := h.account
+	defer func() { h.account = account }()
+	if view.SecurityInvoker && h.switchToDefiner(view) != nil {
+		h.account = account
+	}
+	query, err := parser.ParseQuery("SELECT * FROM "+catalog.QuoteQualifiedName(view.Database, view.Name), parser.Mode{})
+	if err != nil {
+		return nil, err
+	}
+	described, err := h.describeQuery(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	return h.defineColumns(described.Columns)
+}
+
+func (h systemTableHost) ListUserVariables(ctx *expression.Context) (rows []expression.Row, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(h.userVariables)) {
+		variable := h.userVariables[name]
+		value, err := expression.ToParameter(ctx, variable.Datum, variable.Type)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, expression.Row{uint64(h.options.ConnectionID), cmp.Or(h.originalVariableNames[name], name), choose[any](variable.IsNull(), nil, string(value.Text))})
+	}
+	return rows, nil
+}
