@@ -20,6 +20,8 @@ The request is an administrative statement on the SQL port, which an empty node 
 
 `cluster up` sends the request only if no node's directory names a cluster. It reads the directories instead of asking the nodes, because it may lack the password of an existing cluster. After all directories were deleted, it generates a password as for a new cluster.
 
+An old directory of the only voter is the other half of the bug; see [the witness's lifetime](witness-lifetime.md).
+
 ## Cost
 
 One runbook step. A script that starts `node` processes with peer addresses must run `init`. The first start takes as long as before, since the 1.5 s of discovery remain.

@@ -73,6 +73,7 @@ func newClusterUpCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		nodeArguments = append([]string{"--single-machine"}, nodeArguments...)
 		cluster := localcluster.Launcher{Executable: executable, Password: password, Detached: true}.NewCluster(directory, layout, nodeArguments...)
 		ctx, cancel := context.WithTimeout(command.Context(), clusterTimeout)
 		defer cancel()

@@ -39,6 +39,7 @@ func addNodeFlags(command *cobra.Command, version string, run func(*serverFlags,
 	flags.StringToStringVar(&config.DialAddresses, "peer-route", nil, "`PEER=ADDRESS`: reach a peer through another address, such as a tunnel's")
 	flags.StringVar(&f.tlsDirectory, "tls-dir", "", "`directory` from `transload certificates`; required for peers on other machines")
 	flags.StringVar(&f.peerSecretPath, "peer-secret-file", "", "`file` with the secret that authenticates loopback peers without TLS (default: the password)")
+	flags.BoolVar(&config.IsSingleMachine, "single-machine", false, "declare that all members always run on this machine, so that a long stop needs no --trust-disk")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "time without a leader's messages after which a node campaigns (default 500ms)")
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention", "log to keep for a node that is behind (default: a quarter of the data, at least 2GiB)")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "bytes per second at which to receive a snapshot (default 400MiB)")

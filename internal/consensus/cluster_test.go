@@ -53,9 +53,6 @@ type testCluster struct {
 	// acknowledged must be in every node's state, and refused in none.
 	acknowledged, refused []string
 	valueCount            int
-
-	// nodesWithLostDisks got an empty or old disk since the cluster was last whole.
-	nodesWithLostDisks []*testNode
 }
 
 type testNode struct {
@@ -65,6 +62,8 @@ type testNode struct {
 	// proxies[j] carries the streams that this node opens to node j.
 	proxies          []*proxy.Proxy
 	paddingFileCount int
+	// previousWitnessDirectories are those that replaceMachine has replaced.
+	previousWitnessDirectories []string
 	// injector, if set, may fail or delay a filesystem operation.
 	injector atomic.Pointer[errorfs.InjectorFunc]
 	running  atomic.Pointer[runningNode]
@@ -210,9 +209,37 @@ func (n *testNode) removeWitness() {
 	require.NoError(n.cluster.t, os.RemoveAll(n.config.WitnessDirectory))
 }
 
+// elapseTime makes the witnesses on all present and previous machines of a stopped node older by duration.
+func (n *testNode) elapseTime(duration time.Duration) {
+	for _, directory := range append(n.previousWitnessDirectories, n.config.WitnessDirectory) {
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			info, err := entry.Info()
+			require.NoError(n.cluster.t, err)
+			require.NoError(n.cluster.t, os.Chtimes(filepath.Join(directory, entry.Name()), time.Time{}, info.ModTime().Add(-duration)))
+		}
+	}
+}
+
+// startWithTrust starts a node with TrustDisk, and simulates the time that it waits for that setting to take effect.
+func (n *testNode) startWithTrust() {
+	n.config.TrustDisk = true
+	defer func() { n.config.TrustDisk = false }()
+	config, machine, err := n.openMachine()
+	require.NoError(n.cluster.t, err)
+	opened, err := openStore(config, machine)
+	require.NoError(n.cluster.t, err)
+	require.NoError(n.cluster.t, errors.Join(opened.checkWitness(), opened.closeStore()))
+	if !opened.isCurrent {
+		n.elapseTime(max(0, time.Until(opened.trustTime)))
+	}
+	n.cluster.startNodes(n)
+}
+
 // replaceMachine gives a stopped node new directories outside its disk. The returned function restores the previous ones.
 func (n *testNode) replaceMachine() (restore func()) {
 	previous, directory := n.config, n.cluster.t.TempDir()
+	n.previousWitnessDirectories = append(n.previousWitnessDirectories, previous.WitnessDirectory)
 	n.config.WitnessDirectory, n.config.persistentDirectory = filepath.Join(directory, "witness"), filepath.Join(directory, "persistent")
 	return func() {
 		n.config.WitnessDirectory, n.config.persistentDirectory = previous.WitnessDirectory, previous.persistentDirectory

@@ -58,12 +58,14 @@ func TestFounderThatLedInAPartitionStopsAndNeverRejoinsWithItsData(t *testing.T)
 	for name, isEmpty := range map[string]bool{"empty": true, "old": false} {
 		t.Run(name, func(t *testing.T) {
 			cluster, founder, oldDisk := startGrownCluster(t)
-			if founder.disk = oldDisk; isEmpty {
-				founder.wipe()
-			}
 			founder.replaceMachine()
 			cluster.setPartition(founder)
-			cluster.startAndFound(founder)
+			if founder.disk = oldDisk; isEmpty {
+				founder.wipe()
+				cluster.startAndFound(founder)
+			} else {
+				founder.startWithTrust()
+			}
 			founder.waitForRole(RoleLeader)
 			cluster.setPartition()
 			require.ErrorIs(t, founder.waitForFault(), ErrForeignDirectory)
@@ -161,7 +163,9 @@ func TestLastMembershipChangeSurvivesAPowerLoss(t *testing.T) {
 	t.Parallel()
 	for name, isRemoval := range map[string]bool{"removal": true, "two additions": false} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newTestCluster(t, 4, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:2] })
+			cluster := newTestCluster(t, 4, func(node *testNode) {
+				node.config.InitialPeers, node.config.IsSingleMachine = node.config.InitialPeers[:2], isRemoval
+			})
 			voters := cluster.nodes[:2]
 			cluster.startAndFound(voters...)
 			cluster.requireConverged(voters...)
@@ -194,6 +198,28 @@ func TestOnlyVoterFollowsNoOtherLeader(t *testing.T) {
 	require.Equal(t, term, resultingTerm)
 }
 
+// requireWaitInPartition starts node while it is cut off, and ends the partition after checking that the node runs no replica.
+func (c *testCluster) requireWaitInPartition(node *testNode, expectedReasons ...string) {
+	c.t.Helper()
+	c.setPartition(node)
+	c.startNodes(node)
+	c.waitUntil("the discovery is complete", node.node().isDiscoveryComplete)
+	c.requireStable("the node takes no part", func() bool { return node.node().replica.Load() == nil })
+	for _, reason := range expectedReasons {
+		node.waitForReason(reason)
+	}
+	c.requireStable("the node takes no part", func() bool { return node.node().replica.Load() == nil })
+	c.setPartition()
+}
+
+func TestOldDiskOfTheOnlyVoterOnANewMachineWaitsInAPartition(t *testing.T) {
+	cluster, founder, oldDisk := startGrownCluster(t)
+	founder.disk = oldDisk
+	founder.replaceMachine()
+	cluster.requireWaitInPartition(founder, "the operator", "--trust-disk")
+	cluster.requireConverged(cluster.nodes...)
+}
+
 func TestFounderWithAnOutdatedDiskWaitsInAPartition(t *testing.T) {
 	t.Parallel()
 	const emptyReason, oldReason = "before its data directory was emptied", "old copy"
@@ -214,13 +240,7 @@ func TestFounderWithAnOutdatedDiskWaitsInAPartition(t *testing.T) {
 			cluster, founder, oldDisk := startGrownCluster(t)
 			founder.disk = oldDisk
 			test.prepare(founder)
-			cluster.setPartition(founder)
-			cluster.startNodes(founder)
-			founder.waitForReason(test.expectedReason)
-			founder.waitForReason(cluster.nodes[1].config.PeerAddress)
-			cluster.waitUntil("the discovery is complete", founder.node().isDiscoveryComplete)
-			cluster.requireStable("the founder takes no part", func() bool { return founder.node().replica.Load() == nil })
-			cluster.setPartition()
+			cluster.requireWaitInPartition(founder, test.expectedReason, cluster.nodes[1].config.PeerAddress)
 			cluster.requireConverged(cluster.nodes...)
 		})
 	}
@@ -233,12 +253,12 @@ func TestOnlyVoterWithTheWitnessOfAPreviousMachineDoesNotLead(t *testing.T) {
 	cluster.writeValues(1, 0)
 	founder.kill()
 	oldDisk, restoreMachine := founder.copyDisk(), founder.replaceMachine()
-	cluster.startNodes(founder)
+	founder.startWithTrust()
 	cluster.addOthers(founder)
 	founder.kill()
 	founder.disk = oldDisk
 	restoreMachine()
-	cluster.startNodes(founder)
+	cluster.requireWaitInPartition(founder, "the operator")
 	cluster.requireConverged(cluster.nodes...)
 }
 

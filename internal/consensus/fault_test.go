@@ -152,34 +152,16 @@ func (c *testCluster) startReaders() (stop func() (readCount int64)) {
 	return stop
 }
 
-// waitUntilWhole waits until every node is a voter that has caught up. While two
-// lost disks are not replaced, a third node that reboots cannot rule out being a
-// third loss, and waits by design. The test then acts as the operator, but only
-// if it took those two disks itself, so that any other wait still fails.
+// waitUntilWhole waits until every node is a voter that has caught up.
 func (c *testCluster) waitUntilWhole() {
 	c.t.Helper()
-	listByRole := func(role Role) []*testNode {
-		return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.node().Status().Role != role })
-	}
 	c.waitUntil("every node is a voter that has caught up", func() bool {
-		for _, node := range listByRole(RoleRecovering) {
-			joining := listByRole(RoleJoining)
-			isEachLost := !slices.ContainsFunc(joining, func(other *testNode) bool { return !slices.Contains(c.nodesWithLostDisks, other) })
-			if len(joining) == 2 && isEachLost && !slices.Contains(c.nodesWithLostDisks, node) &&
-				strings.Contains(node.node().Status().WaitingFor, "3 other voters to answer (2 did)") && node.node().Status().Role == RoleRecovering {
-				node.kill()
-				node.config.TrustDisk = true
-				c.startNodes(node)
-				node.config.TrustDisk = false
-			}
-		}
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 			require.NoError(c.t, node.node().Err())
 			// The read comes first: during it an old disk may turn into a learner.
 			return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
 		})
 	})
-	c.nodesWithLostDisks = nil
 }
 
 // injectFault applies one random fault, lets it last, and undoes it.
@@ -224,7 +206,7 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 	default:
 		// Disks are lost only from a whole cluster, so that they stay a minority.
 		c.waitUntilWhole()
-		stopped, c.nodesWithLostDisks = minority, minority
+		stopped = minority
 		for _, node := range stopped {
 			node.kill()
 			node.disk, oldDisks[node] = oldDisks[node], node.copyDisk()

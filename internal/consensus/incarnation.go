@@ -65,7 +65,8 @@ func (n *Node) loadPeerIncarnations() error {
 // at most an election timeout for the write, since a rebooted peer needs this node's answer even while this disk is full.
 func (n *Node) storeIncarnationBefore(serve transport.Handler) transport.Handler {
 	return func(ctx context.Context, hello transport.Hello, stream net.Conn) {
-		if hello.ClusterID == n.ClusterID() && n.peerIncarnations.raiseIncarnation(hello.From, hello.Incarnation) {
+		// An empty node's response counts for the poll, and the node may be a voter later.
+		if clusterID := n.ClusterID(); (clusterID == hello.ClusterID || clusterID == "") && n.peerIncarnations.raiseIncarnation(hello.From, hello.Incarnation) {
 			writeContext, endWait := context.WithTimeout(ctx, n.config.ElectionTimeout)
 			n.peerIncarnations.writers.Go(func() {
 				defer endWait()
@@ -114,11 +115,9 @@ func (s *store) numberUpgradedDirectory() error {
 	return s.writeIdentity()
 }
 
-// isSupersededPeer reports whether another copy of the sender's directory has a higher incarnation. A node that has returned from an
-// upgrade to the earlier release sends none, and is accepted.
+// isSupersededPeer reports whether another copy of the sender's directory has a higher incarnation.
 func (n *Node) isSupersededPeer(hello transport.Hello) bool {
-	highest := n.findPeerIncarnation(hello.From)
-	return hello.Incarnation < highest && (hello.Incarnation != 0 || highest > maxUpgradeIncarnation)
+	return hello.Incarnation < n.findPeerIncarnation(hello.From)
 }
 
 // discardWitness makes the node verify its directory, in an incarnation above superseding and its own.

@@ -11,9 +11,6 @@ import (
 	"github.com/transload/transload/internal/transport"
 )
 
-// overrideHint names the operator's ways out when a node cannot prove that its disk is current.
-const overrideHint = "if this data directory is certainly the newest copy, start the node once with --trust-disk"
-
 const recoveryHint = "if a majority is lost permanently, recover the cluster from a surviving node"
 
 // joinCluster returns once the node is a member. An empty node founds a cluster

@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/transport"
 )
 
-// A node without a witness cannot tell a restart from the return of an old disk,
+// A node without a valid witness cannot tell a restart from the return of an old disk,
 // which has forgotten votes and acknowledgements. It takes no part in Raft until
 // one of two conditions gives it a term and a vote floor:
 //
@@ -43,7 +43,7 @@ type pollResult struct {
 func evaluatePoll(id uint64, configuration *membership.Configuration, result peerStatusSet) (pollResult, error) {
 	var polled pollResult
 	var reportedLeaderID uint64
-	answerCount, requiredCount, silentCount := 0, 0, 0
+	answerCount, silentCount := 0, 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
 	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
@@ -56,9 +56,6 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	for _, member := range configuration.ListPeers(id) {
 		if member.Learner && !includesLearners {
 			continue
-		}
-		if !member.Learner {
-			requiredCount++
 		}
 		described, hasAnswered := result.descriptions[member.PeerAddress]
 		if !hasAnswered {
@@ -85,7 +82,11 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	}
 	polled.leader, polled.hasLeader = result.findLeader(configuration.ClusterID)
 	polled.hasLeader = polled.hasLeader && polled.leader.Term == polled.highestTerm
-	requiredCount = min(requiredCount, configuration.VoterCount()-configuration.Quorum()+1)
+	// With fewer, more than a minority of the disks is known to be lost.
+	requiredCount := configuration.Quorum()
+	if configuration.IsVoter(id) {
+		requiredCount--
+	}
 	switch {
 	case silentCount > 0:
 		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", silentCount)
@@ -122,6 +123,9 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		if err == nil && n.hasSilentFuturePeer(result) {
 			err = errors.New("every initial peer to answer")
 		}
+		if err == nil && n.mayHaveUnknownVoters(result) {
+			err = errors.New("the operator, or a connection from a voter that was added later")
+		}
 		if err != nil && polled.hasLeader {
 			if barrier, barrierErr := n.requestBarrier(polled.leader); barrierErr == nil {
 				polled.newestEntry, err = barrier, nil
@@ -133,11 +137,26 @@ func (n *Node) verifyDisk() (*entryID, error) {
 				return voteFloor, err
 			}
 		}
-		n.setWaitingFor("%v, since this node cannot rule out that its data directory is an old copy%s; %s", err, result.formatFailures(), overrideHint)
+		if n.isTrusted() {
+			return nil, nil
+		}
+		n.setWaitingFor("%v, since this node cannot rule out that its data directory is an old copy%s; %s", err, result.formatFailures(), n.formatOverrideHint())
 		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/5); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// mayHaveUnknownVoters reports whether this node is the only voter, which can have added others without the knowledge of any
+// member that it can poll. The exception is the first configuration of a restore or recovery, once most of its members respond.
+func (n *Node) mayHaveUnknownVoters(result peerStatusSet) bool {
+	own := n.identity.Configuration
+	respondingPeers := slices.DeleteFunc(own.ListPeers(n.identity.ID), func(member Member) bool {
+		_, hasResponded := result.descriptions[member.PeerAddress]
+		return !hasResponded
+	})
+	isConfirmedRestore := own.Version == 1 && len(respondingPeers) >= max(1, len(own.Members)/2)
+	return own.IsOnlyVoter(n.identity.ID) && n.mayHaveRemotePeers() && !isConfirmedRestore
 }
 
 // hasSilentFuturePeer reports whether the only voter has no answer from an initial peer that has never been a member.

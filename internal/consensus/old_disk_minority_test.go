@@ -176,10 +176,12 @@ func TestPollIncludesLearnersWhileAChangeIsPending(t *testing.T) {
 
 func TestFourOfFiveRebootedNodesStartWithTheOverrideOnAMajority(t *testing.T) {
 	cluster := startTestCluster(t, 5)
-	for index, node := range cluster.nodes {
+	for _, node := range cluster.nodes {
 		node.cutPower(nil)
-		node.config.TrustDisk = index < 3
 	}
-	cluster.startNodes(cluster.nodes[:4]...)
+	for _, node := range cluster.nodes[:3] {
+		node.startWithTrust()
+	}
+	cluster.startNodes(cluster.nodes[3])
 	cluster.requireConverged(cluster.nodes[:4]...)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -33,18 +34,23 @@ func TestRebootedQuorumWaitsForEveryVoter(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
-func TestRebootDuringTheLossOfTwoDisksNeedsTheOverride(t *testing.T) {
-	cluster := startTestCluster(t, 5)
-	rebooted := cluster.nodes[2]
-	rebooted.cutPower(nil)
-	cluster.nodes[0].wipe()
-	cluster.nodes[1].wipe()
-	cluster.startNodes(cluster.nodes[:3]...)
-	rebooted.waitForReason("3 other voters to answer (2 did)")
-	rebooted.kill()
-	rebooted.config.TrustDisk = true
-	cluster.startNodes(rebooted)
-	cluster.requireConverged(cluster.nodes...)
+func TestRebootsBesideAMinorityOfEmptyDisksNeedNoOverride(t *testing.T) {
+	t.Parallel()
+	for nodeCount := 3; nodeCount <= 7; nodeCount++ {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			cluster := startTestCluster(t, nodeCount)
+			emptyCount := (nodeCount - 1) / 2
+			for _, stopped := range [][]*testNode{cluster.nodes[:emptyCount+1], cluster.nodes} {
+				for index, node := range stopped {
+					if node.cutPower(nil); index < emptyCount {
+						node.wipe()
+					}
+				}
+				cluster.startNodes(stopped...)
+				cluster.requireConverged(cluster.nodes...)
+			}
+		})
+	}
 }
 
 // loseAcknowledgedWrites leaves the only copy of some acknowledged writes on
@@ -124,17 +130,17 @@ func TestTrustingAnOldDiskLosesAcknowledgedWrites(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	_, forgetful, uninformed := loseAcknowledgedWrites(cluster)
 	forgetful.removeWitness()
-	forgetful.config.TrustDisk = true
-	cluster.startNodes(forgetful, uninformed)
+	forgetful.startWithTrust()
+	cluster.startNodes(uninformed)
 	leader, _ := cluster.waitForLeader(forgetful, uninformed)
 	require.ErrorContains(t, checkValues(leader.node().list.listValues(), cluster.acknowledged, nil), "acknowledged and is missing")
 }
 
 func TestOldDiskUnderALiveLeaderCatchesUp(t *testing.T) {
 	t.Parallel()
-	for name, prepare := range map[string]func(*testNode){
-		"found by the poll":      (*testNode).removeWitness,
-		"found by the heartbeat": func(node *testNode) { node.removeWitness(); node.config.TrustDisk = true },
+	for name, start := range map[string]func(*testNode){
+		"found by the poll":      func(node *testNode) { node.cluster.startNodes(node) },
+		"found by the heartbeat": (*testNode).startWithTrust,
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startTestCluster(t, 3, func(node *testNode) { node.config.ElectionTimeout *= 5 })
@@ -145,8 +151,8 @@ func TestOldDiskUnderALiveLeaderCatchesUp(t *testing.T) {
 			cluster.requireConverged(cluster.nodes...)
 			follower.kill()
 			follower.disk = oldDisk
-			prepare(follower)
-			cluster.startNodes(follower)
+			follower.removeWitness()
+			start(follower)
 			cluster.waitUntil("the id is replaced", func() bool { return follower.node().Self().ID != previousID })
 			cluster.requireConverged(cluster.nodes...)
 		})

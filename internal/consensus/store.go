@@ -72,6 +72,8 @@ type store struct {
 	// identity.ID ever acknowledged. Only then is the witness active.
 	isCurrent bool
 	witness   *witness.Witness
+	// trustTime is when Config.TrustDisk takes effect. It is zero without that setting, and once the log is current.
+	trustTime time.Time
 }
 
 func (s *store) formatPath(name string) string {
@@ -208,28 +210,6 @@ func (s *store) prepareEmpty() error {
 	return s.writeIdentity()
 }
 
-func (s *store) checkWitness() error {
-	s.witness = witness.New(s.settings.WitnessDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
-	verdict := s.witness.Check(s.identity.WitnessToken, s.log.State().Sequence)
-	switch {
-	case verdict == witness.Behind:
-		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
-		s.identity.HasLostEntries = true
-		s.adoptExternalMembership()
-	case verdict == witness.Current:
-		s.isCurrent = !s.identity.HasLostEntries
-	case s.settings.TrustDisk && !s.identity.HasLostEntries:
-		s.settings.Logger.Warn("trusting the data directory without evidence that it is current; do not keep this override for later starts")
-		s.isCurrent = true
-	default:
-		s.adoptExternalMembership()
-	}
-	if verdict == witness.Current {
-		return s.numberUpgradedDirectory()
-	}
-	return s.beginIncarnation(s.identity.Incarnation)
-}
-
 // alignLog makes the log continue from the machine's last entry, which completes
 // an interrupted snapshot install, and adopts the newest committed configuration.
 func (s *store) alignLog(machine StateMachine) error {
@@ -273,26 +253,4 @@ func (s *store) raiseTerm(term, vote uint64) error {
 		next.Vote = vote
 	}
 	return s.log.Append(next, nil)
-}
-
-// activateWitness declares the log current.
-func (s *store) activateWitness() error {
-	s.isCurrent = true
-	s.witness.Close()
-	return s.handleWitnessError(s.witness.Activate(s.identity.WitnessToken, s.log.State().Sequence))
-}
-
-// recordWitness mirrors the last batch, if the witness is active.
-func (s *store) recordWitness() error {
-	return s.handleWitnessError(s.witness.Record(s.log.State().Sequence))
-}
-
-// handleWitnessError continues without a witness. A stale one must not remain,
-// since it would make an old copy of the directory appear current.
-func (s *store) handleWitnessError(err error) error {
-	if err == nil {
-		return nil
-	}
-	s.settings.Logger.Warn("continuing without a witness file; after a restart this node will poll its peers before it votes", "error", err)
-	return s.witness.Remove()
 }

@@ -82,17 +82,24 @@ func New(options Options) (*Transport, error) {
 // CheckAddress refuses a malformed address and, without TLS, one that is not a
 // loopback address.
 func (t *Transport) CheckAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
+	_, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return fmt.Errorf("peer address %q is not HOST:PORT: %w", address, err)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return fmt.Errorf("peer address %q has an invalid port", address)
 	}
-	if parsed, err := netip.ParseAddr(host); t.options.TLS != nil || host == "localhost" || (err == nil && parsed.IsLoopback()) {
+	if t.options.TLS != nil || IsLoopbackAddress(address) {
 		return nil
 	}
 	return fmt.Errorf("peer address %q is not a loopback address and requires mutual TLS: generate certificates and configure them on every node", address)
+}
+
+// IsLoopbackAddress reports whether the host of the HOST:PORT address is this machine's loopback interface.
+func IsLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	parsed, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && parsed.IsLoopback()
 }
 
 // Handle sets the handler of a service; nil removes it.

@@ -148,7 +148,7 @@ func TestPlantedReadWithoutReadIndex(t *testing.T) {
 }
 
 func TestPlantedOldDiskVotes(t *testing.T) {
-	require.ErrorContains(t, checkDecidingOldDisk(t, injection.restoreDecidingOldDisk, "--trust-disk"), "is missing, but")
+	require.ErrorContains(t, checkDecidingOldDisk(t, injection.restoreDecidingOldDisk, "--trust-disk", "--single-machine"), "is missing, but")
 }
 
 func TestPlantedLocalReadBeforeCatchingUp(t *testing.T) {

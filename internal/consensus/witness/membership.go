@@ -14,6 +14,8 @@ import (
 	"github.com/transload/transload/internal/consensus/membership"
 )
 
+const formatVersion = 1
+
 // DefaultPersistentDirectory returns a directory for the current user that survives a reboot.
 func DefaultPersistentDirectory() string { return fmt.Sprintf("/var/tmp/transload-%d", os.Getuid()) }
 

@@ -3,29 +3,45 @@
 //
 // The file survives a restart of the process and not of the machine, and a
 // restored backup or a rolled-back disk does not roll it back. If it exists and
-// the log is not behind it, the log holds everything that the node acknowledged.
+// the log is not behind it, the log holds everything that the node acknowledged on
+// this machine. Its modification time is when the node last took part in Raft there.
 package witness
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/poll"
 )
 
 const (
-	formatVersion = 1
-	// A record is a checksum u32, a version u32, a token u64 and a sequence u64.
+	// A record is a checksum u32, a recordKind u32, a token u64 and a sequence u64.
 	recordSize = 24
-	// Files that were not written for expiry belong to deleted nodes. Removing
+	// refreshInterval separates the updates of an active file's modification time.
+	refreshInterval = time.Second
+	// Files that were not written for retention belong to deleted nodes. Removing
 	// one too early costs its node a poll of its peers and nothing else.
-	expiry = 30 * 24 * time.Hour
+	retention = 30 * 24 * time.Hour
+)
+
+// recordKind also serves as the record's format version.
+type recordKind uint32
+
+const (
+	kindActive recordKind = iota + 1
+	// kindUnstarted is that of a new member that has never run.
+	kindUnstarted
+	// kindUnverified is that of a log that may be an old copy. It only keeps the modification time.
+	kindUnverified
 )
 
 // Verdict is what a witness says about a log.
@@ -48,6 +64,9 @@ type Witness struct {
 	path  string
 	file  *os.File // nil until Activate succeeds
 	token uint64
+	// stopRefresh ends the goroutine of Activate.
+	stopRefresh context.CancelFunc
+	refresher   sync.WaitGroup
 }
 
 // New returns the witness of a member without touching its file.
@@ -57,36 +76,77 @@ func New(directory, clusterID string, memberID uint64) *Witness {
 
 // Check compares the file with a log whose last batch has the given sequence.
 // The token distinguishes the histories of copies of one data directory.
-func (w *Witness) Check(token, sequence uint64) Verdict {
-	record, err := os.ReadFile(w.path)
-	if err != nil || checkPrivateDirectory(filepath.Dir(w.path)) != nil || len(record) != recordSize {
-		return Unknown
+// idleDuration is a lower bound on the time since the member last took part in Raft with that log.
+func (w *Witness) Check(token, sequence uint64) (verdict Verdict, idleDuration time.Duration) {
+	record, readErr := os.ReadFile(w.path)
+	info, statErr := os.Stat(w.path)
+	if errors.Join(readErr, statErr, checkPrivateDirectory(filepath.Dir(w.path))) != nil || len(record) != recordSize {
+		return Unknown, 0
 	}
-	witnessed := binary.LittleEndian.Uint64(record[16:])
-	switch {
-	case [recordSize]byte(record) != encodeRecord(token, witnessed):
-		return Unknown
+	kind, witnessed := recordKind(binary.LittleEndian.Uint32(record[4:])), binary.LittleEndian.Uint64(record[16:])
+	switch idleDuration = time.Since(info.ModTime()); {
+	case [recordSize]byte(record) != encodeRecord(kind, token, witnessed):
+		return Unknown, 0
 	case sequence < witnessed:
-		return Behind
+		return Behind, 0
+	case kind == kindUnstarted:
+		return Current, 0
+	case idleDuration < 0: // The clock was set back.
+		return Unknown, 0
+	case kind == kindActive:
+		return Current, idleDuration
 	default:
-		return Current
+		return Unknown, idleDuration
 	}
 }
 
 // Activate starts to mirror a log that is known to be current. After an error
 // Record does nothing, and the caller must Remove the file.
 func (w *Witness) Activate(token, sequence uint64) error {
+	w.Close()
+	if err := w.writeRecord(encodeRecord(kindActive, token, sequence)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(w.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	w.file, w.token, w.stopRefresh = file, token, cancel
+	w.refresher.Go(func() {
+		for poll.Sleep(ctx, refreshInterval) == nil {
+			_ = os.Chtimes(w.path, time.Time{}, time.Now()) // It fails if the file was deleted, which Check then reports.
+		}
+	})
+	return nil
+}
+
+// MarkUnstarted makes the log of a new member Current, with no idle duration, until Activate is called.
+func (w *Witness) MarkUnstarted(token, sequence uint64) error {
+	return w.writeRecord(encodeRecord(kindUnstarted, token, sequence))
+}
+
+// MarkUnverified makes the log with token Unknown, with an idle duration that continues from idleDuration.
+func (w *Witness) MarkUnverified(token uint64, idleDuration time.Duration) error {
+	if err := w.writeRecord(encodeRecord(kindUnverified, token, 0)); err != nil {
+		return err
+	}
+	return os.Chtimes(w.path, time.Time{}, time.Now().Add(-idleDuration))
+}
+
+func (w *Witness) writeRecord(record [recordSize]byte) error {
 	directory := filepath.Dir(w.path)
 	if err := createPrivateDirectory(directory); err != nil {
 		return err
 	}
 	removeExpiredFiles(directory)
+	// Without O_TRUNC, a crash leaves the previous record.
 	file, err := os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	w.file, w.token = file, token
-	return w.Record(sequence)
+	_, err = file.Write(record[:])
+	return errors.Join(err, file.Close())
 }
 
 // Record mirrors a synced batch. It must precede every response that depends on
@@ -95,7 +155,7 @@ func (w *Witness) Record(sequence uint64) error {
 	if w.file == nil {
 		return nil
 	}
-	record := encodeRecord(w.token, sequence)
+	record := encodeRecord(kindActive, w.token, sequence)
 	_, err := w.file.WriteAt(record[:], 0)
 	if err != nil {
 		w.Close()
@@ -123,13 +183,15 @@ func removeIfVisible(path string) error {
 // Close stops mirroring and keeps the file.
 func (w *Witness) Close() {
 	if w.file != nil {
+		w.stopRefresh()
+		w.refresher.Wait()
 		_ = w.file.Close()
 		w.file = nil
 	}
 }
 
-func encodeRecord(token, sequence uint64) (record [recordSize]byte) {
-	binary.LittleEndian.PutUint32(record[4:], formatVersion)
+func encodeRecord(kind recordKind, token, sequence uint64) (record [recordSize]byte) {
+	binary.LittleEndian.PutUint32(record[4:], uint32(kind))
 	binary.LittleEndian.PutUint64(record[8:], token)
 	binary.LittleEndian.PutUint64(record[16:], sequence)
 	binary.LittleEndian.PutUint32(record[:], diskfile.UpdateChecksum(0, record[4:]))
@@ -160,7 +222,7 @@ func removeExpiredFiles(directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err == nil && info.Mode().IsRegular() && info.Size() == recordSize && time.Since(info.ModTime()) > expiry {
+		if err == nil && info.Mode().IsRegular() && info.Size() == recordSize && time.Since(info.ModTime()) > retention {
 			_ = os.Remove(filepath.Join(directory, entry.Name()))
 		}
 	}

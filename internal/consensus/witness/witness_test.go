@@ -4,28 +4,66 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
+func getVerdict(witness *Witness, token, sequence uint64) Verdict {
+	verdict, _ := witness.Check(token, sequence)
+	return verdict
+}
+
+func TestIdleDuration(t *testing.T) {
+	witness := New(filepath.Join(t.TempDir(), "witness"), "cluster", 1)
+	setAge := func(age time.Duration) {
+		require.NoError(t, os.Chtimes(witness.path, time.Time{}, time.Now().Add(-age)))
+	}
+	requireCheck := func(token uint64, expectedVerdict Verdict, expectedDuration time.Duration) {
+		t.Helper()
+		verdict, idleDuration := witness.Check(token, 4)
+		require.Equal(t, expectedVerdict, verdict)
+		require.Equal(t, expectedDuration, idleDuration.Round(time.Hour))
+	}
+	require.NoError(t, witness.MarkUnstarted(7, 4))
+	setAge(time.Hour)
+	requireCheck(7, Current, 0)
+
+	require.NoError(t, witness.Activate(7, 4))
+	setAge(time.Hour)
+	require.Eventually(t, func() bool {
+		_, idleDuration := witness.Check(7, 4)
+		return idleDuration < time.Minute
+	}, time.Minute, refreshInterval/10, "an active witness is refreshed without writes")
+	witness.Close()
+	setAge(time.Hour)
+	requireCheck(7, Current, time.Hour)
+	setAge(-time.Hour)
+	requireCheck(7, Unknown, 0)
+
+	require.NoError(t, witness.MarkUnverified(8, time.Hour))
+	requireCheck(8, Unknown, time.Hour)
+	requireCheck(7, Unknown, 0)
+}
+
 func TestVerdicts(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "witness")
 	witness := New(directory, "cluster", 1)
-	require.Equal(t, Unknown, witness.Check(7, 0))
+	require.Equal(t, Unknown, getVerdict(witness, 7, 0))
 	require.NoError(t, witness.Record(3), "an inactive witness ignores records")
-	require.Equal(t, Unknown, witness.Check(7, 3))
+	require.Equal(t, Unknown, getVerdict(witness, 7, 3))
 
 	require.NoError(t, witness.Activate(7, 4))
 	require.NoError(t, witness.Record(5))
 	witness.Close()
-	require.Equal(t, Behind, witness.Check(7, 4))
-	require.Equal(t, Current, witness.Check(7, 5))
-	require.Equal(t, Current, witness.Check(7, 6))
-	require.Equal(t, Unknown, witness.Check(8, 5), "another history of the directory")
-	require.Equal(t, Unknown, New(directory, "cluster", 2).Check(7, 5))
+	require.Equal(t, Behind, getVerdict(witness, 7, 4))
+	require.Equal(t, Current, getVerdict(witness, 7, 5))
+	require.Equal(t, Current, getVerdict(witness, 7, 6))
+	require.Equal(t, Unknown, getVerdict(witness, 8, 5), "another history of the directory")
+	require.Equal(t, Unknown, getVerdict(New(directory, "cluster", 2), 7, 5))
 
 	require.NoError(t, os.Chmod(directory, 0o777))
-	require.Equal(t, Unknown, witness.Check(7, 5))
+	require.Equal(t, Unknown, getVerdict(witness, 7, 5))
 	require.Error(t, witness.Activate(7, 5))
 	require.NoError(t, os.Chmod(directory, 0o700))
 
@@ -33,7 +71,7 @@ func TestVerdicts(t *testing.T) {
 	require.NoError(t, err)
 	record[16]--
 	require.NoError(t, os.WriteFile(witness.path, record, 0o600))
-	require.Equal(t, Unknown, witness.Check(7, 5))
+	require.Equal(t, Unknown, getVerdict(witness, 7, 5))
 	require.NoError(t, witness.Remove())
 	require.NoFileExists(t, witness.path)
 }

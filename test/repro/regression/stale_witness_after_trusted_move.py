@@ -3,8 +3,6 @@
 Trigger: while one node of three is down, a second moves to a new machine and starts with --trust-disk. After a write, the leader stops,
 and the second node starts on its previous machine beside the one that was down.
 Control: the previous machine has rebooted.
-Actual: those two elect a leader, and the write is lost.
-Cause: their inputs equal those of an ordinary restart; see journal/bug-stale-witness-vouches-toward-uninformed-peer.md.
 """
 import contextlib
 import shutil

@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/transload/transload/internal/consensus/witness"
+)
+
+// A copy of a directory that starts on another machine with Config.TrustDisk tells no quorum of its incarnation, so nothing
+// would contradict the witness on the previous machine. That witness therefore expires before the copy takes part in Raft.
+// These durations do not scale with the election timeout, which may differ between the two starts.
+const (
+	// witnessLifetime is how long a witness stays valid after its process has ended.
+	witnessLifetime = 40 * time.Second
+	// trustDelay is the idle duration at which Config.TrustDisk takes effect. Its margin allows for clock adjustments.
+	trustDelay = witnessLifetime + 5*time.Second
+)
+
+// mayHaveRemotePeers reports whether the member can have peers, or later copies, that a partition hides from it.
+func (s *store) mayHaveRemotePeers() bool {
+	return s.settings.PeerAddress != "" && !s.settings.IsSingleMachine
+}
+
+func (s *store) checkWitness() error {
+	s.witness = witness.New(s.settings.WitnessDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
+	verdict, idleDuration := s.witness.Check(s.identity.WitnessToken, s.log.State().Sequence)
+	switch {
+	case verdict == witness.Current && (idleDuration < witnessLifetime || !s.mayHaveRemotePeers()):
+		s.isCurrent = !s.identity.HasLostEntries
+		return s.numberUpgradedDirectory()
+	case verdict == witness.Behind:
+		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
+		s.identity.HasLostEntries = true
+		s.adoptExternalMembership()
+	case s.settings.TrustDisk && !s.identity.HasLostEntries:
+		s.settings.Logger.Warn("trusting the data directory without evidence that it is current; do not keep this override for later starts")
+		s.trustTime = time.Now().Add(trustDelay - idleDuration)
+		s.isCurrent = s.isTrusted() || !s.mayHaveRemotePeers()
+	default:
+		s.adoptExternalMembership()
+	}
+	if err := s.beginIncarnation(s.identity.Incarnation); err != nil {
+		return err
+	}
+	return s.handleWitnessError(s.witness.MarkUnverified(s.identity.WitnessToken, idleDuration))
+}
+
+// isTrusted reports whether Config.TrustDisk makes the log current by now.
+func (s *store) isTrusted() bool { return !s.trustTime.IsZero() && time.Now().After(s.trustTime) }
+
+// formatOverrideHint names the operator's option for a node that cannot prove that its disk is current.
+func (s *store) formatOverrideHint() string {
+	if s.trustTime.IsZero() {
+		return "if this data directory is certainly the newest copy, start the node once with --trust-disk"
+	}
+	return "--trust-disk takes effect at " + s.trustTime.Format(time.TimeOnly) + ", when any earlier copy's witness has expired"
+}
+
+// activateWitness declares the log current.
+func (s *store) activateWitness() error {
+	s.isCurrent, s.trustTime = true, time.Time{}
+	return s.handleWitnessError(s.witness.Activate(s.identity.WitnessToken, s.log.State().Sequence))
+}
+
+// recordWitness mirrors the last batch, if the witness is active.
+func (s *store) recordWitness() error {
+	return s.handleWitnessError(s.witness.Record(s.log.State().Sequence))
+}
+
+// handleWitnessError continues without a witness. A stale one must not remain,
+// since it would make an old copy of the directory appear current.
+func (s *store) handleWitnessError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.settings.Logger.Warn("continuing without a witness file; after a restart this node will poll its peers before it votes", "error", err)
+	return s.witness.Remove()
+}

@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWitnessOfThePreviousMachineExpiresBeforeATrustedCopyVotes(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	holder, moved, uninformed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	uninformed.kill()
+	moved.kill()
+	oldDisk, restoreMachine := moved.copyDisk(), moved.replaceMachine()
+	moved.startWithTrust()
+	cluster.writeValues(2, 0)
+	holder.kill()
+	moved.kill()
+	moved.disk = oldDisk
+	restoreMachine()
+	cluster.startNodes(moved, uninformed)
+	cluster.requireNoLeader()
+	moved.waitForReason("old copy")
+	cluster.startNodes(holder)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestTrustedNodeVotesAfterItsPollOrAtItsTrustTime(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	trusted := cluster.nodes[0]
+	trusted.cutPower(nil)
+	trusted.config.TrustDisk = true
+	startTime := time.Now()
+	cluster.startNodes(trusted)
+	cluster.requireConverged(cluster.nodes...)
+	require.Less(t, time.Since(startTime), trustDelay)
+
+	cluster.nodes[2].kill()
+	trusted.cutPower(nil)
+	cluster.startNodes(trusted)
+	trusted.waitForReason("--trust-disk takes effect at")
+	trusted.kill()
+	trusted.elapseTime(trustDelay - 2*time.Second)
+	cluster.startNodes(trusted)
+	cluster.requireConverged(cluster.nodes[:2]...)
+}
+
+func TestExpiredWitnessesNeedNoOverride(t *testing.T) {
+	t.Parallel()
+	withSingleMachine := func(node *testNode) { node.config.IsSingleMachine = true }
+	for name, test := range map[string]struct {
+		nodeCount, startedCount int
+		configure               func(*testNode)
+	}{
+		"all voters are back":             {3, 3, func(*testNode) {}},
+		"a quorum on a single machine":    {3, 2, withSingleMachine},
+		"only voter on a single machine":  {1, 1, withSingleMachine},
+		"only voter without peer address": {1, 1, withoutListener},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, test.nodeCount, test.configure)
+			for _, node := range cluster.nodes {
+				node.kill()
+				node.elapseTime(time.Hour)
+			}
+			cluster.startNodes(cluster.nodes[:test.startedCount]...)
+			cluster.requireConverged(cluster.nodes[:test.startedCount]...)
+		})
+	}
+}
+
+func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		prepare      func(*testNode)
+		startedCount int
+	}{
+		"alone after an hour":                {func(node *testNode) { node.elapseTime(time.Hour) }, 1},
+		"without a witness, with a majority": {(*testNode).removeWitness, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			config, machine, err := cluster.nodes[0].openMachine()
+			require.NoError(t, err)
+			_, err = ForceNewCluster(config, machine)
+			require.NoError(t, err)
+			test.prepare(cluster.nodes[0])
+			cluster.startNodes(cluster.nodes[:test.startedCount]...)
+			cluster.requireConverged(cluster.nodes[:test.startedCount]...)
+		})
+	}
+}
