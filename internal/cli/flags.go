@@ -6,11 +6,14 @@ import (
 	"math"
 	"net"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/transload/transload/internal/base/secret"
 )
@@ -82,6 +85,20 @@ func checkReachable(flagName, address string) error {
 		return errors.New("other nodes cannot reach " + address + "; set --" + flagName + " to this machine's HOST:PORT")
 	}
 	return nil
+}
+
+var urlSchemePattern = regexp.MustCompile(`^\s*[A-Za-z][A-Za-z0-9+.-]*://`)
+
+// validatePathFlags rejects a URL, which is also a valid relative path, in each flag whose usage names its value as a path.
+// The error has only the scheme, since a URL may contain a password.
+func validatePathFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		valueName, _ := pflag.UnquoteUsage(flag)
+		if scheme := urlSchemePattern.FindString(flag.Value.String()); scheme != "" && slices.Contains([]string{"file", "directory", "path"}, valueName) {
+			err = errors.Join(err, fmt.Errorf("--%s: expected a local %s, got a URL that begins with %q", flag.Name, valueName, scheme))
+		}
+	})
+	return err
 }
 
 func requireFlags(command *cobra.Command, names ...string) {

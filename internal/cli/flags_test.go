@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,4 +52,26 @@ func TestEachCommandHasItsOwnTimeout(t *testing.T) {
 			require.Equal(t, test.expectedValue, command.Flag("timeout").Value.String(), "%+v", test)
 		}
 	}
+}
+
+func TestPathFlagsRejectURLs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	execute := func(arguments ...string) error {
+		root := NewRootCommand("test")
+		root.SetArgs(arguments)
+		root.SetOut(io.Discard)
+		return root.Execute()
+	}
+	for _, commandLine := range []string{
+		"backup --output", "backup --previous", "restore --input", "restore --data-dir", "certificates db1 --output", "cluster down --data-dir",
+		"node --witness-dir", "node --slow-query-log", "node --pid-file", "node --tls-dir", "status --tls-ca", "status --config", "migrate start --dump",
+	} {
+		arguments := strings.Fields(commandLine)
+		err := execute(append(arguments, "s3://key:secret@bucket/x")...)
+		require.ErrorContains(t, err, arguments[len(arguments)-1]+": expected a local")
+		require.NotContains(t, err.Error(), "secret")
+	}
+	require.NoError(t, os.WriteFile("transload.toml", []byte("output = 'GS://bucket/x'"), 0o600))
+	require.ErrorContains(t, execute("backup", "--config", "transload.toml"), "--output: expected a local directory")
+	require.NoError(t, execute("certificates", "db1", "--output", "./s3://bucket"))
 }

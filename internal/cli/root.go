@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 
@@ -25,7 +26,10 @@ func NewRootCommand(version string) *cobra.Command {
 	}
 	var configPath string
 	root.PersistentFlags().StringVar(&configPath, "config", "", "TOML `file` with defaults for flags, by flag name")
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return applyConfigFile(command, configPath) }
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		configErr := applyConfigFile(command, configPath)
+		return cmp.Or(validatePathFlags(command), configErr)
+	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
