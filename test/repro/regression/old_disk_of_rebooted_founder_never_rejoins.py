@@ -6,7 +6,7 @@ from harness import DIRECTORY, IS_CONTROL, WITNESS_DIRECTORY, Cluster, expect, r
 
 
 def scenario() -> None:
-    cluster = Cluster(start=False)
+    cluster = Cluster(flags=["--single-machine"], start=False)
     founder, *added = cluster.nodes
     peer_addresses = [f"127.0.0.1:{port}" for port in cluster.peer_ports]
     for node in cluster.nodes:
