@@ -19,7 +19,7 @@ def scenario() -> None:
     for node in cluster.nodes:
         node.kill(signal.SIGTERM)
         node.command[0] = TRANSLOAD
-        cluster.start()
+    cluster.start()
 
     # Each write needs the link between moved and the other running node.
     for stopped, row_id in (holder, 2), (lagging, 3):
