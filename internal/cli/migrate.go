@@ -276,12 +276,13 @@ func newPromoteCommand() *cobra.Command {
 		Long:  "Enables writes on the cluster without the source. If the source may accept writes, it refuses and names the flag that it needs.",
 	}
 	var request migration.PromoteRequest
-	command.Flags().BoolVar(&request.SourceIsStopped, "source-is-stopped", false, "the source's process has ended; accept the loss of writes that only it has")
-	command.Flags().BoolVar(&request.ExternalFence, "external-fence", false, "no client can write to the source, even after a restart; accept the loss of writes that only it has")
+	command.Flags().BoolVar(&request.SourceIsStopped, "source-is-stopped", false, "the source's process has ended; accept the loss of writes that it has not reported")
+	command.Flags().BoolVar(&request.ExternalFence, "external-fence", false, "no client can write to the source, even after a restart; accept the loss of writes that it has not reported")
 	command.Flags().BoolVar(&request.AcceptsDifferences, "accept-differences", false, "accept tables that are invalid, unchecked or different from the source's")
-	requireOwnTable(command, "source-is-stopped", "external-fence", "accept-differences")
+	command.Flags().BoolVar(&request.AcceptsDataLoss, "accept-data-loss", false, "accept the loss of transactions that the source is known to have had, or that the leader could not see")
+	requireOwnTable(command, "source-is-stopped", "external-fence", "accept-differences", "accept-data-loss")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
-		return callAndPrint(ctx, session, admin.Promote, request, printMigrationStatus)
+		return callAndPrint(ctx, session, admin.Promote, request, printPromotionResult)
 	})
 }
 

@@ -67,6 +67,9 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	if report := status.Rehearsal; report != nil {
 		printField("Rehearsal", fmt.Sprintf("%d distinct statements, %d planned, %d compared, %d findings", report.StatementCount, report.PlannedCount, report.ComparedCount, report.FindingCount))
 	}
+	if status.Cutover != nil {
+		printField("Lost at the promotion", status.Cutover.LostGTIDSet)
+	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
 	printField("Unchecked tables", strings.Join(status.UncheckedTables, ", "))
 	if status.ComparedRows > 0 {
@@ -112,6 +115,13 @@ func printCutoverResult(output io.Writer, result migration.CutoverResult) {
 	}
 	for _, note := range result.Notes {
 		fmt.Fprintln(output, note)
+	}
+}
+
+func printPromotionResult(output io.Writer, status migration.Status) {
+	printMigrationStatus(output, status)
+	if status.Cutover != nil {
+		fmt.Fprintln(output, strings.Join(status.Cutover.Notes, "\n"))
 	}
 }
 

@@ -106,6 +106,8 @@ func (c *RepeatedCall) SetElapsedTime(elapsedTime time.Duration) { c.ElapsedTime
 // CutoverResult describes a completed cutover.
 type CutoverResult struct {
 	FinalGTIDSet string `json:"final_gtid_set"`
+	// LostGTIDSet has the transactions that a promotion is known to have dropped.
+	LostGTIDSet string `json:"lost_gtid_set,omitempty"`
 	// FreezeSeconds runs from the request to fence the source until the cluster accepts writes. It is
 	// zero if the leader that measured it has been replaced.
 	FreezeSeconds float64 `json:"freeze_seconds"`
@@ -131,6 +133,8 @@ type PromoteRequest struct {
 	ExternalFence bool `json:"external_fence,omitempty"`
 	// AcceptsDifferences accepts tables that are invalid, unchecked or different.
 	AcceptsDifferences bool `json:"accepts_differences,omitempty"`
+	// AcceptsDataLoss accepts that the cluster lacks transactions which the source is known to have had, or that the leader has not seen the source.
+	AcceptsDataLoss bool `json:"accepts_data_loss,omitempty"`
 }
 
 // RollbackRequest moves writes back to the source.

@@ -48,6 +48,10 @@ type lagMonitor struct {
 }
 
 func (t *term) monitorLag(ctx context.Context, current record) error {
+	if t.machine.State().Gate.Mode == logentry.GateLoading {
+		t.streamProgress.ResetKnownGTIDSet()
+	}
+	defer t.startRecordingMissingGTIDs(ctx)()
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -134,10 +135,17 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if err := request.checkConfirmation(current.getFenceGuarantee(), mayHaveProxiedSessions || current.Proxy != nil); err != nil {
 				return err
 			}
-			if err := t.checkTablesForPromotion(current); err != nil && !request.AcceptsDifferences {
+			missing, _, err := t.readMissingGTIDs(t.machine.State())
+			if !request.AcceptsDataLoss {
+				err = errors.Join(err, t.validateNoKnownLoss(current, missing))
+			}
+			if !request.AcceptsDifferences {
+				err = errors.Join(err, t.checkTablesForPromotion(current))
+			}
+			if err != nil {
 				return err
 			}
-			return t.promoteCluster(current, transaction)
+			return t.promoteCluster(current, transaction, missing)
 		})
 	})
 }
@@ -157,7 +165,7 @@ func (t *term) checkTablesForPromotion(current *record) error {
 		findings = append(findings, "stored programs are missing after "+string(cause))
 	}
 	for _, check := range summary.pending {
-		if check.includesRows && !check.isOnlyForCopy {
+		if check.includesRows {
 			findings = append(findings, check.table.QualifiedName()+" is unchecked")
 		}
 	}
@@ -167,7 +175,7 @@ func (t *term) checkTablesForPromotion(current *record) error {
 	return fmt.Errorf("cannot promote: %s. Pass --accept-differences to promote the cluster as it is", strings.Join(findings, "; "))
 }
 
-func (t *term) promoteCluster(current *record, transaction *logentry.Transaction) error {
+func (t *term) promoteCluster(current *record, transaction *logentry.Transaction, missing gtid.Set) error {
 	const cause = "an operator ran `transload migrate promote`"
 	if current.getFenceGuarantee() == fencedContinuously {
 		abortRollback(current, transaction, cause)
@@ -185,6 +193,7 @@ func (t *term) promoteCluster(current *record, transaction *logentry.Transaction
 	// A reverse stream would overwrite rows that only the source has.
 	current.Reverse, current.Cutover = nil, &CutoverResult{
 		FinalGTIDSet: applied.String(),
+		LostGTIDSet:  missing.String(),
 		Notes:        []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."},
 	}
 	return changeAccounts(transaction, state, formatDropUser(reverseUser))

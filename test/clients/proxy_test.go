@@ -161,6 +161,7 @@ func TestPromotionWithProxyRequiresAStoppedSource(t *testing.T) {
 	p := startProxiedCluster(t, upstream.Endpoint)
 	follower := p.Followers()[0]
 	stale := p.connect(follower)
+	p.RunCLI("migrate", "verify")
 	require.NoError(t, upstream.Kill(t.Context()))
 	output, err := p.TryCLI("migrate", "promote", "--external-fence")
 	require.Error(t, err)

@@ -165,6 +165,7 @@ func TestPromotionRunsOnlyLaterTimesOfEvents(t *testing.T) {
 	k.execute(eventRuns, "CREATE EVENT daily ON SCHEDULE EVERY 1 DAY DO "+formatRunInsert("daily"), "CREATE EVENT excluded ON SCHEDULE AT '2200-01-01' DO DO 1")
 	k.waitForCondition(k.source, "COUNT(*) FROM runs")
 	k.follow("--exclude", "event:shop.excluded")
+	k.waitForStatus(func(status migration.Status) bool { return len(status.UncheckedTables) == 0 })
 	require.NoError(t, upstream.Kill(t.Context()))
 	k.RunCLI("migrate", "promote", "--external-fence")
 

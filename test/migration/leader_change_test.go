@@ -40,10 +40,10 @@ func TestRecopyAndPromotionLoseNothingAtLeaderCrashes(t *testing.T) {
 	require.NoError(t, upstream.Kill(t.Context()))
 
 	leader := k.Leader()
-	waitForPromotion := k.startCLI("migrate", "promote", "--external-fence")
+	waitForPromotion := k.startCLI("migrate", "promote", "--external-fence", "--accept-data-loss")
 	clustertest.Restart(t, leader)
 	if _, err := waitForPromotion(); err != nil {
-		k.RunCLI("migrate", "promote", "--external-fence") // The outcome was unknown.
+		k.RunCLI("migrate", "promote", "--external-fence", "--accept-data-loss") // The outcome was unknown.
 	}
 	clients.waitForCommits(t)
 	clustertest.Restart(t, k.Leader())

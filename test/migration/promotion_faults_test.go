@@ -48,14 +48,14 @@ func TestPromotionUnderFaultsLosesNoWrite(t *testing.T) {
 			k := newUpstreamLoss(t)
 			writes := startRecordedWrites(k)
 			leader := k.Leader()
-			wait := k.startCLI("migrate", "promote", "--external-fence")
+			wait := k.startCLI("migrate", "promote", "--external-fence", "--accept-data-loss")
 			delay := time.Duration(random.IntN(600)) * time.Millisecond
 			t.Logf("injecting the fault after %v", delay)
 			time.Sleep(delay)
 			promotionFaults[name](k, leader)
 			if _, err := wait(); err != nil && writes.acknowledgedCount.Load() == 0 {
 				clustertest.WaitUntil(t, func() error {
-					_, err := k.TryCLI("migrate", "promote", "--external-fence")
+					_, err := k.TryCLI("migrate", "promote", "--external-fence", "--accept-data-loss")
 					return err
 				})
 			}
@@ -76,6 +76,7 @@ func newUpstreamLoss(t *testing.T) *takeover {
 	k := newTakeover(t, upstream.Endpoint, 3)
 	k.createLedger()
 	k.follow()
+	k.RunCLI("migrate", "verify")
 	k.writeEntries(k.source, sourceEntryCount)
 	k.requireCaughtUp()
 	require.NoError(t, upstream.Kill(t.Context()))

@@ -27,6 +27,10 @@ type Progress struct {
 	cutoverRequestCount atomic.Int32
 	promotionCount      atomic.Int32
 	isWaitingForSource  atomic.Bool
+
+	knownMutex sync.Mutex
+	// known has each transaction that the source has reported as executed, or has begun to send.
+	known gtid.Set
 }
 
 // Measurement is a reading of Progress. The counts cover committed transactions only.
@@ -74,7 +78,32 @@ func (p *Progress) SuspendBatches() (resume func()) {
 }
 
 // SetSourceGTIDSet tells the Followers what the source has executed. Without it, a Follower knows of no backlog beyond Options.Until.
-func (p *Progress) SetSourceGTIDSet(executed gtid.Set) { p.sourceGTIDSet.Store(&executed) }
+func (p *Progress) SetSourceGTIDSet(executed gtid.Set) {
+	p.sourceGTIDSet.Store(&executed)
+	p.knownMutex.Lock()
+	defer p.knownMutex.Unlock()
+	p.known = p.known.Union(executed)
+}
+
+func (p *Progress) addKnownGTID(id gtid.GTID) {
+	p.knownMutex.Lock()
+	defer p.knownMutex.Unlock()
+	p.known.Add(id)
+}
+
+// GetKnownGTIDSet returns the transactions that the source has reported as executed, or has begun to send.
+func (p *Progress) GetKnownGTIDSet() gtid.Set {
+	p.knownMutex.Lock()
+	defer p.knownMutex.Unlock()
+	return p.known.Clone()
+}
+
+// ResetKnownGTIDSet empties GetKnownGTIDSet, for a new load.
+func (p *Progress) ResetKnownGTIDSet() {
+	p.knownMutex.Lock()
+	defer p.knownMutex.Unlock()
+	p.known = gtid.Set{}
+}
 
 // BeginCutover tells the Followers not to wait for table locks until end is called.
 func (p *Progress) BeginCutover() (end func()) {

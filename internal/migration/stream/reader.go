@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -78,6 +79,9 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			return context.Cause(ctx)
 		}
 		if err != nil {
+			if incomplete, isIncomplete := errors.AsType[*binlog.IncompleteError](err); isIncomplete {
+				r.options.Progress.addKnownGTID(incomplete.GTID)
+			}
 			return err
 		}
 		if isFirst {
@@ -93,6 +97,7 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		if r.options.replay != nil && transaction.FollowsUpstream && r.options.Until.Contains(transaction.GTID) {
 			return ErrPurged
 		}
+		r.options.Progress.addKnownGTID(transaction.GTID)
 		if !transaction.HasMore {
 			id := new(transaction.GTID)
 			r.options.Progress.lastReceivedGTID.Store(id)
