@@ -238,16 +238,24 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 
 // checkUnloggedChange ends the stream at the marker of a discard or a recopy. The old source passes, because the new rows are its own.
 func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
-	if !event.FollowsUpstream || s.replica.GetUser() == ReverseUser {
+	isFirst := event.GTID.Number == 1
+	if !event.FollowsUpstream && !isFirst || s.replica.GetUser() == ReverseUser {
 		return nil
 	}
-	if missing, mayLack := s.server.getState().MayLackUnloggedChange(s.knownSet, event.GTID.Number); !mayLack {
+	state := s.server.getState()
+	lacksEarlyChange := isFirst && s.isAutoPositioned() && state.MayLackEarlyChange(s.knownSet)
+	missing, mayLack := state.MayLackUnloggedChange(s.knownSet, event.GTID.Number)
+	const message = "Cannot replicate because the source purged required binary logs. %sThe cluster then discarded or recopied migrated tables. Copy the data again"
+	switch {
+	case !event.FollowsUpstream && lacksEarlyChange:
+		return newFatalError(message, "The data is from before the cluster's first transaction. ")
+	case !event.FollowsUpstream || !mayLack && !lacksEarlyChange:
 		return nil
-	} else if !missing.IsEmpty() {
+	case !missing.IsEmpty():
 		return newPurgedError(missing)
+	default:
+		return newFatalError(message+". If the data came from the cluster's own source, add '%s' to gtid_purged instead", binlog.FormatGapTime(event.CommitTime), event.GTID)
 	}
-	return newFatalError("Cannot replicate because the source purged required binary logs. %sThe cluster then discarded or recopied migrated tables. "+
-		"Copy the data again. If the data came from the cluster's own source, add '%s' to gtid_purged instead", binlog.FormatGapTime(event.CommitTime), event.GTID)
 }
 
 // reportSkippedPosition keeps the replica's position equal to the stream's.

@@ -77,7 +77,12 @@ func (s *State) MayLackUnloggedChange(knownSet gtid.Set, markerNumber uint64) (m
 	}
 	own := s.OwnGTIDSet()
 	earlier, later := upstream.Subtract(own), s.upstream.Subtract(upstream).Subtract(own)
-	return earlier.Subtract(knownSet), (earlier.IsEmpty() || knownSet.Intersects(earlier)) && !knownSet.Intersects(later)
+	return earlier.Subtract(knownSet), mayPrecedeChange(knownSet, earlier, later)
+}
+
+// mayPrecedeChange reports whether knownSet may be that of a copy with migrated rows from before a change, which lies between earlier and later.
+func mayPrecedeChange(knownSet, earlier, later gtid.Set) bool {
+	return (earlier.IsEmpty() || knownSet.Intersects(earlier)) && !knownSet.Intersects(later)
 }
 
 // FindLastNumberBeforeGap returns the own GTID number of the last rollback up to which knownSet has every upstream transaction, or 0.
