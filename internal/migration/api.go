@@ -249,6 +249,8 @@ type StreamStatus struct {
 	LagTransactions       uint64  `json:"lag_transactions"`
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
 	BytesPerSecond        float64 `json:"bytes_per_second"`
+	// IsLagUnknown means that no recent login has shown that the source's address still leads to the measured server.
+	IsLagUnknown bool `json:"lag_is_unknown,omitempty"`
 	// ETASeconds is nil while the lag is not shrinking.
 	ETASeconds *float64 `json:"eta_seconds,omitempty"`
 	// PurgeMarginSeconds is the time until the source may purge the oldest unapplied transaction.

@@ -240,6 +240,7 @@ func (t *term) addMeasurements(status *Status, current *record, state *statemach
 	measurement := t.streamProgress.Measure()
 	if monitor := t.lagMonitor.Load(); monitor != nil && current.isMigrating() {
 		status.Stream = monitor.getStatus(state.UpstreamGTIDSet(), measurement, time.Now())
+		status.Stream.IsLagUnknown = !t.sourceAddress.Load().IsConfirmed()
 		status.Stream.BlockingConnectionIDs = t.manager.config.Engine.GetTransactionManager().ListStreamBlockers()
 	}
 	if measured := t.proxyStatus.Load(); measured != nil && current.Proxy != nil {

@@ -45,7 +45,11 @@ func DescribeStream(stream *migration.StreamStatus) string {
 	if !stream.Connected {
 		return fmt.Sprintf("not connected to the source, lag at least %.1f s", stream.LagSeconds)
 	}
-	return fmt.Sprintf("lag %.1f s (%s transactions), %s tx/s%s%s", stream.LagSeconds, humanize.Comma(int64(stream.LagTransactions)),
+	label := "lag"
+	if stream.IsLagUnknown {
+		label = "lag unknown, because no recent login has confirmed the source's address; behind the connected server by"
+	}
+	return fmt.Sprintf("%s %.1f s (%s transactions), %s tx/s%s%s", label, stream.LagSeconds, humanize.Comma(int64(stream.LagTransactions)),
 		humanize.Comma(int64(stream.TransactionsPerSecond)), describeSeconds(", ETA ", stream.ETASeconds),
 		describeSeconds(", purge margin ", stream.PurgeMarginSeconds))
 }

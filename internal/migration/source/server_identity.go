@@ -1,11 +1,11 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +13,14 @@ import (
 )
 
 const (
+	idleLoginInterval = time.Second
+	busyLoginInterval = 5 * time.Second
+	// These apply to an account with MAX_CONNECTIONS_PER_HOUR.
 	minimumLoginInterval  = 5 * time.Second
 	readOnlyLoginInterval = time.Minute
 	writableLoginInterval = 5 * time.Minute
-	addressCheckTimeout   = 10 * time.Second
+
+	addressCheckTimeout = 10 * time.Second
 )
 
 // ReadServerStart returns the start time of the source's process, in Unix seconds.
@@ -41,35 +45,75 @@ type AddressMonitor struct {
 	// serverState has read_only and gtid_executed, and changed at changeTime.
 	serverState                     []string
 	readTime, changeTime, loginTime time.Time
+	// isBusy means that serverState changed at readTime.
+	isBusy bool
 	// isDenied ends the logins, which could otherwise lock the account after a change of its password.
-	isDenied atomic.Bool
+	isDenied      atomic.Bool
+	hasLoginLimit bool
+	isLoggingIn   atomic.Bool
+	// confirmationTime is that of the last login that reached ServerUUID. It is nil once one has reached another server.
+	confirmationTime atomic.Pointer[time.Time]
 }
 
-// Check starts a login if one is due. Accounts can limit their logins, so those are frequent only soon after the server has become read-only and idle.
+// IsConfirmed reports whether a recent login has reached ServerUUID. It is safe for concurrent use.
+func (m *AddressMonitor) IsConfirmed() bool {
+	confirmationTime := m.confirmationTime.Load()
+	return confirmationTime != nil && !m.isDenied.Load() && time.Since(*confirmationTime) < 2*busyLoginInterval
+}
+
+// Check starts a login if one is due.
 func (m *AddressMonitor) Check(ctx context.Context, conn *Conn) error {
 	now := time.Now()
-	if now.Sub(m.readTime) < time.Second {
-		return nil
+	if now.Sub(m.readTime) >= time.Second {
+		if err := m.readServerState(ctx, conn, now); err != nil {
+			return err
+		}
 	}
-	queryContext, cancel := context.WithTimeout(ctx, addressCheckTimeout)
-	defer cancel()
-	state, err := conn.QueryRow(queryContext, "SELECT @@global.read_only, @@global.gtid_executed", 2)
-	if err != nil {
-		return err
-	}
-	if m.readTime, m.loginTime = now, cmp.Or(m.loginTime, now); !slices.Equal(state, m.serverState) {
-		m.serverState, m.changeTime = state, now
-	}
-	interval := writableLoginInterval
-	if idleDuration := now.Sub(m.changeTime); state[0] == "1" && idleDuration >= minimumLoginInterval {
-		interval = min(max(idleDuration/2, minimumLoginInterval), readOnlyLoginInterval)
-	}
-	if now.Sub(m.loginTime) < interval || m.isDenied.Load() {
+	if now.Sub(m.loginTime) < m.getLoginInterval(now) || m.isDenied.Load() || m.isLoggingIn.Swap(true) {
 		return nil
 	}
 	m.loginTime = now
-	go func() { _, _ = m.CheckNow(ctx) }() // The next login repeats a failed one.
+	go func() {
+		defer m.isLoggingIn.Store(false)
+		_, _ = m.CheckNow(ctx) // The next login repeats a failed one.
+	}()
 	return nil
+}
+
+func (m *AddressMonitor) readServerState(ctx context.Context, conn *Conn, now time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	state, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.gtid_executed", 2)
+	if err != nil {
+		return err
+	}
+	if m.readTime = now; m.serverState == nil {
+		account, err := conn.QueryRow(ctx, "SHOW CREATE USER CURRENT_USER()", 1)
+		if IsTransient(err) {
+			return err
+		}
+		m.hasLoginLimit = err != nil || strings.Contains(account[0], " MAX_CONNECTIONS_PER_HOUR ")
+		m.loginTime, m.changeTime = now, now
+		m.confirmationTime.Store(&now)
+	} else if m.isBusy = !slices.Equal(state, m.serverState); m.isBusy {
+		m.changeTime = now
+	}
+	m.serverState = state
+	return nil
+}
+
+// getLoginInterval makes the logins of a limited account frequent only soon after the server has become read-only and idle.
+func (m *AddressMonitor) getLoginInterval(now time.Time) time.Duration {
+	switch idleDuration := now.Sub(m.changeTime); {
+	case !m.hasLoginLimit && m.isBusy:
+		return busyLoginInterval
+	case !m.hasLoginLimit:
+		return idleLoginInterval
+	case m.serverState[0] == "1" && idleDuration >= minimumLoginInterval:
+		return min(max(idleDuration/2, minimumLoginInterval), readOnlyLoginInterval)
+	default:
+		return writableLoginInterval
+	}
 }
 
 // CheckNow logs in, and returns the gtid_executed of the server if that is another one. It is safe for concurrent use.
@@ -85,9 +129,14 @@ func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err e
 	}
 	defer conn.Close()
 	current, err := conn.ReadVariable(ctx, "server_uuid")
-	if err != nil || current == m.ServerUUID {
+	if err != nil {
 		return executed, err
 	}
+	if current == m.ServerUUID {
+		m.confirmationTime.Store(new(time.Now()))
+		return executed, nil
+	}
+	m.confirmationTime.Store(nil)
 	defer m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
 	return conn.ReadExecutedGTIDSet(ctx)
 }
