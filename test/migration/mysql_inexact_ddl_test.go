@@ -127,3 +127,24 @@ func TestDiscardedPartitionBlocksOnlyItsTable(t *testing.T) {
 	k.waitForStatus(func(status migration.Status) bool { return status.Failure == "" })
 	k.requireRecopied()
 }
+
+func TestNamesThatMySQLConvertsDoNotStopStream(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.follow()
+	k.execute("CREATE TABLE t😀 (`id😀` INT PRIMARY KEY)", "CREATE TRIGGER g😀 BEFORE INSERT ON t😀 FOR EACH ROW SET @a = 1", "TRUNCATE t😀",
+		"INSERT INTO t😀 VALUES (1)", "CREATE PROCEDURE p😀() DO 1", "DROP PROCEDURE p😀", "CREATE DATABASE d😀")
+	k.execute("SET NAMES swe7", "CREATE PROCEDURE p() SELECT @a", "DROP PROCEDURE `p`",
+		"CREATE TABLE `s{` (`id` INT PRIMARY KEY, a} CHAR(4) DEFAULT '{`\\'@')", "INSERT INTO `s{` (id) VALUES (1)")
+	k.requireRecopied()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+	k.RunCLI("migrate", "verify")
+}
+
+func TestRepairedTableIsCopiedAgain(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE t (id INT PRIMARY KEY) ENGINE = MyISAM", "INSERT INTO t VALUES (1), (2)")
+	k.follow()
+	// The unlogged DELETE stands for a row that the repair cannot recover.
+	k.execute("SET sql_log_bin = 0", "DELETE FROM t WHERE id = 1", "SET sql_log_bin = 1", "REPAIR TABLE t")
+	k.requireRecopied()
+}

@@ -39,7 +39,36 @@ func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) 
 	if err == nil && text == "" {
 		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, restartRemedy)
 	}
+	if err == nil && characterSet == "swe7" {
+		text = restoreSwe7Syntax(statement, text)
+	}
 	return text, err
+}
+
+// restoreSwe7Syntax corrects decoded, which has one character for each byte of statement. swe7 has letters in place of
+// some ASCII punctuation, but MySQL still reads the bytes of @ and ` as syntax, and that of a backslash as an escape.
+func restoreSwe7Syntax(statement *binlog.Statement, decoded string) string {
+	characters, mode := []rune(decoded), statement.GetLexerMode(0)
+	for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End && cursor.Token.EndOffset() <= len(characters); cursor.Advance() {
+		token := cursor.Token
+		converted := characters[token.Offset:token.EndOffset()]
+		switch token.Kind {
+		case lexer.QuotedIdentifier:
+			converted[0], converted[len(converted)-1] = rune(token.Text[0]), rune(token.Text[0])
+		case lexer.String:
+			for index := 0; index < len(converted) && !mode.NoBackslashEscapes; index++ {
+				if token.Text[index] == '\\' {
+					converted[index] = '\\'
+					index++
+				}
+			}
+		default:
+			if strings.HasPrefix(token.Text, "@") {
+				copy(converted, []rune(token.Text))
+			}
+		}
+	}
+	return string(characters)
 }
 
 func (f *Follower) readCollationName(ctx context.Context, id uint16) (string, error) {

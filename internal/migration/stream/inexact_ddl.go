@@ -185,3 +185,16 @@ func (r *resolver) blockDetachedChildren(statement *classifiedStatement) error {
 	}
 	return r.requireInvalidation(invalid)
 }
+
+// invalidateRepairedTables has the tables of REPAIR TABLE copied again, because it can remove rows. It leaves an InnoDB table unchanged.
+func (r *resolver) invalidateRepairedTables(statement *classifiedStatement) error {
+	mode := r.getLexerMode(statement.Statement)
+	if r.options.replay != nil || !lexer.NewCursor(statement.SQL, mode).Token.Is("REPAIR") {
+		return nil
+	}
+	names := slices.DeleteFunc(parseStatementNames(statement.SQL, statement.Database, mode, r.getNameCase()).all, func(name ddl.Name) bool {
+		table := r.rows.catalog.Table(name.Database, name.Name)
+		return table == nil || table.HasTransactionalEngine()
+	})
+	return r.requireInvalidation(&Invalidation{Tables: names, Cause: "REPAIR TABLE may have removed rows"})
+}

@@ -228,12 +228,23 @@ func (p *parser) parseIdentifier() string {
 		p.FailSyntax()
 	}
 	name := p.ExpectKind(lexer.Word, lexer.QuotedIdentifier)
+	if p.options.IsTrusted && utf8.ValidString(name) {
+		name = strings.Map(replaceSupplementaryCharacter, name)
+	}
 	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(character rune) bool { return character == 0 || character > 0xFFFF }) {
 		p.Fail(sqlerror.New(1300, "Invalid utf8mb3 character string: %q", name))
 	} else if utf8.RuneCountInString(name) > MaxNameLength {
 		p.Fail(sqlerror.New(1059, "Identifier name '%.100s' is too long", name))
 	}
 	return name
+}
+
+// replaceSupplementaryCharacter converts a character of a name to utf8mb3, as MySQL does.
+func replaceSupplementaryCharacter(character rune) rune {
+	if character > 0xFFFF {
+		return '?'
+	}
+	return character
 }
 
 func (p *parser) parseIdentifierList() []string {
