@@ -40,7 +40,7 @@ type decodedRow struct {
 	isPrefetched bool
 	// search is nil unless the table has row IDs and the decoder has searched its view for the before image.
 	search *hashSearch
-	// rowID is the hidden ID that a cluster has logged for an inserted row, or 0.
+	// rowID is the hidden ID that a cluster has logged for the row, or 0.
 	rowID uint64
 }
 
@@ -182,7 +182,8 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 		return rows, err
 	}
 	mayBeCascade := event.HasLoggedCascades() && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
-	for rowIndex := uint64(0); ; rowIndex++ {
+	rowIDs := event.RowIDs()
+	for rowIndex := 0; ; rowIndex++ {
 		if hasRow, err := d.rows.Next(); !hasRow {
 			return rows, err
 		}
@@ -199,8 +200,8 @@ func (d *decoder) appendEventRows(rows []decodedRow, event *binlog.RowsEvent, ta
 		if rowIndex == 0 {
 			row.event = event
 		}
-		if event.FirstRowID != 0 {
-			row.rowID = event.FirstRowID + rowIndex
+		if table.HasRowID() {
+			row.rowID = rowIDs.Next()
 		}
 		rows = append(rows, row)
 	}

@@ -44,15 +44,16 @@ func getRowHashPrefix(row *decodedRow) ([]byte, error) {
 // findDuplicate returns one of the rows that equal the before image, in a table without a key. It
 // continues after the last one found; otherwise deleting n equal rows would take n² steps.
 func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err error) {
-	if key = row.getKey(); key != nil && r.isCopied(row.table, key) {
-		if stored, err = r.readRow(key, row); err != nil {
-			return nil, nil, err
-		}
-		if stored != nil {
-			if column, err := findDifference(row.table, row.before, stored); column == nil {
-				return key, stored, err
-			}
-		}
+	// A replay keeps the logged IDs, and they decide the order in which a later ALTER TABLE numbers equal rows.
+	var loggedKey []byte
+	if r.tracksAutoIncrement && row.rowID != 0 {
+		loggedKey = rowcodec.AppendRowIDKey(nil, row.table, row.rowID)
+	}
+	if stored, err = r.readIfEqual(loggedKey, row, nil); stored != nil || err != nil {
+		return loggedKey, stored, err
+	}
+	if stored, err = r.readIfEqual(row.getKey(), row, row); stored != nil || err != nil {
+		return row.getKey(), stored, err
 	}
 	prefix, err := getRowHashPrefix(row)
 	if err != nil {
@@ -93,6 +94,22 @@ func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err er
 		return nil, nil, errRowNotCopied
 	}
 	return nil, nil, newDivergenceError(row.table, row.before, "the changed row does not exist")
+}
+
+// readIfEqual returns the row at key, which may be nil, if it equals the before image of row. prefetched is the argument of readRow.
+func (r *rowResolver) readIfEqual(key []byte, row, prefetched *decodedRow) ([]byte, error) {
+	if key == nil || !r.isCopied(row.table, key) {
+		return nil, nil
+	}
+	stored, err := r.readRow(key, prefetched)
+	if stored == nil || err != nil {
+		return nil, err
+	}
+	column, err := findDifference(row.table, row.before, stored)
+	if column != nil {
+		return nil, nil
+	}
+	return stored, err
 }
 
 // visitCandidateRows calls visit with the current version of at least every copied row that has an

@@ -72,7 +72,10 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	transaction.Transaction = new(*transaction.Transaction)
 	transaction.Statement = nil
 	classified := &classifiedStatement{Statement: statement, session: source.NewDDLSession(statement, r.serverVersion, r.getNameCase())}
-	classified.session.IsFromCluster = r.options.replay != nil
+	if classified.session.IsFromCluster = r.options.replay != nil; classified.session.IsFromCluster {
+		statement = new(*statement)
+		classified.Statement, statement.SQL = statement, classified.session.CutSettingsComment(statement.SQL)
+	}
 	classified.classification, classified.parseError = ddl.Classify(classified.session, statement.SQL)
 	if classification := classified.classification; classification.Object == ddl.ObjectTable && classification.Select != "" {
 		if classified.session.IsFromCluster {
@@ -99,7 +102,8 @@ func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *
 
 // resolveStatement commits a statement atomically with its GTID.
 func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
+	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateRepairedTables(statement),
+		r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
@@ -292,7 +296,7 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classif
 	if session.TimeZone, err = r.getTimeZone(ctx, statement.TimeZone); err == nil {
 		result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
 	}
-	if err == nil && result.UsesUnloggedSettings {
+	if err == nil && result.UsesUnloggedSettings && session.DivisionScaleIncrement == nil {
 		if err = r.readExpressionSettings(ctx, &session); err == nil {
 			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
 		}

@@ -53,6 +53,8 @@ type pendingTransaction struct {
 	rowsStart int
 	// nextRowID is the hidden row ID that the open event implies for its next insert, or 0.
 	nextRowID uint64
+	// rowIDs are those of the open event's updates or deletes.
+	rowIDs rowIDRuns
 }
 
 // Begin starts the transaction id, which has no tag. One call of AddStatement or any number of
@@ -296,7 +298,11 @@ func (e *Encoder) startRowsEvent(operation Operation) {
 	clear(e.afterImageHashes)
 	pending.rowsStart = e.startEvent(EventWriteRows+EventType(operation-OperationInsert), 0)
 	dst := append(pending.buffer, pending.table.tableMap[:tableIDSize]...)
-	dst = appendExtraData(append(dst, rowsFlagNoForeignKeyChecks, 0), pending.nextRowID)
+	firstRowID := make([]byte, 0, 8)
+	if pending.nextRowID != 0 {
+		firstRowID = appendUint(firstRowID, pending.nextRowID, 8)
+	}
+	dst = appendExtraData(append(dst, rowsFlagNoForeignKeyChecks, 0), formatFirstRowID, firstRowID)
 	dst = wire.AppendLength(dst, uint64(len(pending.table.formats)))
 	if operation != OperationInsert {
 		dst = append(dst, pending.table.beforeImage.columns...)
@@ -316,7 +322,8 @@ func (e *Encoder) endRowsEvent(endsStatement bool) {
 	if endsStatement {
 		pending.buffer[pending.rowsStart+HeaderSize+tableIDSize] |= rowsFlagStatementEnd
 	}
-	pending.buffer = endEvent(pending.buffer, pending.rowsStart)
+	const flagsSize = 2
+	pending.buffer = endEvent(pending.rowIDs.moveToEvent(pending.buffer, pending.rowsStart+HeaderSize+tableIDSize+flagsSize), pending.rowsStart)
 }
 
 func appendImage(dst []byte, formats []columnFormat, row rowcodec.Row) []byte {

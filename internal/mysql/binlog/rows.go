@@ -33,13 +33,12 @@ const valueOptionPartialJSON = 1
 type RowsEvent struct {
 	Table     *TableMap
 	Operation Operation
-	// FirstRowID is the hidden ID of the first row that a cluster inserted into a table without a key, or 0. The others follow it.
-	FirstRowID uint64
 	// StatementTables are all tables that the event's statement has mapped, or nil if that is only Table. AppendRowsEvents omits them.
 	StatementTables []*TableMap
 
 	flags           uint16
 	hasValueOptions bool
+	extraData       []byte
 	body            []byte // the column count, the column bitmaps and the rows
 }
 
@@ -59,7 +58,7 @@ func parseRowsEvent(header Header, body []byte) (event RowsEvent, tableID uint64
 	fields := cursor{data: body}
 	tableID, event.flags = fields.readUint(tableIDSize), uint16(fields.readUint(2))
 	if header.Type >= EventWriteRows {
-		event.FirstRowID = parseFirstRowID(fields.readBytes(fields.readUint(2) - 2)) // The size includes itself.
+		event.extraData = fields.readBytes(fields.readUint(2) - 2) // The size includes itself.
 	}
 	switch header.Type {
 	case EventWriteRows, EventWriteRowsV1:

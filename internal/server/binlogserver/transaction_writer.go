@@ -206,7 +206,7 @@ func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
 	// A replica locks a nontransactional table as a whole, and cannot retry a change of it after a deadlock.
 	scratch.writeSet.isBarrier = scratch.writeSet.isBarrier || hasDetails && !table.HasTransactionalEngine()
 	if hasDetails && table.HasRowID() {
-		w.encoder.AddKeylessRow(table, binary.BigEndian.Uint64(change.Key[rowcodec.IndexPrefixSize:]), before, after)
+		w.encoder.AddKeylessRow(table, binary.BigEndian.Uint64(change.Key[rowcodec.IndexPrefixSize:]), before, after, w.transaction.Binlog.LogsAllRowIDs)
 	} else {
 		w.encoder.AddRow(table, before, after)
 	}

@@ -23,6 +23,8 @@ type BinlogDetails struct {
 	NamesDatabase bool
 	// FollowsUpstream marks an empty transaction before which the binlog lacks transactions of the source.
 	FollowsUpstream bool
+	// LogsAllRowIDs gives the updates and deletes of a table without a key their hidden row IDs. It needs FeatureAllRowIDs.
+	LogsAllRowIDs bool
 }
 
 // RowSettings are the session settings under which a replica evaluates the generated columns and checks of a row.
@@ -91,9 +93,15 @@ func (t *Transaction) VisitRowGroups(nontransactionalIDs []uint32, visit func(ro
 	return nil
 }
 
+// Flags of BinlogDetails.
+const (
+	namesDatabase = 1 << iota
+	logsAllRowIDs
+)
+
 func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 	dst = binary.AppendUvarint(dst, details.GTIDCount)
-	dst = binary.AppendUvarint(dst, selectFlag(details.NamesDatabase, 1))
+	dst = binary.AppendUvarint(dst, selectFlag(details.NamesDatabase, namesDatabase)|selectFlag(details.LogsAllRowIDs, logsAllRowIDs))
 	dst = binary.AppendUvarint(dst, selectFlag(details.FollowsUpstream, 1))
 	dst = binary.AppendUvarint(dst, selectFlag(!details.StatementTime.IsZero(), uint64(details.StatementTime.UnixMicro())))
 	dst = appendBytes(appendBytes(dst, details.InvokerUser), details.InvokerHost)
@@ -103,7 +111,8 @@ func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 }
 
 func (d *Decoder) readBinlogDetails() *BinlogDetails {
-	details := &BinlogDetails{GTIDCount: d.readNumber(), NamesDatabase: d.readNumber() != 0, FollowsUpstream: d.readNumber() != 0}
+	gtidCount, flags := d.readNumber(), d.readNumber()
+	details := &BinlogDetails{GTIDCount: gtidCount, NamesDatabase: flags&namesDatabase != 0, LogsAllRowIDs: flags&logsAllRowIDs != 0, FollowsUpstream: d.readNumber() != 0}
 	if microseconds := d.readNumber(); microseconds != 0 {
 		details.StatementTime = time.UnixMicro(int64(microseconds))
 	}

@@ -15,6 +15,8 @@ type Feature byte
 
 // Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
 const (
+	// FeatureAllRowIDs: every member writes the same binlog for BinlogDetails.LogsAllRowIDs.
+	FeatureAllRowIDs Feature = 9
 	// FeatureFunctionsVersion9: no member computes the keys of expression indexes with the functions of release 637b8e9.
 	FeatureFunctionsVersion9 Feature = 9
 )

@@ -1,4 +1,7 @@
-"""BACKUP-4: a replay numbers the rows of a keyless table as the cluster did, although they committed in another order."""
+"""BACKUP-4: a replay numbers the rows of a keyless table as the cluster did, although they committed in another order or are equal.
+
+It also computes the values of DDL with the global settings of that time.
+"""
 import subprocess
 
 from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, expect, query, run_scenario
@@ -22,12 +25,18 @@ def scenario() -> None:
         node.query("INSERT INTO d.customers VALUES ('bob')")
         query(first, "COMMIT")
     node.query("ALTER TABLE d.customers ADD id INT AUTO_INCREMENT PRIMARY KEY", "INSERT INTO d.debts SELECT id, 100 FROM d.customers WHERE name = 'alice'")
+    node.query("CREATE TABLE d.equal (n INT)", "INSERT INTO d.equal VALUES " + ", ".join(["(1)"] * 2000), "SET @count = 0",
+               "DELETE FROM d.equal WHERE (@count := @count + 1) % 7 > 4", "UPDATE d.equal SET n = 2 WHERE (@count := @count + 1) % 3 = 0",
+               "ALTER TABLE d.equal ADD id INT AUTO_INCREMENT PRIMARY KEY", "SET GLOBAL div_precision_increment = 12, GLOBAL default_week_format = 3")
+    node.query("CREATE TABLE d.computed (n INT PRIMARY KEY, day DATE)", "INSERT INTO d.computed VALUES (1, '2021-01-01')",
+               "ALTER TABLE d.computed ADD third VARCHAR(40) AS (n / 3) STORED, ADD week INT AS (EXTRACT(WEEK FROM day)) STORED",
+               "SET GLOBAL div_precision_increment = 4, GLOBAL default_week_format = 0")
     result, restored = restore_with_replay(original, backup)
     expect(result.returncode == 0, f"the replay failed: {result.stderr}")
     restored.start()
-    statement = "SELECT name, amount FROM d.customers JOIN d.debts ON id = customer_id"
-    expected, actual = node.query(statement), restored.nodes[0].query(statement)
-    expect(actual == expected, f"the original has {expected}, and the restored cluster {actual}")
+    for statement in "SELECT name, amount FROM d.customers JOIN d.debts ON id = customer_id", "SELECT n, SUM(id) FROM d.equal GROUP BY n ORDER BY n", "TABLE d.computed":
+        expected, actual = node.query(statement), restored.nodes[0].query(statement)
+        expect(actual == expected, f"{statement}: the original has {expected}, and the restored cluster {actual}")
 
 
 run_scenario(scenario)

@@ -1,0 +1,28 @@
+package ddl
+
+import (
+	"fmt"
+	"strings"
+)
+
+// settingsComment starts a logged statement with Result.UsesUnloggedSettings. A Query event has no fields for these settings.
+const settingsComment = "/* div_precision_increment=%d default_week_format=%d block_encryption_mode=%q */ "
+
+// FormatSettingsComment returns the text that must precede the logged statement of result, so that a replay has the settings of s.
+func (s *Session) FormatSettingsComment(result *Result) string {
+	if !result.UsesUnloggedSettings || s.DivisionScaleIncrement == nil {
+		return ""
+	}
+	return fmt.Sprintf(settingsComment, *s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode)
+}
+
+// CutSettingsComment returns sql without the result of FormatSettingsComment, whose settings it gives to s.
+func (s *Session) CutSettingsComment(sql string) string {
+	var increment, weekFormat int
+	var encryptionMode string
+	if _, err := fmt.Sscanf(sql, strings.TrimSpace(settingsComment), &increment, &weekFormat, &encryptionMode); err != nil {
+		return sql
+	}
+	s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode = &increment, weekFormat, encryptionMode
+	return strings.TrimPrefix(sql, fmt.Sprintf(settingsComment, increment, weekFormat, encryptionMode))
+}
