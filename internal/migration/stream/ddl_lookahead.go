@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -24,8 +26,28 @@ type laterStatement struct {
 	session ddl.Session
 	// names are the objects that it changes or references, or nil if it does not parse.
 	names []ddl.Name
+	// redefinedTables are the tables among names whose definitions it may change.
+	redefinedTables []ddl.Name
 	// sql is empty if it is too long, or does not determine the statement's effect.
 	sql string
+}
+
+// newLaterStatement returns the statement of transaction, unless that has none or names no object.
+func newLaterStatement(transaction *binlog.Transaction, nameCase catalog.NameCase) (later laterStatement, isDDL bool) {
+	statement := transaction.Statement
+	if statement == nil {
+		return later, false
+	}
+	later = laterStatement{id: transaction.GTID, session: source.NewDDLSession(statement, transaction.ServerVersion, nameCase)}
+	classification, parseError := ddl.Classify(later.session, statement.SQL)
+	later.names = slices.Concat(classification.Targets, classification.References)
+	if len(statement.SQL) <= maxLookaheadStatementLength && statement.ErrorNumber == 0 && !statement.IsSessionSpecific && statement.TimeZone == "" {
+		later.sql = statement.SQL
+	}
+	if classification.NamesTables() && classification.Action != ddl.ActionTruncate {
+		later.redefinedTables = classification.Targets
+	}
+	return later, parseError != nil || len(later.names) > 0
 }
 
 // ddlLookahead reads the DDL of the backlog on a second connection, which discards rows.
@@ -50,17 +72,9 @@ func (r *resolver) startLookahead() *ddlLookahead {
 		}
 		defer stream.Close()
 		for transaction, err := stream.Next(); err == nil; transaction, err = stream.Next() {
-			statement := transaction.Statement
-			if statement == nil {
+			later, isDDL := newLaterStatement(transaction, nameCase)
+			if !isDDL {
 				continue
-			}
-			later := laterStatement{id: transaction.GTID, session: source.NewDDLSession(statement, transaction.ServerVersion, nameCase)}
-			classification, parseError := ddl.Classify(later.session, statement.SQL)
-			if later.names = slices.Concat(classification.Targets, classification.References); parseError == nil && len(later.names) == 0 {
-				continue
-			}
-			if len(statement.SQL) <= maxLookaheadStatementLength && statement.ErrorNumber == 0 && !statement.IsSessionSpecific && statement.TimeZone == "" {
-				later.sql = statement.SQL
 			}
 			select {
 			case lookahead.received <- later:

@@ -47,6 +47,7 @@ type resolver struct {
 	// connectionContext ends with the connection. lookahead is nil until a build needs it.
 	connectionContext context.Context
 	lookahead         *ddlLookahead
+	backlog           ddlBacklog
 	// These are the state of completeBinlogStart.
 	initialPosition       gtid.Set
 	isBinlogStartComplete bool

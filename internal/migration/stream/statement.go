@@ -326,7 +326,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err := r.drain(ctx); err != nil {
 		return err
 	}
-	if err := r.inferImplicitIndexes(ctx, statement); err != nil {
+	if err := r.inferImplicitIndexes(ctx, transaction.GTID, statement); err != nil {
 		return err
 	}
 	session, plan, err := r.planDDL(ctx, transaction.GTID, statement)
