@@ -39,36 +39,31 @@ func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) 
 	if err == nil && text == "" {
 		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, restartRemedy)
 	}
-	if err == nil && characterSet == "swe7" {
-		text = restoreSwe7Syntax(statement, text)
-	}
 	return text, err
 }
 
-// restoreSwe7Syntax corrects decoded, which has one character for each byte of statement. swe7 has letters in place of
-// some ASCII punctuation, but MySQL still reads the bytes of @ and ` as syntax, and that of a backslash as an escape.
-func restoreSwe7Syntax(statement *binlog.Statement, decoded string) string {
-	characters, mode := []rune(decoded), statement.GetLexerMode(0)
-	for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End && cursor.Token.EndOffset() <= len(characters); cursor.Advance() {
+// convertSwe7 is convertCharacterSets for a client in swe7. That has letters in place of some ASCII punctuation, such as @ and `.
+// MySQL reads those bytes as letters only inside strings and quoted names, and even there a backslash starts an escape.
+func convertSwe7(statement *binlog.Statement) (_ *binlog.Statement, err error) {
+	collation, mode := catalog.Collation(statement.ClientCollation), statement.GetLexerMode(0)
+	var edits []lexer.Edit
+	for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		token := cursor.Token
-		converted := characters[token.Offset:token.EndOffset()]
-		switch token.Kind {
-		case lexer.QuotedIdentifier:
-			converted[0], converted[len(converted)-1] = rune(token.Text[0]), rune(token.Text[0])
-		case lexer.String:
-			for index := 0; index < len(converted) && !mode.NoBackslashEscapes; index++ {
-				if token.Text[index] == '\\' {
-					converted[index] = '\\'
-					index++
-				}
-			}
-		default:
-			if strings.HasPrefix(token.Text, "@") {
-				copy(converted, []rune(token.Text))
-			}
+		if token.Kind != lexer.String && token.Kind != lexer.QuotedIdentifier {
+			continue
 		}
+		// The result has no backslash, because that byte is a letter too.
+		content, _ := rowcodec.Transcode(nil, catalog.CollationDefault, collation, []byte(token.Unquote(mode)))
+		if token.Kind == lexer.String && !sqlvalue.IsASCII(string(content)) {
+			err = fmt.Errorf("%w: a literal has letters of swe7 outside ASCII", binlog.ErrUnsupported)
+		}
+		quote := token.Text[len(token.Text)-1:]
+		start := token.Offset + strings.Index(token.Text, quote) + 1
+		edits = append(edits, lexer.Edit{Start: start, End: token.EndOffset() - 1, Text: strings.ReplaceAll(string(content), quote, quote+quote)})
 	}
-	return string(characters)
+	converted := *statement
+	converted.SQL, converted.ClientCollation = lexer.ApplyEdits(statement.SQL, edits), uint16(catalog.CollationDefault)
+	return &converted, err
 }
 
 func (f *Follower) readCollationName(ctx context.Context, id uint16) (string, error) {
@@ -122,6 +117,9 @@ func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.State
 // convertCharacterSets returns statement as a utf8mb4 session would have sent it, if the cluster lacks a collation of its session.
 // If only the names in the result are exact, it returns the result and an error.
 func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.Statement) (*binlog.Statement, error) {
+	if client := catalog.Collation(statement.ClientCollation); client.IsSupported() && client.CharsetName() == "swe7" {
+		return convertSwe7(statement)
+	}
 	statement, err := f.convertMixedText(ctx, statement)
 	if err != nil {
 		return nil, err

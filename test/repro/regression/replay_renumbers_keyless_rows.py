@@ -25,8 +25,8 @@ def scenario() -> None:
         node.query("INSERT INTO d.customers VALUES ('bob')")
         query(first, "COMMIT")
     node.query("ALTER TABLE d.customers ADD id INT AUTO_INCREMENT PRIMARY KEY", "INSERT INTO d.debts SELECT id, 100 FROM d.customers WHERE name = 'alice'")
-    node.query("CREATE TABLE d.equal (n INT)", "INSERT INTO d.equal VALUES " + ", ".join(["(1)"] * 2000), "SET @count = 0",
-               "DELETE FROM d.equal WHERE (@count := @count + 1) % 7 > 4", "UPDATE d.equal SET n = 2 WHERE (@count := @count + 1) % 3 = 0",
+    node.query("CREATE TABLE d.equal (n INT)", "INSERT INTO d.equal VALUES " + ", ".join(["(1)"] * 2000),
+               "DELETE FROM d.equal WHERE RAND(1) < 0.3", "UPDATE d.equal SET n = 2 WHERE RAND(2) < 0.3",
                "ALTER TABLE d.equal ADD id INT AUTO_INCREMENT PRIMARY KEY", "SET GLOBAL div_precision_increment = 12, GLOBAL default_week_format = 3")
     node.query("CREATE TABLE d.computed (n INT PRIMARY KEY, day DATE)", "INSERT INTO d.computed VALUES (1, '2021-01-01')",
                "ALTER TABLE d.computed ADD third VARCHAR(40) AS (n / 3) STORED, ADD week INT AS (EXTRACT(WEEK FROM day)) STORED",
