@@ -12,8 +12,12 @@ Found by a model's review, and reproduced with a MySQL 8.4 replica.
 
 **Siblings.** `migrate recopy` after a rollback replaced rows without a GTID too, and now logs such a marker. A recopy that the stream starts has a GTID of the source. Excluding a table drops the cluster's copy; a replica keeps a table that nothing writes.
 
-**Limits.** Before the first cutover, a copy of the cluster has exactly the GTID set of a replica of the source, which must pass. So, as in MySQL after a write with `sql_log_bin=0`, a dump request cannot reveal such a copy if the source logs nothing from then until the cutover. One transaction of the source stops it (`test/repro/open/loss/gtid_replica_from_before_cutover_passes_discard.py`, expected to fail).
+**Before the first cutover** no marker was logged at first, so a copy of the cluster passed if the source stayed idle. Two designs were rejected, because each makes
+`gtid_executed` differ from the source's while the cluster follows, and scripts compare the two: a GTID for each load, and a marker at the first recopy.
+Instead a record keeps the executed set of that moment. A reader with nothing newer stops at the cluster's first own GTID, whether that is a marker or a client's write.
+If neither side has logged anything by the cutover, the cutover logs the marker, so that later copies can be told apart. If the source has, older copies lack purged transactions, and the record is deleted.
+A replica that stays connected gets the error only with that first GTID. A member of release `637b8e9` ignores the record.
 
 **Cost.** If the source logs nothing between the marker and the cutover, a replica of that source is refused until it has received the marker through the source, or has it in `gtid_purged`. One GTID and one record for each such command.
 
-**Tests.** `test/repro/regression/gtid_replica_passes_discard.py` and `gtid_replica_passes_recopy.py`.
+**Tests.** `test/repro/regression/gtid_replica_passes_discard.py`, `gtid_replica_passes_recopy.py` and `gtid_replica_from_before_cutover_passes_discard.py`.

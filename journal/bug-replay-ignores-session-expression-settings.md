@@ -13,3 +13,7 @@ Found by an independent model's test (`replay_ignores_session_expression_setting
 **Test.** `TestReplicaAndReplayRepeatEveryKindOfChange` in test/binlog (script "session settings of schema changes").
 
 **Cost.** None measured.
+
+**Global values** were still read at the time of the replay: after `SET GLOBAL`, a stored quotient had 9 digits instead of 18. The logged statement now starts with a comment that has the three settings.
+A new status variable would need a new entry format, and the reader of earlier releases rejects an unknown one. A MySQL replica ignores the comment, and uses its own values as it does behind MySQL.
+The test is `test/repro/regression/replay_renumbers_keyless_rows.py`.

@@ -1,4 +1,4 @@
-# A replica numbers keyless rows in its own order (open)
+# A replica numbers keyless rows in its own order, as it does behind MySQL
 
 Found by the author of [the fix for replays](bug-replay-renumbers-keyless-rows.md).
 
@@ -10,4 +10,4 @@ Found by the author of [the fix for replays](bug-replay-renumbers-keyless-rows.m
 
 **Logging the rows again** was tried between two MySQL 8.4 servers, which swap the ids in the same way. An update of every row after the statement corrects the replica if the new column is the primary key. But with a nullable unique column it stops the replica with error 1062, because the rows exchange their values one at a time. It would also send each row twice to every CDC reader. Emptying the table first needs two statements in one commit, which no log entry version can hold. Neither was built.
 
-**Test.** `test/repro/open/answers/replica_numbers_keyless_rows_differently.py`.
+**Test.** `test/repro/regression/replica_numbers_keyless_rows_differently.py` runs the same statements on MySQL and on the cluster, each with a replica. The two sources agree, and so do the two replicas.

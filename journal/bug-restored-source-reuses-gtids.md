@@ -8,7 +8,7 @@ Found by an independent model's test. The cluster skipped the new transactions w
 
 **Rejected.** A record in each batch copies the list of all records. Comparing commit times with the server's start misses a second restart, and trusts `SET TIMESTAMP` on 5.7.
 
-**Limits.** A leader that is paused or lost together with the source has not recorded its last 2 s. A source that has purged the transaction cannot be checked.
+**Limits.** A leader that is paused or lost together with the source has not recorded its last 2 s. A source that has purged the transaction cannot be checked. A [later change](bug-leader-crash-hides-reused-gtids.md) removed both limits.
 
 **Test.** `TestSourceThatReturnsFromACopyOfItsDiskStopsStream`.
 
