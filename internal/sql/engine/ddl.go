@@ -45,14 +45,21 @@ func (s *Session) overridesGlobal(ctx *expression.Context, name string) bool {
 	return cmp.Or(globalErr, err) != nil || fmt.Sprint(global) != fmt.Sprint(own)
 }
 
+// classifyDDL is ddl.Classify with an error for a statement of an unsupported kind.
+func classifyDDL(session ddl.Session, text string) (ddl.Classification, error) {
+	classification, err := ddl.Classify(session, text)
+	if err == nil && classification.Action == ddl.ActionNone {
+		err = sqlerror.NewUnsupported("%.24s", text)
+	}
+	return classification, err
+}
+
 func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (Result, error) {
 	session := s.newDDLSession(ctx)
-	classification, err := ddl.Classify(session, statement.Text)
+	classification, err := classifyDDL(session, statement.Text)
 	switch {
 	case err != nil:
 		return Result{}, err
-	case classification.Action == ddl.ActionNone:
-		return Result{}, sqlerror.NewUnsupported("%.24s", statement.Text)
 	case classification.Object == catalog.ObjectTrigger && slices.ContainsFunc(classification.References, s.isTemporaryTable):
 		return Result{}, sqlerror.New(1361, "Trigger's '%s' is view or temporary table", classification.References[0].Name)
 	case classification.IsExchange && s.isTemporaryTable(classification.Targets[1]):

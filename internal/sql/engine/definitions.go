@@ -26,7 +26,11 @@ type definitionBinder struct {
 }
 
 func (e *Engine) newDefinitionBinder(ctx context.Context, schema *catalog.Catalog) definitionBinder {
-	session := New(Config{Pipeline: e.config.Pipeline, Transactions: e.config.Transactions, Logger: e.config.Logger}).NewSession(SessionOptions{})
+	return New(Config{Pipeline: e.config.Pipeline, Transactions: e.config.Transactions, Logger: e.config.Logger}).bindInNewSession(ctx, schema)
+}
+
+func (e *Engine) bindInNewSession(ctx context.Context, schema *catalog.Catalog) definitionBinder {
+	session := e.NewSession(SessionOptions{})
 	session.statement.catalog = schema
 	return definitionBinder{session, session.NewContext(ctx)}
 }
@@ -128,8 +132,7 @@ func (b definitionBinder) checkTable(table *catalog.Table) error {
 // checkObject binds a view or a stored program. The names of functions are checked apart, for the statements on temporary tables.
 func (b definitionBinder) checkObject(object *catalog.Object) error {
 	if object.Kind == catalog.ObjectView {
-		_, err := b.listFields(object, object.Body)
-		return err
+		return b.checkView(object)
 	}
 	program, err := b.session.parseStoredProgram(object)
 	if err != nil {
@@ -141,7 +144,17 @@ func (b definitionBinder) checkObject(object *catalog.Object) error {
 			return sqlerror.NewUnsupported("the function %s", name)
 		}
 	}
-	return b.checkProgram(object)
+	return b.checkProgram(object, true)
+}
+
+// checkView also plans the query, since the planner does not support all that binds.
+func (b definitionBinder) checkView(view *catalog.Object) error {
+	if _, err := b.listFields(view, view.Body); err != nil {
+		return err
+	}
+	checker := commandChecker{definitionBinder: b, checksOnlySupport: true}
+	checker.checkText(view.Body)
+	return checker.err
 }
 
 // defineColumns returns the definitions that the result columns of a query have in a view or a new table.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
@@ -57,6 +58,9 @@ func (s *Session) runWithOwnDiagnostics(keepsWarnings bool, run func() error) (e
 }
 
 func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *ast.GetDiagnostics) error {
+	if err := validateDiagnosticsItems(get); err != nil {
+		return err
+	}
 	conditions, rowCount := s.diagnostics.Warnings, s.counters.RowCount
 	switch {
 	case get.IsStacked && f.program.GetStackedConditions() == nil:
@@ -88,9 +92,7 @@ func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *
 	}
 	values := make([]sqlvalue.Value, len(get.Items))
 	for i, name := range get.Items {
-		if values[i] = items[name]; values[i].Datum == nil {
-			return sqlerror.NewUnsupported("the item %s of GET DIAGNOSTICS", name)
-		}
+		values[i] = items[name]
 	}
 	defer s.setStrictState(s.strict)
 	s.strict.requiredScope = strictEverywhere
@@ -106,4 +108,17 @@ func (s *Session) evaluateConditionNumber(ctx *expression.Context, f *frame, que
 	text, err := expression.ToText(ctx, value.Datum, value.Type)
 	number, _ := strconv.Atoi(text)
 	return number, err
+}
+
+func validateDiagnosticsItems(get *ast.GetDiagnostics) error {
+	supportedItems := []string{"number", "row_count"}
+	if get.ConditionNumber != nil {
+		supportedItems = append(supportedItems, "returned_sqlstate", "message_text", "mysql_errno")
+	}
+	for _, name := range get.Items {
+		if !slices.Contains(supportedItems, name) {
+			return sqlerror.NewUnsupported("the item %s of GET DIAGNOSTICS", name)
+		}
+	}
+	return nil
 }

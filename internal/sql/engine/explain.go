@@ -11,10 +11,17 @@ const viewNotExplainable = 1345
 
 const explainColumns = "id-,select_type,table,partitions,type,possible_keys,key,key_len,ref,rows-,filtered-,Extra"
 
+func validateExplain(command *ast.Explain) error {
+	if query := command.Query; command.Analyzes && (query.Writes || query.Locks || query.Into != nil) {
+		return sqlerror.NewUnsupported("EXPLAIN ANALYZE of a statement that writes, locks or has INTO")
+	}
+	return nil
+}
+
 func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast.Explain) (err error) {
 	query := command.Query
-	if command.Analyzes && (query.Writes || query.Locks || query.Into != nil) {
-		return sqlerror.NewUnsupported("EXPLAIN ANALYZE of a statement that writes, locks or has INTO")
+	if err := validateExplain(command); err != nil {
+		return err
 	}
 	// The plan stays out of the cache, because Instrument modifies it.
 	inner := *f

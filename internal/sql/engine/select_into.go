@@ -90,8 +90,8 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 		}
 		err = s.assign(ctx, f, target, value)
 		if index := slices.Index(planned.variables, ast.Variable{Name: target.Name}); err == nil && isLocal && index >= 0 {
-			if isReadByLaterSubquery(planned.query, i) {
-				return sqlerror.NewUnsupported("a subquery of SELECT ... INTO that reads the earlier target %s", target.Name)
+			if err := validateIntoTarget(planned.query, i); err != nil {
+				return err
 			}
 			value, err = f.program.FindVariable(target).Read(ctx)
 			s.values.Parameters[len(planned.parameterTypes)+index] = value.Datum
@@ -135,4 +135,12 @@ func isReadByLaterSubquery(query *ast.Query, index int) (isRead bool) {
 		})
 	}
 	return isRead
+}
+
+// validateIntoTarget checks the target of query at index, which is a variable of a stored program.
+func validateIntoTarget(query *ast.Query, index int) error {
+	if isReadByLaterSubquery(query, index) {
+		return sqlerror.NewUnsupported("a subquery of SELECT ... INTO that reads the earlier target %s", query.Into[index].Name)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -194,11 +195,8 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 	if name == "event_scheduler" && value == "DISABLED" { // Only a source that was started so has that value.
 		return sysvar.NewWrongValueError(name, "DISABLED")
 	}
-	if name == "innodb_stats_auto_recalc" {
-		return nil // A dump of all databases sets it. The cluster keeps no statistics.
-	}
 	if !hasGlobalEffect(name) {
-		return sqlerror.NewUnsupported("SET GLOBAL %s", name)
+		return validateGlobalVariable(definition)
 	}
 	epoch, err := s.engine.config.Pipeline.Epoch()
 	if err != nil {
@@ -211,6 +209,15 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 	err = epoch.Commit(ctx, &logentry.Transaction{Records: records})
 	s.hasCommitted = s.hasCommitted || err == nil
 	return err
+}
+
+// validateGlobalVariable rejects a variable for which SET GLOBAL supports no value.
+func validateGlobalVariable(definition *sysvar.Definition) error {
+	// A dump of all databases sets innodb_stats_auto_recalc. The cluster keeps no statistics.
+	if name := definition.Name; !definition.IsFixed() && !hasGlobalEffect(name) && !slices.Contains([]string{"read_only", "super_read_only", "innodb_stats_auto_recalc"}, name) {
+		return sqlerror.NewUnsupported("SET GLOBAL %s", name)
+	}
+	return nil
 }
 
 // setReadOnly fences or unfences the cluster. The gate is ordered after every commit in flight, so when it returns, those are

@@ -289,9 +289,14 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 	case *ast.Execute:
 		return s.executePrepared(ctx, f, command)
 	case *ast.ProcedureCall:
+		callerTransaction := s.transaction
 		s.hasResultSetFailed = false
 		if result, err = s.executeCall(ctx, f, command); err != nil && !s.hasResultSetFailed && len(s.running) == 0 {
 			err = cmp.Or(f.endResultSet(), err)
+		}
+		// No handler runs for this error, so the caller could otherwise commit a part of the procedure's own transaction.
+		if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && s.transaction != callerTransaction && !s.statement.isRunning {
+			s.rollback()
 		}
 	case *ast.DDL:
 		if s.variableTypes = (variableTypes{ddlCount: s.variableTypes.ddlCount + 1}); command.PartitionMaintenance != nil {

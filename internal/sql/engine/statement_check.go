@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,7 +10,8 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/program"
-	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/sql/systemtable"
+	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -18,7 +20,8 @@ func (e *Engine) CheckStatement(ctx context.Context, schema *catalog.Catalog, da
 	binder := e.newDefinitionBinder(ctx, schema)
 	binder.session.SetCurrentDatabase(database)
 	binder.session.setSQLMode(sqlMode)
-	checker := commandChecker{definitionBinder: binder}
+	checker := commandChecker{definitionBinder: binder, assignedTexts: map[string][]string{}}
+	defer binder.session.Close()
 	for text != "" {
 		statement, remainder, err := binder.session.parse(text)
 		if err != nil {
@@ -31,34 +34,19 @@ func (e *Engine) CheckStatement(ctx context.Context, schema *catalog.Catalog, da
 	return checker.err
 }
 
-// checkProgram plans every statement and expression of a stored program, in all of its branches.
-func (b definitionBinder) checkProgram(object *catalog.Object) error {
-	schema := b.session.statement.catalog
-	compiled, err := b.session.getProgram(schema, object)
-	if err != nil {
-		return err
-	}
-	b.session.SetCurrentDatabase(object.Database)
-	b.session.setSQLMode(object.SQLMode)
-	call := &program.Invocation{Program: compiled}
-	if table := schema.Table(object.Database, object.Table); table != nil {
-		columnCount := len(table.Columns)
-		call.TriggerRow = program.TriggerRow{Table: table, Before: make(rowcodec.Row, columnCount), After: make(rowcodec.Row, columnCount), IsAssigned: make([]bool, columnCount)}
-	}
-	call.EnterScope()
-	checker := commandChecker{definitionBinder: b, frame: frame{program: call}}
-	for _, parameter := range compiled.Parameters {
-		checker.declareVariables(parameter.Type, parameter.Name)
-	}
-	checker.checkCommands(compiled.Body)
-	return checker.err
-}
-
 type commandChecker struct {
 	definitionBinder
 	frame frame
 	// err is the first refusal, or else the first other error.
 	err error
+	// isInStatement is true in a function or trigger, and in the procedures that it calls.
+	isInStatement bool
+	// checksOnlySupport ignores errors other than 1235. It is set after DDL, which may have outdated the catalog.
+	checksOnlySupport bool
+	// visitedProcedures is nil unless the called procedures are checked too.
+	visitedProcedures map[*catalog.Object]bool
+	// assignedTexts has the string literals that were assigned to each variable, which PREPARE may read. A user variable has the prefix @.
+	assignedTexts map[string][]string
 }
 
 func (c *commandChecker) runCheck(check func() error) {
@@ -69,6 +57,7 @@ func (c *commandChecker) runCheck(check func() error) {
 	c.session.values.Memory.Reset()
 	switch {
 	case c.frame.program != nil && sqlerror.HasNumber(err, sqlerror.NoSuchTable): // It may be a temporary table.
+	case c.checksOnlySupport && !sqlerror.HasNumber(err, sqlerror.NotSupportedYet):
 	case c.err == nil, sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && !sqlerror.HasNumber(c.err, sqlerror.NotSupportedYet):
 		c.err = err
 	}
@@ -88,10 +77,39 @@ func (c *commandChecker) checkQueries(queries ...*ast.Query) {
 		if query != nil {
 			c.runCheck(func() error {
 				_, err := c.session.getPlan(c.ctx, &c.frame, query)
+				if err != nil {
+					return cmp.Or(findUnsupportedExpression(query), err)
+				}
+				for index, target := range query.Into {
+					if target.Scope != ast.ScopeUser && c.frame.program.FindVariable(target) != nil {
+						err = cmp.Or(err, validateIntoTarget(query, index))
+					}
+				}
 				return err
 			})
 		}
 	}
+}
+
+// findUnsupportedExpression needs no table, so it also serves a query that does not bind.
+func findUnsupportedExpression(query *ast.Query) (err error) {
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		if unsupported, isUnsupported := node.(*ast.Unsupported); isUnsupported {
+			err = sqlerror.NewUnsupported("%s", unsupported.Feature)
+		}
+		return err == nil
+	})
+	return err
+}
+
+// checkSupport is runCheck for a check whose other errors than 1235 depend on the state at the time of execution.
+func (c *commandChecker) checkSupport(check func() error) {
+	c.runCheck(func() error {
+		if err := check(); sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
+			return err
+		}
+		return nil
+	})
 }
 
 func (c *commandChecker) checkCommands(commands ...ast.Command) {
@@ -106,6 +124,9 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 		case *ast.DeclareVariables:
 			c.checkQueries(command.Default)
 			c.declareVariables(command.Type, command.Names...)
+			for _, name := range command.Names {
+				c.recordAssignedText(ast.Variable{Scope: ast.ScopeBare, Name: name}, command.Default)
+			}
 		case *ast.DeclareCursor:
 			c.checkQueries(command.Query)
 		case *ast.DeclareHandler:
@@ -124,10 +145,32 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 			c.checkQueries(command.Value)
 		case *ast.Prepare:
 			c.checkQueries(command.Text)
+			c.checkPreparedTexts(command.Text)
+		case *ast.DDL:
+			c.checkDDL(command)
+		case *ast.GetDiagnostics:
+			c.checkQueries(command.ConditionNumber)
+			c.checkSupport(func() error { return validateDiagnosticsItems(command) })
+		case *ast.Signal:
+			for _, item := range command.Items {
+				c.checkQueries(item.Value)
+			}
+		case *ast.Savepoint:
+			if c.isInStatement {
+				c.checkSupport(func() error { return errSavepointInStatement })
+			}
+		case *ast.Explain:
+			c.checkSupport(func() error { return validateExplain(command) })
+			c.checkQueries(command.Query)
+		case *ast.Show:
+			c.checkSupport(func() error { return c.planShow(command) })
+		case *ast.ShowCreate:
+			c.checkSupport(func() error { return c.session.executeShowCreate(c.ctx, &frame{writer: discardedResults{}}, command) })
 		case *ast.ProcedureCall:
 			for _, argument := range command.Arguments {
 				c.checkQueries(argument.Value)
 			}
+			c.checkCalledProcedure(command)
 		case *ast.Set:
 			for _, assignment := range command.Assignments {
 				c.checkAssignment(assignment)
@@ -136,17 +179,30 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 	}
 }
 
-// checkAssignment also validates a value that is one literal or word, whose evaluation can have no effect.
+func (c *commandChecker) planShow(show *ast.Show) error {
+	if program.ReadsDiagnostics(show) {
+		return c.session.showConditions(&frame{writer: discardedResults{}}, show)
+	}
+	query, _ := systemtable.FindShowQuery(show.Kind)
+	listing, err := query.Build(show, cmp.Or(show.Object.Database, c.session.database))
+	if err == nil {
+		_, err = c.session.getPlan(c.ctx, &c.frame, listing)
+	}
+	return err
+}
+
+// checkAssignment also validates a value that is one literal or word, whose evaluation can have no effect. For any other, it validates the variable.
 func (c *commandChecker) checkAssignment(assignment ast.Assignment) {
+	c.recordAssignedText(assignment.Variable, assignment.Value)
 	if assignment.Word == "" && assignment.Value != nil && (assignment.Value.TokenCount > 1 || strings.Contains(assignment.Value.Text, "(")) {
 		c.checkQueries(assignment.Value)
-		return
+		assignment.Word, assignment.Value = "DEFAULT", nil
 	}
-	c.runCheck(func() error {
-		// The value of a program's variable or a parameter is unknown here, so other errors mean nothing.
-		if _, err := c.session.prepareAssignment(c.ctx, &c.frame, assignment); sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
-			return err
-		}
-		return nil
+	c.checkSupport(func() error {
+		_, err := c.session.prepareAssignment(c.ctx, &c.frame, assignment)
+		return err
 	})
+	if definition := sysvar.Lookup(assignment.Name); definition != nil && assignment.Scope == ast.ScopeGlobal {
+		c.checkSupport(func() error { return validateGlobalVariable(definition) })
+	}
 }

@@ -309,9 +309,11 @@ func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.En
 	return nil
 }
 
+var errSavepointInStatement = sqlerror.NewUnsupported("savepoints in a stored function or trigger")
+
 func (s *Session) executeSavepoint(command *ast.Savepoint) error {
 	if s.statement.isRunning {
-		return sqlerror.NewUnsupported("savepoints in a stored function or trigger")
+		return errSavepointInStatement
 	}
 	if s.transaction == nil && !s.settings.autocommit && command.Operation == ast.SavepointCreate {
 		s.begin(false)

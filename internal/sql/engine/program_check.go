@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/program"
+	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// checkProgram plans every statement and expression of a stored program, in all of its branches. With includesCalls, it also finds what
+// the called procedures cannot execute for this caller.
+func (b definitionBinder) checkProgram(object *catalog.Object, includesCalls bool) error {
+	// The program's temporary tables end with this session.
+	b = b.session.engine.bindInNewSession(b.ctx.Context, b.session.statement.catalog)
+	defer b.session.Close()
+	checker := commandChecker{
+		definitionBinder: b, assignedTexts: map[string][]string{}, isInStatement: object.Kind == catalog.ObjectFunction || object.Kind == catalog.ObjectTrigger,
+	}
+	if includesCalls {
+		checker.visitedProcedures = map[*catalog.Object]bool{object: true}
+	}
+	return checker.checkProgramBody(object)
+}
+
+func (c *commandChecker) checkProgramBody(object *catalog.Object) error {
+	schema := c.session.statement.catalog
+	compiled, err := c.session.getProgram(schema, object)
+	if err != nil {
+		return err
+	}
+	defer c.session.SetCurrentDatabase(c.session.database)
+	defer c.session.setSQLMode(c.session.settings.sqlMode)
+	c.session.SetCurrentDatabase(object.Database)
+	c.session.setSQLMode(object.SQLMode)
+	call := &program.Invocation{Program: compiled}
+	if table := schema.Table(object.Database, object.Table); table != nil {
+		columnCount := len(table.Columns)
+		call.TriggerRow = program.TriggerRow{Table: table, Before: make(rowcodec.Row, columnCount), After: make(rowcodec.Row, columnCount), IsAssigned: make([]bool, columnCount)}
+	}
+	call.EnterScope()
+	c.frame = frame{program: call}
+	for _, parameter := range compiled.Parameters {
+		c.declareVariables(parameter.Type, parameter.Name)
+	}
+	c.checkCommands(compiled.Body)
+	return c.err
+}
+
+// checkCalledProcedure checks a procedure with the temporary tables and the restrictions of its caller. What the procedure cannot
+// execute for any caller is reported only for the procedure itself.
+func (c *commandChecker) checkCalledProcedure(call *ast.ProcedureCall) {
+	object := c.session.statement.catalog.Object(catalog.ObjectProcedure, cmp.Or(call.Procedure.Database, c.session.database), call.Procedure.Name)
+	if object == nil || c.visitedProcedures == nil || c.visitedProcedures[object] {
+		return
+	}
+	c.visitedProcedures[object] = true
+	callee := *c
+	callee.err = nil
+	err := callee.checkProgramBody(object)
+	c.checksOnlySupport = callee.checksOnlySupport
+	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && !sqlerror.HasNumber(c.checkProgram(object, false), sqlerror.NotSupportedYet) {
+		c.checkSupport(func() error { return err })
+	}
+}
+
+// checkDDL plans statement. It executes one on a temporary table, without rows, so that the later statements bind.
+func (c *commandChecker) checkDDL(statement *ast.DDL) {
+	s := c.session
+	session := s.newDDLSession(c.ctx)
+	classification, err := classifyDDL(session, statement.Text)
+	if c.runCheck(func() error { return err }); err != nil {
+		return
+	}
+	if classification.Select != "" {
+		c.checkText(classification.Select)
+	}
+	c.checksOnlySupport = true
+	c.checkSupport(func() (err error) {
+		if classification.Select != "" && classification.Object == ddl.ObjectTable {
+			if session.SelectColumns, err = s.defineSelectColumns(c.ctx, &c.frame, &classification); err != nil {
+				return err
+			}
+		}
+		if session.IsTemporary = s.changesTemporaryTables(&classification); session.IsTemporary {
+			_, err = s.changeTemporaryTable(c.ctx, session, statement.Text, &classification)
+		} else if classification.NamesTables() {
+			_, err = ddl.Plan(s.statement.catalog, session, statement.Text)
+		}
+		return err
+	})
+}
+
+// checkText checks a statement that a program holds as text. Its placeholders are NULL.
+func (c *commandChecker) checkText(text string) {
+	statement, _, err := c.session.parse(text)
+	if c.checkSupport(func() error { return err }); err == nil {
+		defer func(parameters []sqlvalue.Value) { c.frame.parameters = parameters }(c.frame.parameters)
+		c.frame.parameters = slices.Repeat([]sqlvalue.Value{nullValue}, statement.ParameterCount)
+		c.checksOnlySupport = c.checksOnlySupport || statement.ParameterCount > 0
+		c.checkCommands(statement.command)
+	}
+}
+
+// checkPreparedTexts checks the literals that source, the text of a PREPARE, is known to stand for.
+func (c *commandChecker) checkPreparedTexts(source *ast.Query) {
+	var name string
+	switch value := getOnlyItem(source).(type) {
+	case *ast.Literal:
+		c.checkText(value.Value)
+	case *ast.Variable:
+		name = getAssignedName(*value)
+	case *ast.ColumnName:
+		name = strings.ToLower(value.Name)
+	}
+	texts := c.assignedTexts[name]
+	delete(c.assignedTexts, name)
+	for _, text := range texts {
+		c.checkText(text)
+	}
+}
+
+// recordAssignedText accepts a nil value.
+func (c *commandChecker) recordAssignedText(target ast.Variable, value *ast.Query) {
+	name := getAssignedName(target)
+	switch item := getOnlyItem(value).(type) {
+	case *ast.Literal:
+		c.assignedTexts[name] = append(c.assignedTexts[name], item.Value)
+	case *ast.ColumnName:
+		if target.Scope == ast.ScopeUser {
+			c.assignedTexts[name] = append(c.assignedTexts[name], c.assignedTexts[strings.ToLower(item.Name)]...)
+		}
+	}
+}
+
+func getAssignedName(target ast.Variable) string {
+	if target.Scope == ast.ScopeUser {
+		return "@" + target.Name
+	}
+	return target.Name
+}
+
+// getOnlyItem returns the expression that query wraps, or nil. query may be nil.
+func getOnlyItem(query *ast.Query) ast.Expression {
+	if query != nil {
+		if block, isBlock := query.Tree.(*ast.Select); isBlock && len(block.Items) == 1 {
+			return block.Items[0].Value
+		}
+	}
+	return nil
+}
