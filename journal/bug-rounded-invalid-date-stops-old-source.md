@@ -10,7 +10,7 @@ Found by an independent model's test (`rounded_invalid_date_stops_old_source.py`
 
 **Rejected.** Refusing every zero `STR_TO_DATE` would break applications whose global mode allows it. Trusting the global mode alone is wrong too, because the migration's own readers open the table in a permissive one.
 
-**Open.** No event controls that cache, so an ordinary replica, or an old source on which a session with a third mode opened the table, can still store another value (`test/repro/open/loss/replica_parses_zero_date_in_cached_mode.py`).
+**Remaining.** No event controls that cache, so a session with a third mode can still make a replica store another value. [A rollback compares such rows](source-table-cache.md#the-old-source-after-a-cutover).
 
 **Tests.** `TestOldSourceAppliesRowsWithZeroAndInvalidDates` in test/migration, and rounded_invalid_dates.txt in internal/sql/engine/testdata.
 

@@ -35,3 +35,19 @@ A `SET_VAR` hint was not tried: 5.7 lacks it, and `SHOW CREATE TABLE` also opens
 ## Tests
 
 `TestSourceWritesAreUnchangedByTheTablesThatTheMigrationOpened` and `TestKeyRangesEndAtZeroAndInvalidDates` in test/load.
+
+## The old source after a cutover
+
+A replica evaluates `STR_TO_DATE` in the cached mode too. MySQL's own replica stores NULL for its source's zero date once a strict reader has opened the table
+(`TestMySQLsOwnReplicaParsesAZeroDateInTheCachedMode`), so that is not the cluster's fault. A rollback, however, makes such a replica the only copy.
+[Error 1235](bug-rounded-invalid-date-stops-old-source.md) covers the session's and the global mode, but not a reader with a third.
+
+| Option | Why not |
+|---|---|
+| Refuse every zero date until `finish` | It breaks applications whose global mode allows them |
+| Compare the table after each such write | With steady writes, the scan falls into the freeze |
+| Record the keys, and refuse writes beyond a limit | The application would fail after its 10,001st zero date |
+
+The transaction now records the key of each such row, and the freeze compares them with one query for each table. Beyond 2,000 keys, and where a key cannot show the difference, it
+changes a record that is part of the table's revision, so the whole table is compared. In that case steady writes can make a rollback time out. Only rows with a zero date pay for a record, and only
+tables with `STR_TO_DATE` for two more evaluations. The test is `TestRollbackFailsIfTheOldSourceParsedAZeroDateInAnotherMode` in test/migration.

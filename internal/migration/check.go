@@ -128,7 +128,7 @@ func (t *term) checkTablesInFreeze(ctx context.Context, current record) error {
 	if len(getCheckStatus(t.machine.State(), &current).UncheckedTables) > 0 {
 		return t.describeUnfinishedChecks(current, source.ErrRetry)
 	}
-	return t.refuseDifferences(current)
+	return cmp.Or(t.refuseDifferences(current), t.compareUncertainRows(ctx, current))
 }
 
 func (t *term) describeUnfinishedChecks(current record, cause error) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -127,6 +128,9 @@ func readTableCheck(state *statemachine.State, table *catalog.Table, current *re
 		skippedStatement = slices.Concat(skippedStatement, request)
 	}
 	if revision := stream.GetCascadeRevision(state.Record, table); revision != nil {
+		skippedStatement = slices.Concat(skippedStatement, revision)
+	}
+	if revision := state.Record(replicarules.GetUncertainTableRecordName(table)); revision != nil {
 		skippedStatement = slices.Concat(skippedStatement, revision)
 	}
 	return newTableCheck(state.Catalog, table, skippedStatement, current.Reverse != nil)

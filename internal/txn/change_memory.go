@@ -119,6 +119,9 @@ func (t *Transaction) submitChanges(ctx context.Context) (*commit.Future, error)
 	if err != nil {
 		return nil, err
 	}
+	for _, record := range t.rowRecords {
+		records = append(records, record)
+	}
 	transaction := logentry.Transaction{Origin: logentry.OriginClient, Records: records}
 	if len(t.rowSettings) > 0 {
 		transaction.Binlog = &logentry.BinlogDetails{Settings: t.rowSettings}

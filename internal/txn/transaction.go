@@ -84,6 +84,8 @@ type Transaction struct {
 	temporaryChanges []temporaryChange
 	// rowSettings is logentry.BinlogDetails.Settings.
 	rowSettings []logentry.RowSettings
+	// rowRecords has each RowLogging.Record by its name.
+	rowRecords map[string]logentry.RecordWrite
 	// createdTable and submitWithTable are the arguments of AddCreatedTable.
 	createdTable    *catalog.Table
 	submitWithTable commit.SubmitFunc

@@ -124,3 +124,14 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 	}
 	return d.row, nil
 }
+
+// newCellVisitor returns a function that decodes a result row and passes it to visit. The table must have a primary key.
+func (d *decoder) newCellVisitor(visit rowVisitor) func(cells [][]byte) error {
+	return func(cells [][]byte) error {
+		row, err := d.decode(cells)
+		if err != nil {
+			return err
+		}
+		return visit(rowcodec.AppendPrimaryKey(nil, d.table, row), row)
+	}
+}

@@ -111,13 +111,7 @@ func (l *indexLookup) scanEntries(ctx context.Context, lower Bound, visit rowVis
 		return err
 	}
 	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Dialect(), nil, formatAllJSONTypes)
-	return l.visitEntries(ctx, decoder.selectList, condition, func(cells [][]byte) error {
-		entry, err := decoder.decode(cells)
-		if err != nil {
-			return err
-		}
-		return visit(rowcodec.AppendPrimaryKey(nil, table, entry), entry)
-	})
+	return l.visitEntries(ctx, decoder.selectList, condition, decoder.newCellVisitor(visit))
 }
 
 func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition string, visit func(cells [][]byte) error) (err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -26,8 +27,8 @@ func (e *Engine) getGlobalTimeZone() *time.Location {
 	return zone
 }
 
-func (h replicaHost) GetRecord(name string) []byte {
-	return h.engine.config.Pipeline.Machine().State().Record(name)
+func (h replicaHost) GetState() *statemachine.State {
+	return h.engine.config.Pipeline.Machine().State()
 }
 
 func (h replicaHost) GetRowDependencies(table *catalog.Table) *ddl.RowDependencies {

@@ -15,18 +15,20 @@ import (
 // session that opened the table, and the first evaluation of a copied date column decides whether copies are validated.
 
 // dependsOnTableCache reports whether the old source may compute another value for row than the session did. Its table was opened
-// in the session's mode, in the global one, or by the migration, which allows zero dates and may allow invalid ones.
+// in the session's mode, in the global one, or for the row of another session, which may allow zero and invalid dates.
 func (r *Rules) dependsOnTableCache(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row) bool {
 	for position, inputPosition := range dependencies.DateCopies {
 		if row[inputPosition] != nil && !bytes.Equal(row[position], row[inputPosition]) {
 			return true
 		}
 	}
-	if len(dependencies.DateParsers) == 0 {
-		return false
-	}
+	return len(dependencies.DateParsers) > 0 && r.parsesOtherDates(table, dependencies, row, r.getGlobalMode(), sqlvalue.Mode{}, sqlvalue.Mode{AllowInvalidDates: true})
+}
+
+// parsesOtherDates reports whether dependencies.DateParsers have other values in one of modes than in the session's.
+func (r *Rules) parsesOtherDates(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row, modes ...sqlvalue.Mode) bool {
 	expected := r.evaluateDateParsers(table, dependencies, row, r.settings.Mode)
-	return slices.ContainsFunc([]sqlvalue.Mode{r.getGlobalMode(), {}, {AllowInvalidDates: true}}, func(mode sqlvalue.Mode) bool {
+	return slices.ContainsFunc(modes, func(mode sqlvalue.Mode) bool {
 		return !reflect.DeepEqual(r.evaluateDateParsers(table, dependencies, row, mode), expected)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -23,8 +24,8 @@ type Host interface {
 	SQLMode() string
 	GetGlobalSQLMode() string
 	GetGlobalTimeZone() *time.Location
-	// GetRecord returns a record of the replicated state, or nil.
-	GetRecord(name string) []byte
+	// GetState returns the latest replicated state.
+	GetState() *statemachine.State
 	// GetRowDependencies returns the cached result of ddl.FindRowDependencies.
 	GetRowDependencies(table *catalog.Table) *ddl.RowDependencies
 	NewEvaluator() Evaluator
@@ -54,6 +55,8 @@ type Rules struct {
 	// failedSearchCount is the number of consecutive rows of failedSearchTable for which findWriterSettings found nothing.
 	failedSearchTable *catalog.Table
 	failedSearchCount int
+	// uncertainRowCount is the number of rows that newUncertainRecord has recorded. It bounds those of one transaction.
+	uncertainRowCount int
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte
@@ -71,7 +74,7 @@ func New(host Host, settings *sqlvalue.Settings) *Rules {
 
 // GetSourceLimits returns nil unless the old source follows the cluster.
 func (r *Rules) GetSourceLimits() (*ddl.SourceLimits, error) {
-	encoded := r.host.GetRecord(schemachange.ScopeRecordName)
+	encoded := r.host.GetState().Record(schemachange.ScopeRecordName)
 	if encoded == nil {
 		return nil, nil
 	}
@@ -118,6 +121,9 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 	if limits != nil && err == nil && (after != nil && r.dependsOnTableCache(table, dependencies, after) ||
 		before != nil && dependencies.FindsRowByGeneratedValue && r.dependsOnTableCache(table, dependencies, before)) {
 		err = ddl.NewReplayError("a zero or invalid date for which an expression of %s depends on sql_mode", table.QualifiedName())
+	}
+	if limits != nil && err == nil && after != nil && r.isUncertain(table, dependencies, after) {
+		logging.Record = r.newUncertainRecord(table, after)
 	}
 	return logging, err
 }
