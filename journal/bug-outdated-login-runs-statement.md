@@ -6,7 +6,9 @@ A node without a quorum accepts logins against its own copy of the accounts. Onl
 
 **Fix.** Except for root, such a session can only use variables, run `KILL` and send administrative requests. Everything else waits for a quorum first, and then repeats the check.
 
-**What remains.** Root, administrative requests and the `local` reads of open sessions use the node's copy, since they are promised to work without a quorum, and a node that is cut off cannot learn of the change. `test/repro/open/answers/local_read_outlives_revocation.py` shows the last.
+**Root and administrative requests.** They were exempt at first, so root's replaced password committed a write when a partition ended. Removing root's exemption entirely would have left no way to read a node without a quorum. Root now keeps its `local` reads and the node's own reports, and every account the operations of `admin.OperationsWithoutQuorum`. The text of a read does not show a writing function, so the login is also confirmed where a session first reaches the leader. Test: `replaced_root_password_changes_nothing.py`.
+
+**Local reads.** They use the node's copy of the accounts, since a node that is cut off cannot learn of a change. `local_read_uses_applied_accounts.py` runs the same steps on a partitioned MySQL 8.4 replica, with the same results.
 
 **Cost.** A new connection to a node that is far behind gets 1290 for writes too.
 

@@ -94,6 +94,9 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 
 func (s *session) newAccountQuery(parsed *accounts.Statement) localStatement {
 	return func(ctx context.Context, writer engine.ResultWriter) error {
+		if err := s.requireConfirmedLogin(ctx); err != nil {
+			return err
+		}
 		if err := s.server.config.Cluster.ReadIndex(ctx); err != nil {
 			return err
 		}

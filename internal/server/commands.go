@@ -189,7 +189,7 @@ func (c *connection) getTimeoutVariable(name string, fallback time.Duration) tim
 
 func (c *connection) selectDatabase(ctx context.Context, name string) error {
 	name = c.getTextDecoder().decodeName(name)
-	if err := c.confirmLogin(ctx, &statement{}); err != nil {
+	if err := c.confirmLogin(ctx, c.selectReadConfirmation()); err != nil {
 		return err
 	}
 	c.process.begin("Init DB", "")

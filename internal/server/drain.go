@@ -125,6 +125,9 @@ func (a *activity) beginAfterPause(ctx context.Context, s *Server, current *atom
 
 // admitLeaderWork is waitWhilePaused for a statement that turns out to need the leader. It never delays a session that may hold a lock.
 func (s *session) admitLeaderWork(ctx context.Context) error {
+	if err := s.requireConfirmedLogin(ctx); err != nil {
+		return err
+	}
 	if s.process.leaderActivity.isOpen() || s.engine.IsPinned() {
 		return nil
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -67,6 +68,11 @@ func (s *session) parseAdmin(cursor *lexer.Cursor) (localStatement, error) {
 		return nil, newSyntaxError("TRANSLOAD ADMIN <operation> <request in hexadecimal>")
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
+		if !slices.Contains(s.server.config.AdminOperationsWithoutQuorum, operation) {
+			if err := s.requireConfirmedLogin(ctx); err != nil {
+				return err
+			}
+		}
 		// The status for root must not wait for a quorum.
 		if operation != "status" || s.process.Account.User != accounts.Root.User {
 			s.server.refreshAccounts(ctx)

@@ -119,6 +119,9 @@ func (c *connection) isLinkedTo(member consensus.Member) bool {
 
 // connectToLeader ensures that the remote session is on the leader, which must be another node.
 func (c *connection) connectToLeader(ctx context.Context, deadline time.Time) error {
+	if err := c.session.requireConfirmedLogin(ctx); err != nil {
+		return err
+	}
 	if leader, isKnown := c.server.config.Cluster.Leader(); isKnown && c.isLinkedTo(leader) {
 		return nil
 	}

@@ -127,7 +127,7 @@ func TestNodeWithoutAClusterAnswersOnlyAdminStatements(t *testing.T) {
 		t.Cleanup(reservation.Release)
 		peers = append(peers, ports.FormatAddress(reservation.First))
 	}
-	server := startServer(t, Config{Admin: echoRequest}, peers...)
+	server := startServer(t, Config{Admin: echoRequest, AdminOperationsWithoutQuorum: []string{"status"}}, peers...)
 	requireOutcome(t, 1290, connect(t, server.root, "TRANSLOAD ADMIN status 00"), "SELECT 1")
 	pool := server.root.Open("shop")
 	defer pool.Close()

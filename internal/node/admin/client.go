@@ -92,6 +92,7 @@ func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, 
 		cancel(nil)
 		refusal, isRefusal := errors.AsType[*RefusalError](err)
 		switch {
+		case sqlclient.GetErrorNumber(err) == sqlerror.OptionPrevents: // The node lost its quorum before the operation began.
 		case err == nil, isRefusal && !refusal.retry, sqlclient.GetErrorNumber(err) != 0, sqlclient.IsCertificateError(err):
 			return response, err
 		case !o.Idempotent && !sqlclient.IsDialError(err):

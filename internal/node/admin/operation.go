@@ -65,6 +65,9 @@ var (
 	EndBackup = Operation[string, Empty]{"backup_end", true}
 )
 
+// OperationsWithoutQuorum names the operations that a node runs although it cannot confirm that the caller's password is current.
+var OperationsWithoutQuorum = []string{GetStatus.Name, FoundCluster.Name, ReadBackupBlock.Name, HashBackupFile.Name, RequestScrub.Name, EndBackup.Name}
+
 // envelope is the result of the statement. Exactly one of Response and Error is set.
 type envelope[Response any] struct {
 	Response Response `json:"response,omitzero"`

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/accounts"
+)
+
+// checkLoginRestrictions refuses statements that the way the client logged in does not cover.
+func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *statement) error {
+	if c.passwordExpired {
+		c.server.refreshAccounts(ctx) // A follower may not yet have applied the change that this session forwarded.
+		set, err := c.server.getAccounts()
+		if err != nil {
+			return err
+		}
+		changesPassword := parsed.account != nil && parsed.account.ChangesOwnPassword()
+		if account := set.Lookup(c.process.Account); account != nil && !c.server.hasExpiredPassword(account) {
+			c.passwordExpired = false
+		} else if !changesPassword {
+			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
+		}
+	}
+	if err := c.confirmLogin(ctx, c.selectConfirmation(parsed)); err != nil {
+		return err
+	}
+	return c.confirmDefaults(ctx, parsed)
+}
+
+// confirmation says how long a request of an unconfirmed login waits for current accounts.
+type confirmation uint8
+
+const (
+	// confirmationRequired fails the request without them.
+	confirmationRequired confirmation = iota
+	// confirmationAttempted uses this node's copy after accountRefreshTimeout, and confirmationSkipped at once.
+	confirmationAttempted
+	confirmationSkipped
+)
+
+// confirmLogin checks a login that used stale accounts, or the bootstrap password, again once the accounts are current:
+// the password may have changed meanwhile.
+func (c *connection) confirmLogin(ctx context.Context, level confirmation) error {
+	used, server := c.unconfirmedAccount, c.server
+	if used == nil {
+		return nil
+	}
+	isCurrent := false
+	switch level {
+	case confirmationRequired:
+		_, _, err := server.waitForLeader(ctx, getLeaderDeadline())
+		isCurrent = err == nil && server.config.Cluster.ReadIndex(ctx) == nil
+	case confirmationAttempted:
+		if set, _ := server.getAccounts(); set == server.bootstrapAccounts {
+			_, _, _ = server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
+		}
+		isCurrent = server.refreshAccounts(ctx)
+	}
+	set, err := server.config.Accounts.Current()
+	switch {
+	case err != nil:
+		return err
+	case len(set.List()) == 0 && level == confirmationSkipped:
+		return nil
+	case len(set.List()) == 0:
+		if _, hasLeader := server.config.Cluster.Leader(); hasLeader {
+			return sqlerror.New(sqlerror.OptionPrevents, "This node has not caught up with the leader; the statement was not executed")
+		}
+		return errNoLeader
+	}
+	account := set.Lookup(used.Name)
+	isValid := account != nil && !account.Locked && (!account.RequiresTLS || c.tls != nil)
+	if isValid && !bytes.Equal(account.Credential, used.Credential) {
+		// Each node salts the bootstrap password differently.
+		isValid = server.bootstrapAccounts != nil && used == server.bootstrapAccounts.Lookup(accounts.Root) &&
+			server.config.Accounts.VerifyPassword(account, server.config.BootstrapPassword)
+	}
+	if !isValid {
+		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s'; the account has changed", c.login.User, c.address)}
+	}
+	if err := c.checkSecureTransport(); err != nil {
+		return fatalError{err}
+	}
+	if c.proxied == nil && server.isProxiedAccount(account) {
+		return fatalError{sqlerror.New(sqlerror.OptionPrevents, "This node did not know of the proxy at login; the statement was not executed, and the connection is closed")}
+	}
+	if isCurrent {
+		c.unconfirmedAccount = nil
+	} else if level == confirmationRequired {
+		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
+	}
+	return nil
+}
+
+// selectConfirmation admits without a quorum what a driver needs to open a connection, and what an operator needs to inspect the node.
+// An admitted statement that then changes anything, or waits for a quorum, calls requireConfirmedLogin first.
+func (c *connection) selectConfirmation(parsed *statement) confirmation {
+	switch {
+	case c.unconfirmedAccount == nil, parsed.keyword.Is(adminKeyword):
+		return confirmationSkipped
+	case parsed.keyword.Is("KILL"), parsed.engine != nil && parsed.engine.UsesOnlyVariables(),
+		parsed.local != nil && c.unconfirmedAccount.User == accounts.Root.User:
+		return confirmationAttempted
+	case parsed.engine != nil && !c.session.needsLeader(parsed):
+		return c.selectReadConfirmation()
+	}
+	return confirmationRequired
+}
+
+// selectReadConfirmation admits root's local reads. They show no state that is newer than the accounts that accepted the login.
+func (c *connection) selectReadConfirmation() confirmation {
+	if c.process.Account.User == accounts.Root.User && c.session.engine.ReadsLocally() {
+		return confirmationAttempted
+	}
+	return confirmationRequired
+}
+
+// requireConfirmedLogin does nothing in a forwarded session or an event.
+func (s *session) requireConfirmedLogin(ctx context.Context) error {
+	if s.process.client == nil {
+		return nil
+	}
+	return s.process.client.confirmLogin(ctx, confirmationRequired)
+}
