@@ -13,13 +13,17 @@ import (
 
 // forwardedSession is the leader's end of a link. Closing the link rolls back its transaction and releases its locks.
 type forwardedSession struct {
-	link    *link
+	requestReceiver
 	session *session
 	// stateVersion is the version of the session state that the follower has.
 	stateVersion uint64
 	encoder      wire.ResultEncoder
 	localFile    *localFile
+}
 
+// requestReceiver reads the requests of a link, and lets the follower cancel them.
+type requestReceiver struct {
+	link *link
 	// requestCtx is set by the link's reader before a request is queued, so a cancellation cannot overtake it.
 	requestMutex  sync.Mutex
 	requestCtx    context.Context
@@ -58,25 +62,31 @@ func (f *forwardedSession) refuseRequest(cause error) {
 	}
 }
 
-func (f *forwardedSession) interceptMessage(l *link, kind messageKind) bool {
-	f.requestMutex.Lock()
-	defer f.requestMutex.Unlock()
+func (r *requestReceiver) interceptMessage(l *link, kind messageKind) bool {
+	r.requestMutex.Lock()
+	defer r.requestMutex.Unlock()
 	switch {
-	case kind == messageRequest && (f.requestCtx == nil || f.requestCtx.Err() != nil):
-		f.requestCtx, f.cancelRequest = context.WithCancel(l.ctx)
-	case kind == messageCancel && f.cancelRequest != nil:
-		f.cancelRequest()
+	case kind == messageRequest && (r.requestCtx == nil || r.requestCtx.Err() != nil):
+		r.requestCtx, r.cancelRequest = context.WithCancel(l.ctx)
+	case kind == messageCancel && r.cancelRequest != nil:
+		r.cancelRequest()
 	}
 	return kind == messageCancel
 }
 
-func (f *forwardedSession) receive(expected messageKind) ([]byte, error) {
-	message, isOpen := <-f.link.messages
-	if !isOpen || messageKind(message[0]) != expected || f.link.ctx.Err() != nil {
-		f.link.close()
+func (r *requestReceiver) receive(expected messageKind) ([]byte, error) {
+	message, isOpen := <-r.link.messages
+	if !isOpen || messageKind(message[0]) != expected || r.link.ctx.Err() != nil {
+		r.link.close()
 		return nil, errLinkClosed
 	}
 	return message[1:], nil
+}
+
+func (r *requestReceiver) getRequestContext() context.Context {
+	r.requestMutex.Lock()
+	defer r.requestMutex.Unlock()
+	return r.requestCtx
 }
 
 // serveRequest returns an error if the link must close.
@@ -138,9 +148,7 @@ func (f *forwardedSession) parseRequest(received *request) (statement, error) {
 }
 
 func (f *forwardedSession) execute(received *request) (reply response, err error) {
-	f.requestMutex.Lock()
-	ctx := f.requestCtx
-	f.requestMutex.Unlock()
+	ctx := f.getRequestContext()
 	if received.beginsTransaction {
 		if err := f.executeDeferredBegin(ctx); err != nil {
 			return reply, err

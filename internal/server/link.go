@@ -131,3 +131,10 @@ func (l *link) sendMessage(buffer []byte) error {
 	}
 	return nil
 }
+
+// endSession sends the empty request, and returns once the link is closed.
+func (l *link) endSession() {
+	if l.sendMessage(l.beginMessage(messageRequest)) == nil {
+		<-l.ctx.Done()
+	}
+}

@@ -31,15 +31,20 @@ type readLockCall struct {
 // readLockPeers implements txn.Peers.
 type readLockPeers struct {
 	server *Server
-	// connections maps a member's ID to its *peerConnection.
+	// connections maps a peerService to its *peerConnection.
 	connections sync.Map
 	// stalledMembers has the IDs of the members that probeMember is calling.
 	stalledMembers sync.Map
 }
 
-func (p *readLockPeers) openStream(ctx context.Context, member consensus.Member) (net.Conn, error) {
-	stored, _ := p.connections.LoadOrStore(member.ID, &peerConnection{})
-	return stored.(*peerConnection).openStream(ctx, p.server, member, readLockService)
+type peerService struct {
+	memberID uint64
+	service  string
+}
+
+func (p *readLockPeers) openStream(ctx context.Context, member consensus.Member, service string) (net.Conn, error) {
+	stored, _ := p.connections.LoadOrStore(peerService{member.ID, service}, &peerConnection{})
+	return stored.(*peerConnection).openStream(ctx, p.server, member, service)
 }
 
 func (p *readLockPeers) ListReaders(ctx context.Context, query txn.ReaderQuery) (readers []txn.Reader) {
@@ -73,7 +78,9 @@ func (p *readLockPeers) listMemberReaders(ctx context.Context, member consensus.
 func (p *readLockPeers) callMember(ctx context.Context, member consensus.Member, query txn.ReaderQuery) ([]txn.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, readLockTimeout)
 	defer cancel()
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return p.openStream(ctx, member) }
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return p.openStream(ctx, member, readLockService)
+	}
 	return transport.Call[[]txn.Reader](ctx, dial, member.PeerAddress, readLockService, readLockCall{Query: &query})
 }
 
@@ -115,7 +122,7 @@ func (p *readLockPeers) requestReadLocks(ctx context.Context, cancel func(), req
 		p.server.waitForLeaderChange(ctx, leader.ID, leadership)
 		cancel()
 	}()
-	stream, err := p.openStream(ctx, leader)
+	stream, err := p.openStream(ctx, leader, readLockService)
 	if err != nil {
 		return false, err
 	}

@@ -13,7 +13,8 @@ import (
 
 // A READ ONLY transaction is open on the client's node. It may still take named locks and shared row locks, which exist only on
 // the leader. The first such statement starts a READ ONLY transaction in the remote session. That replaces the local one,
-// unless the local one has a snapshot. Then both stay open, and each ends when the other does.
+// unless the local one is bound to its node. Then both stay open, and each ends when the other does. A stored program that needs
+// both the snapshot and row locks runs here, and takes the locks through remote_locks.go.
 
 // routeInReadOnlyTransaction is route while a READ ONLY transaction is open on this node.
 func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
@@ -66,7 +67,7 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 		return c.route(ctx, parsed)
 	}
 	transaction := session.GetReadOnlyTransaction()
-	if !needsForwarding || transaction.HasSnapshot() && !commits {
+	if !needsForwarding || transaction.IsBoundToNode() && !commits {
 		result, err = c.session.execute(ctx, parsed, &c.encoder)
 		if needsForwarding && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
 			err = engine.ErrProcedureNeedsLeader

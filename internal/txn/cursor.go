@@ -43,6 +43,8 @@ type Cursor struct {
 	iterator storage.Iterator
 	// locking is nil for a snapshot read.
 	locking *lockingScan
+	// remote replaces locking on a follower.
+	remote *remoteScan
 
 	// row is nil until it is read.
 	primaryKey, row      []byte
@@ -58,6 +60,9 @@ func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *cat
 	if table.IsTemporary() {
 		t.noteTemporaryRead(table, options.ReadOptions)
 		return t.scanTemporaryTable(table, index, options)
+	}
+	if t.isRemoteRead(options.ReadOptions) {
+		return t.newRemoteCursor(table, index, options), nil
 	}
 	state, snapshot, err := t.openForRead(ctx, table, index, &options.ReadOptions)
 	if err != nil {
@@ -115,6 +120,8 @@ func (c *Cursor) Next(ctx context.Context) bool {
 	found, err := false, c.transaction.err
 	switch {
 	case err != nil:
+	case c.remote != nil:
+		found, err = c.fetchRemoteRow(ctx)
 	case c.locking != nil:
 		found, err = c.locking.lockNextRow(ctx)
 		if err == nil && !c.options.ForWrite {
@@ -165,7 +172,7 @@ func (c *Cursor) PrimaryKey() []byte { return c.primaryKey }
 // IndexKey returns the key of the index entry of a snapshot read, which is valid as long as PrimaryKey.
 // It returns nil for a locking cursor, whose row may be newer than the entry.
 func (c *Cursor) IndexKey() []byte {
-	if c.locking != nil {
+	if c.locking != nil || c.remote != nil {
 		return nil
 	}
 	return c.iterator.Key()
@@ -210,7 +217,7 @@ func (c *Cursor) readRow() (row []byte, err error) {
 // Share lets other goroutines read the remaining entries of a snapshot read. It returns nil if the cursor locks rows, or merges
 // changes of the transaction. The caller closes view, and stops using iterator before it closes the cursor.
 func (c *Cursor) Share() (iterator storage.Iterator, view *statemachine.View) {
-	if c.locking != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil || c.isStreamed {
+	if c.locking != nil || c.remote != nil || c.changes != nil || c.isDone || c.table.IsTemporary() || c.transaction.snapshot == nil || c.isStreamed {
 		return nil, nil
 	}
 	return c.iterator, c.transaction.snapshot.Clone()

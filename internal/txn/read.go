@@ -75,6 +75,9 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	if t.dryRun != nil {
 		return t.dryRun.getRow(primaryKey)
 	}
+	if t.isRemoteRead(options) {
+		return t.getRemoteRow(ctx, table, primaryKey, options)
+	}
 	state, snapshot, err := t.openForRead(ctx, table, table.Primary, &options)
 	if err != nil {
 		return nil, err

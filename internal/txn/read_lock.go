@@ -27,6 +27,8 @@ type Peers interface {
 	ListReaders(ctx context.Context, query ReaderQuery) []Reader
 	// AcquireReadLocks is Manager.AcquireReadLocks on the leader. It returns commit.ErrNotLeader if that does not answer.
 	AcquireReadLocks(ctx context.Context, request ReadLockRequest) (ReadGrant, error)
+	// OpenRemoteLocks connects to a new LockDelegate on the leader.
+	OpenRemoteLocks(ctx context.Context, options DelegateOptions) (RemoteLocks, error)
 }
 
 // ReaderQuery selects the transactions that have read any of Names. MarksNames also makes later reads of them ask the leader.

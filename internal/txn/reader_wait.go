@@ -50,17 +50,22 @@ func (m *Manager) AcquireReadLocks(ctx context.Context, request ReadLockRequest)
 		return ReadGrant{}, err
 	}
 	session := m.NewSession(request.SessionID)
-	table.mutex.Lock()
-	table.remoteReaders[session.id] = session
-	table.mutex.Unlock()
-	defer func() {
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		if table.remoteReaders[session.id] == session {
-			delete(table.remoteReaders, session.id)
-		}
-	}()
+	defer table.registerRemoteReader(session)()
 	return session.acquireReadKeys(ctx, request)
+}
+
+// registerRemoteReader makes the deadlock search treat a wait of session as one of every session with its ID.
+func (t *lockTable) registerRemoteReader(session *Session) (unregister func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.remoteReaders[session.id] = session
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.remoteReaders[session.id] == session {
+			delete(t.remoteReaders, session.id)
+		}
+	}
 }
 
 func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) (ReadGrant, error) {

@@ -49,6 +49,9 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	if len(t.tables) > 0 && t.checkAuthority() != nil {
 		return nil, t.handleError(commit.ErrAuthorityChanged)
 	}
+	if t.remoteLocks != nil && err == nil {
+		_, err = t.readRemotely(ctx, RemoteRead{})
+	}
 	return t.snapshot, ConvertError(err)
 }
 

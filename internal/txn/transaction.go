@@ -77,6 +77,8 @@ type Transaction struct {
 	hasUnconfirmedAnswer bool
 	// iterators reads snapshot for the current statement. It is nil until the first read.
 	iterators *storage.IteratorPool
+	// remoteLocks is nil until the first locking read on a follower.
+	remoteLocks RemoteLocks
 	// scope is nil until the first write or locking read.
 	scope            *lockScope
 	tables           []*tableState
@@ -178,6 +180,9 @@ func (t *Transaction) BeginStatement() error {
 	}
 	if t.scope != nil && t.scope.table.epoch.Context().Err() != nil {
 		return t.handleError(commit.ErrNotLeader)
+	}
+	if t.remoteLocks != nil && t.remoteLocks.IsLost() {
+		return t.handleError(ErrLeaderChanged)
 	}
 	return nil
 }
@@ -336,6 +341,9 @@ func (t *Transaction) finish(reason error) {
 	}
 	if t.scope != nil {
 		t.scope.release()
+	}
+	if t.remoteLocks != nil {
+		t.remoteLocks.Close()
 	}
 	if t.changes.store != nil {
 		t.changes.store.close()

@@ -41,7 +41,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 	}()
 	defer s.scans.RestoreBudget(s.scans.SuspendBudget())
 	locksSubqueries, isNested := s.locksSubqueries(query), s.statement.isRunning
-	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries, func() error {
+	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries && !s.isReadOnlyOnFollower(), func() error {
 		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
 		s.variableTypes.plannedQuery, s.variableTypes.program = query, f.program
@@ -107,18 +107,13 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	case s.statement.isRunning:
 		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
 	case s.transaction == nil:
-		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || s.canLockWhileReadOnly())
+		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || !s.settings.readsLocally)
 	}
-	return s.InTransaction() && (!s.current.ReadOnly || s.canLockWhileReadOnly())
+	return s.InTransaction() && (!s.current.ReadOnly || !s.settings.readsLocally)
 }
 
 func isLockingExpression(query *ast.Query) bool {
 	return !query.IsCursor && (query.IsExpression || query.DiscardsRows)
-}
-
-func (s *Session) canLockWhileReadOnly() bool {
-	_, err := s.engine.config.Pipeline.Epoch()
-	return !s.settings.readsLocally && err == nil
 }
 
 // runAssignment runs body, which evaluates and assigns values, as one statement if one of them calls a stored function. A failed
@@ -134,7 +129,7 @@ func (s *Session) runAssignment(ctx *expression.Context, values []*ast.Query, bo
 	defer func(lock txn.LockMode) { s.scans.DefaultLock = lock }(s.scans.DefaultLock)
 	s.scans.DefaultLock = choose(s.locksSubqueries(values[index]), txn.LockShared, txn.LockNone)
 	hasLockingRead := slices.ContainsFunc(values, func(value *ast.Query) bool { return value != nil && value.Locks })
-	return s.runAtomically(ctx, hasLockingRead || s.scans.DefaultLock == txn.LockShared, body)
+	return s.runAtomically(ctx, hasLockingRead || s.scans.DefaultLock == txn.LockShared && !s.isReadOnlyOnFollower(), body)
 }
 
 const tableUsedByCaller = 1442

@@ -123,13 +123,13 @@ func findFirstCommand(command ast.Command) ast.Command {
 }
 
 // BeginRemoteTransaction calls forwardBegin to start a transaction on the leader that takes the locks of the open READ ONLY one.
-// That one stays open only if it has a snapshot.
+// That one stays open only if it is bound to this node.
 func (s *Session) BeginRemoteTransaction(forwardBegin func() error) error {
-	s.next = characteristics{Isolation: new(s.current.Isolation), ReadOnly: new(true), RefusesSnapshotReads: s.transaction.HasSnapshot()}
+	s.next = characteristics{Isolation: new(s.current.Isolation), ReadOnly: new(true), RefusesSnapshotReads: s.transaction.IsBoundToNode()}
 	s.stateVersion++
 	err := forwardBegin()
 	s.next = characteristics{}
-	if s.stateVersion++; err == nil && !s.transaction.HasSnapshot() {
+	if s.stateVersion++; err == nil && !s.transaction.IsBoundToNode() {
 		s.rollback()
 	}
 	return err
