@@ -10,3 +10,5 @@ Found by an independent model's test. Open.
 truncated (`blob_copy_to_ascii_text_is_truncated.py`). A dump of an older source no longer loaded (`dump_with_non_ascii_byte_stops_load.py`).
 
 **Test.** test/repro/open/answers/remaining_query_differences.py. parameter_contexts.txt in internal/sql/engine/testdata has the copy.
+
+**Later.** [Closed](parameter-types-and-mysql-version.md), with other tests.

@@ -10,3 +10,5 @@ Open. Found by the generated statements of test/enginetest, with seed 9502.
 so latin1 would hide the stored keys of such an index until a migration rebuilt it. A refusal of hours beyond 99 would also fail the statements that only select the value, which are right.
 
 **Test.** `test/repro/open/answers/nullif_of_time_sorts_in_connection_collation.py`.
+
+**Later.** [Closed](parameter-types-and-mysql-version.md), with other tests.

@@ -6,3 +6,5 @@ Open. Found by a model's comparison of neighbouring cases with MySQL 8.4. No fix
 - After an execution with a DOUBLE, a date function such as `YEAR(?)` converts a later string to a number too.
 
 **Test.** `test/repro/open/answers/remaining_parameter_conversions.py`.
+
+**Later.** [Closed](parameter-types-and-mysql-version.md), with other tests.

@@ -18,3 +18,5 @@ A view may call a function that reads a temporary table, and deprecation warning
 The change stored wrong values in 5 of 15 sequences of two executions that had been right, and was undone.
 
 **Test.** test/repro/open/answers/remaining_query_differences.py, which is expected to fail.
+
+**Later.** [Closed](parameter-types-and-mysql-version.md), with other tests.

@@ -135,6 +135,8 @@ var rowwisePattern = regexp.MustCompile(`^(SELECT id, .* AS r FROM v)( WHERE id 
 // keyLookupPattern matches a condition that MySQL answers by a lookup of the primary key.
 var keyLookupPattern = regexp.MustCompile(`\b([co]\.id) = (\d)`)
 
+var timeLookupPattern = regexp.MustCompile(`FROM v WHERE .*?(?:\b(dt|df|ts|t|tf) = | = (dt|df|ts|t|tf)\b)`)
+
 // contradictsItself reports whether MySQL gives other rows than Transload, but Transload's rows for an equivalent query.
 func (s session) contradictsItself(statement string, expected, actual outcome) bool {
 	if kind, _ := findDifference(expected, actual); kind != "rows" && kind != "error" || actual.errorNumber != 0 || !strings.HasPrefix(statement, "SELECT") {
@@ -146,7 +148,23 @@ func (s session) contradictsItself(statement string, expected, actual outcome) b
 		require.NoError(s, err)
 		return scanned.errorNumber == 0 && slices.Equal(scanned.types, actual.types) && slices.Equal(scanned.rows, actual.rows)
 	}
-	return s.agreesRowByRow(statement, actual)
+	return s.agreesWithTimeIndex(statement, actual) || s.agreesRowByRow(statement, actual)
+}
+
+// agreesWithTimeIndex reports whether MySQL gives the rows of actual once it has Transload's index on the time that statement searches.
+// A lookup rounds fractional seconds, and a scan does not.
+func (s session) agreesWithTimeIndex(statement string, actual outcome) bool {
+	match := timeLookupPattern.FindStringSubmatch(statement)
+	if match == nil {
+		return false
+	}
+	var outcomes [3]outcome
+	for i, step := range []string{"CREATE INDEX searched ON v (" + cmp.Or(match[1], match[2]) + ")", statement, "DROP INDEX searched ON v"} {
+		var err error
+		outcomes[i], err = execute(s.mysql, step)
+		require.NoError(s, err)
+	}
+	return outcomes[1].errorNumber == 0 && slices.Equal(outcomes[1].rows, actual.rows)
 }
 
 // agreesRowByRow reports whether MySQL gives the rows of actual if it evaluates the expression for one row at a time.

@@ -34,8 +34,10 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 	if position == clauseHaving {
 		return conjuncts
 	}
-	if s.block.isQuery || len(s.visible.tables) > 1 { // A single-table write reads a range.
+	if s.block.isQuery {
 		s.roundLookupTimes(conjuncts, s.visible.tables)
+	} else {
+		conjuncts = s.addStorableTextConditions(conjuncts, s.visible.tables)
 	}
 	return s.addLookupConditions(conjuncts, s.visible.tables)
 }

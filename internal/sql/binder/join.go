@@ -101,8 +101,9 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 		innerTables = right.tables
 	}
 	if node.Kind == ast.InnerJoin {
-		s.roundFloatConditions(join.Conditions)
-		s.roundLookupTimes(join.Conditions, s.visible.tables)
+		if s.roundFloatConditions(join.Conditions); s.block.isQuery {
+			s.roundLookupTimes(join.Conditions, s.visible.tables)
+		}
 	}
 	join.Conditions = s.addLookupConditions(join.Conditions, innerTables)
 	return joinOperand{s.visible, join}

@@ -198,6 +198,29 @@ func (l lookupScope) deriveExactJunction(junction *expression.Call) plan.Express
 	}
 }
 
+// addStorableTextConditions adds, for each equality on an indexed utf8mb3 column, the condition that the column can store the value. Otherwise
+// MySQL's UPDATE or DELETE finds an empty range and changes nothing, whichever index it would have read.
+func (b *binder) addStorableTextConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
+	l := lookupScope{b, tables, conditions}
+	for _, condition := range l.conditions {
+		key, keyIndex := l.matchRestriction(condition)
+		if key == nil || !isCallOf(condition, ast.OperatorEqual) || !key.Type.Kind.IsText() || key.Type.Collation.CharsetName() != "utf8mb3" {
+			continue
+		}
+		value := condition.Operands()[1-keyIndex]
+		if t := value.Type(); t.Kind.IsText() && t.Collation.CharsetName() == "utf8mb3" && expression.IsMovable(value) && l.isSearchable(key) {
+			conditions = append(conditions, must(expression.NewFunction(wellFormedTest, value)))
+		}
+	}
+	return conditions
+}
+
+var wellFormedTest = &expression.FunctionDefinition{Name: "is_well_formed", MaximumCount: 1, Type: sqlvalue.TypeBoolean, IsStable: true,
+	Evaluate: func(_ *expression.Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error) {
+		text, _ := arguments[0].Datum.(string)
+		return sqlvalue.GetValidLength(text, arguments[0].Type.Collation) == len(text), nil
+	}}
+
 // roundLookupTimes makes each equality among conditions round its value to the fractional seconds of its column, if MySQL finds the rows in
 // an index and does not test them again.
 func (b *binder) roundLookupTimes(conditions []plan.Expression, tables []*table) {
