@@ -9,12 +9,13 @@ The reference is MySQL 8.4.2. About 75 expressions with 13 parameter values each
 | `CAST(? AS SIGNED)` truncated `'12.7'` | MySQL converts a text parameter to a `DECIMAL` and rounds that. So it does for the integer operands of over 20 other functions, such as `LEFT` and `&`. They now have a context. |
 | `? - year_column` failed through mysql2 | The placeholder was declared as an integer. The sketch gave it the context `DOUBLE`, but MySQL truncates a string there. It now has a context that truncates and declares nothing. |
 | `LAG(big, 1, ?)` gave text or a `DOUBLE` | Window functions recorded no contexts. |
+| `FROM_UNIXTIME(?)` and `SEC_TO_TIME(?)` of an integer lacked `.000000` | MySQL gives that placeholder the type `DECIMAL`. |
 | `YEAR(?)` was NULL after an execution with a number | The history treated each function with a numeric result as arithmetic. |
 | `CASE` or `NULLIF` of a `TIME` missed a `DATETIME` parameter | Only the comparison operators had the context. Row comparisons and `IN` with a column in its list lacked it too. |
 
 The first version changed cases that had agreed: it refused `? & 255` for 2^64 - 1, truncated negative numbers and divisors beside a `YEAR`, and padded `NULLIF(?, n)` with zeros. The comparison with 637b8e9 showed each.
 
-Differences that remain in the matrix: trailing zeros and the numeric type of some results, such as `? / ?` alone or beside an unsigned column, `FROM_UNIXTIME(?)` of an integer, and negative text in `n * (? + ?)`.
+Differences that remain in the matrix: trailing zeros and the numeric type of some results, such as `? / ?` alone or beside an unsigned column, and negative text in `n * (? + ?)`.
 Strings that are no number give other values in `CAST(? AS YEAR)`, `CAST(? + ? AS SIGNED)` and `? / 7`, and so does `'1e1'` in `BIN(?)`. `NULLIF(?, time)` returns the time of a `DATETIME` parameter, where MySQL returns its truncated text.
 
 ## The version

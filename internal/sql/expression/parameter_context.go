@@ -35,6 +35,8 @@ const (
 	contextTruncatedInteger
 	// contextIntegerOperand is contextComparedInteger that also holds an unsigned integer, for integerOperandIndexes.
 	contextIntegerOperand
+	// contextSeconds converts only an integer, to a DECIMAL with microseconds.
+	contextSeconds
 	// These are contextInteger for the operands of a quotient; see markQuotients.
 	contextQuotient
 	contextStoredQuotient
@@ -140,6 +142,8 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 		return contextDate, c.operandList[:1]
 	case "round", "truncate", "format":
 		return contextDecimal, c.operandList[:1]
+	case "from_unixtime", "sec_to_time":
+		return contextSeconds, slices.DeleteFunc([]Expression{c.operandList[0]}, func(e Expression) bool { return !isPlaceholder(e) })
 	case "hour", "minute", "second", "microsecond", "time":
 		return contextDateOrTime, c.operandList
 	case "=", "<=>", "<>", "<", "<=", ">", ">=", "between":

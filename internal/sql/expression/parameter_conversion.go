@@ -66,6 +66,10 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
+	case c == contextSeconds:
+		if v.Type.Class() == sqlvalue.ClassInteger && !v.IsNull() && state.DerivesParameterTypes() {
+			v = sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxTemporalScale], Datum: state.ToDecimal(v)}
+		}
 	case c == contextQuotient, c == contextStoredQuotient:
 		if v, isValid = contextInteger.convertValue(state, v); isValid && v.Type == sqlvalue.TypeSigned {
 			if v.Type = quotientOperandType; c == contextStoredQuotient {
