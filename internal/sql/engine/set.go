@@ -72,6 +72,8 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	case definition.Scope == sysvar.ScopeSession && isGlobal:
 		return nil, sqlerror.New(1228, "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL", target.Name)
 	}
+	definition, value = resolveCollationID(definition, value)
+	target.Name = definition.Name
 	normalized := s.engine.getDefault(definition)
 	if !isWord || !strings.EqualFold(assignment.Word, "DEFAULT") {
 		normalized, err = convertVariable(ctx, definition, value)
@@ -125,21 +127,6 @@ func (s *Session) assign(ctx *expression.Context, f *frame, target ast.Variable,
 		return s.storeProgramVariable(ctx, variable, value)
 	}
 	return sqlerror.New(1327, "Undeclared variable: %s", target.Name)
-}
-
-// getCompanion returns the variable that changes together with a character set or collation, and its new value.
-func getCompanion(name string, value any) (companion, companionValue string) {
-	text, _ := value.(string)
-	switch prefix, subject, _ := strings.Cut(strings.Replace(name, "character_set", "charset", 1), "_"); {
-	case subject != "connection" && subject != "server" && subject != "database":
-	case prefix == "charset":
-		collation, _ := catalog.LookupDefaultCollation(text)
-		return "collation_" + subject, collation.Name()
-	case prefix == "collation":
-		collation, _ := catalog.LookupCollation(text)
-		return "character_set_" + subject, collation.CharsetName()
-	}
-	return "", ""
 }
 
 func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variable, value any) error {

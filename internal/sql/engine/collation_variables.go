@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"math"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/sysvar"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// getCompanion returns the variable that changes together with a character set or collation, and its new value.
+func getCompanion(name string, value any) (companion, companionValue string) {
+	text, _ := value.(string)
+	switch prefix, subject, _ := strings.Cut(strings.Replace(name, "character_set", "charset", 1), "_"); {
+	case subject != "connection" && subject != "server" && subject != "database":
+	case prefix == "charset":
+		collation, _ := catalog.LookupDefaultCollation(text)
+		return "collation_" + subject, collation.Name()
+	case prefix == "collation":
+		collation, _ := catalog.LookupCollation(text)
+		return "character_set_" + subject, collation.CharsetName()
+	}
+	return "", ""
+}
+
+// resolveCollationID returns the assignment by name that is equivalent to one of a collation's ID, as mysqlbinlog writes it, to a
+// character set or collation variable. It returns any other assignment unchanged.
+func resolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*sysvar.Definition, sqlvalue.Value) {
+	isCharacterSet := strings.HasPrefix(definition.Name, "character_set_")
+	_, isText := value.Datum.(string)
+	id, isNumber := expression.ToUnsigned(value.Datum)
+	collation := catalog.Collation(id)
+	if !isCharacterSet && !strings.Contains(definition.Name, "collation_") || isText || !isNumber || id > math.MaxUint16 || !collation.IsSupported() {
+		return definition, value
+	}
+	name := collation.Name()
+	if isCharacterSet {
+		if companion, _ := getCompanion(definition.Name, collation.CharsetName()); companion != "" {
+			definition = sysvar.Lookup(companion)
+		} else {
+			name = collation.CharsetName()
+		}
+	}
+	return definition, sqlvalue.Value{Datum: name, Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral)}
+}
