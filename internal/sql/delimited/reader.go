@@ -156,7 +156,9 @@ func (r *Reader) readField() []byte {
 			}
 			field, hasNullEscape = append(field, escaped), escaped == 'N'
 		case isEnclosed && r.accept(r.format.Enclosure):
-			if isClosed = !r.accept(r.format.Enclosure) && r.isAtFieldEnd(); isClosed {
+			// MySQL takes an escape character at the end of the file literally, even if it is the enclosure.
+			isLiteral := r.accept(r.format.Enclosure) || r.format.Escape == r.format.Enclosure && r.isAtEnd()
+			if isClosed = !isLiteral && r.isAtFieldEnd(); isClosed {
 				field = field[len(r.format.Enclosure):]
 			} else {
 				field, r.lineSize = append(field, r.format.Enclosure...), r.lineSize+1

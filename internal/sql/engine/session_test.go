@@ -122,6 +122,7 @@ func TestLoadDataLocal(t *testing.T) {
 		{"defaults", "INTO TABLE t", "1\ta\\tb\n2\t\\N\n3\tc", "1,a\tb; 2,NULL; 3,c"},
 		{"CSV", `INTO TABLE t FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"' LINES TERMINATED BY '\r\n' IGNORE 1 LINES`,
 			"id,s\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,NULL\r\n3,\"NULL\"!\"\r\n", "1,a,\"b\"\r\nc; 2,NULL; 3,NULL\"!"},
+		{"escape character at the end of the file", `INTO TABLE t FIELDS TERMINATED BY ',' ENCLOSED BY '"' ESCAPED BY '"'`, "1,\"a\"\n2,\"b\"", `1,a; 2,"b"`},
 		{"line prefix", "INTO TABLE t LINES STARTING BY '>'", "x>1\ta\nskipped\n>2\tb\n", "1,a; 2,b"},
 		{"assignments", "INTO TABLE t (@s, id) SET s = UPPER(@s)", "a\t1\nb\t2\n", "1,A; 2,B"},
 		{"missing and surplus fields", "INTO TABLE t", "1\n2\tb\tc\n", "1,NULL; 2,b"},
