@@ -301,7 +301,7 @@ func (t *Table) RowHashIndex() *Index {
 // FindColumn returns the position of the named column, ignoring case, or -1.
 func (t *Table) FindColumn(name string) int {
 	for position := range t.Columns {
-		if strings.EqualFold(t.Columns[position].Name, name) {
+		if EqualNames(t.Columns[position].Name, name) {
 			return position
 		}
 	}

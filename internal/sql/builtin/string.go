@@ -158,7 +158,11 @@ func bindRight(b *binder) *Function {
 }
 
 func bindSubstring(b *binder) *Function {
-	resultType := b.newTextType(min(b.types[0].Length, b.getKnownLength(2, math.MaxInt)))
+	maxLength := min(b.types[0].Length, b.getKnownLength(2, math.MaxInt))
+	if start, isKnown := b.getKnownInteger(1); isKnown && (start == 0 || int(max(start, -start)) > b.types[0].Length) {
+		maxLength = 0
+	}
+	resultType := b.newTextType(maxLength)
 	if b.checkConstants(asInteger(1)); b.arguments[1].Known == nil || !b.arguments[1].Known.IsNull() {
 		b.checkConstants(asInteger(2))
 	}

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/convert"
@@ -22,7 +21,7 @@ func (b *tableBuilder) isCopiedByMySQL() bool {
 	case (old.Engine != innoDB || old.IsTemporary()) &&
 		(slices.Contains(b.sources, NewColumn) || len(change.DropColumns)+len(change.Indexes)+len(change.DropIndexes) > 0),
 		len(change.ForeignKeys) > 0 && !b.session.DisableForeignKeyChecks,
-		slices.ContainsFunc(table.Checks, isNewCheck),
+		slices.ContainsFunc(table.Checks, isNewCheck), b.changesReferencedDefault(),
 		!old.HasRowID() && table.HasRowID(),
 		old.Engine == "MyISAM" && b.rebuildsMyISAMTable(),
 		old.Engine == innoDB && min(countIndexes(old, catalog.IndexFullText), countIndexes(table, catalog.IndexFullText)) > 0 && b.rebuildsInnoDBTable(),
@@ -99,10 +98,10 @@ func (b *tableBuilder) checkMethod() {
 
 func (b *tableBuilder) renamesForeignKeyColumn() bool {
 	isKept := func(key *catalog.ForeignKey) bool {
-		return !slices.ContainsFunc(b.change.DropConstraints, func(dropped syntax.ConstraintName) bool { return strings.EqualFold(dropped.Name, key.Name) })
+		return !slices.ContainsFunc(b.change.DropConstraints, func(dropped syntax.ConstraintName) bool { return catalog.EqualNames(dropped.Name, key.Name) })
 	}
 	for position, source := range b.sources {
-		if source != NewColumn && !strings.EqualFold(b.old.Columns[source].Name, b.table.Columns[position].Name) && slices.ContainsFunc(b.listForeignKeys(source), isKept) {
+		if source != NewColumn && !catalog.EqualNames(b.old.Columns[source].Name, b.table.Columns[position].Name) && slices.ContainsFunc(b.listForeignKeys(source), isKept) {
 			return true
 		}
 	}
@@ -171,7 +170,7 @@ func isBinaryCounterpart(to, from *catalog.Type) bool {
 }
 
 // requiresCopyForVirtualColumns reports whether the statement changes the order of the virtual columns, or adds, drops or moves one
-// while it rebuilds the table for a new primary key or AUTO_INCREMENT column.
+// while it rebuilds the table for a new primary key or AUTO_INCREMENT column, or renames a column of a foreign key.
 func (b *tableBuilder) requiresCopyForVirtualColumns() bool {
 	var sources []int
 	for position, source := range b.sources {
@@ -190,5 +189,5 @@ func (b *tableBuilder) requiresCopyForVirtualColumns() bool {
 	}
 	numbered := b.table.FindAutoIncrementColumn()
 	rebuilds := numbered >= 0 && b.sources[numbered] == NewColumn || !b.hasSameEntries(b.old.Primary, b.table.Primary)
-	return !slices.IsSorted(sources) || isAffected && rebuilds
+	return !slices.IsSorted(sources) || isAffected && (rebuilds || b.session.isClient() && b.renamesForeignKeyColumn())
 }

@@ -44,7 +44,7 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 	b := &tableBuilder{planner: p, old: old, table: copyTable(old), change: change}
 	for _, step := range []func(){
 		b.buildOptions, b.resolveDropConstraints, b.buildColumns, b.buildIndexes, b.buildChecks, b.buildForeignKeys,
-		b.checkColumns, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
+		b.checkColumns, b.validateReferencedDefaults, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
 	} {
 		if step(); p.err != nil {
 			return nil
@@ -75,7 +75,7 @@ func (b *tableBuilder) buildOptions() {
 	table := b.table
 	for _, name := range b.change.OrderColumns {
 		// InnoDB ignores the clause for a table with a primary key.
-		if b.old.HasRowID() && b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return strings.EqualFold(c.Name, name) }) {
+		if b.old.HasRowID() && b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return catalog.EqualNames(c.Name, name) }) {
 			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
 		}
 	}

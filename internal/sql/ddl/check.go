@@ -36,7 +36,7 @@ func sortChecks(checks []catalog.Check) {
 }
 
 func findCheck(checks []catalog.Check, name string) int {
-	return slices.IndexFunc(checks, func(check catalog.Check) bool { return strings.EqualFold(check.Name, name) })
+	return slices.IndexFunc(checks, func(check catalog.Check) bool { return catalog.EqualNames(check.Name, name) })
 }
 
 // resolveDropConstraints moves each DROP CONSTRAINT of a unique index to change.DropIndexes, and gives
@@ -99,7 +99,7 @@ func (b *tableBuilder) buildChecks() {
 	checks = slices.DeleteFunc(checks, func(check catalog.Check) bool {
 		columns := b.parseStored(check.Expression).Columns
 		return len(columns) > 0 && containsName(b.change.DropColumns, columns[0]) &&
-			!slices.ContainsFunc(columns, func(name string) bool { return !strings.EqualFold(name, columns[0]) })
+			!slices.ContainsFunc(columns, func(name string) bool { return !catalog.EqualNames(name, columns[0]) })
 	})
 	lastNumber := 0
 	for _, check := range checks {
@@ -128,7 +128,7 @@ func (b *tableBuilder) buildChecks() {
 
 func (b *tableBuilder) checkNewCheck(name string, definition *syntax.Check) {
 	expression := definition.Expression
-	if definition.Column != "" && slices.ContainsFunc(expression.Columns, func(column string) bool { return !strings.EqualFold(column, definition.Column) }) {
+	if definition.Column != "" && slices.ContainsFunc(expression.Columns, func(column string) bool { return !catalog.EqualNames(column, definition.Column) }) {
 		b.fail(3813, "Column check constraint '%s' references other column.", name)
 	}
 	if !expression.IsBoolean {
@@ -149,7 +149,8 @@ func (p *planner) checkConstraintNames(table *catalog.Table) {
 			}
 		}
 		for i, foreignKey := range table.ForeignKeys {
-			if found := findForeignKey(other.ForeignKeys, foreignKey.Name); found >= 0 && (other.ID != table.ID || found != i) {
+			collides := func(candidate *catalog.ForeignKey) bool { return catalog.EqualDictionaryKeys(candidate.Name, foreignKey.Name) }
+			if found := slices.IndexFunc(other.ForeignKeys, collides); found >= 0 && (other.ID != table.ID || found != i) {
 				p.fail(1826, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
 			}
 		}

@@ -18,8 +18,8 @@ func hasCurrentTimestamp(t *catalog.Type, scale int) bool {
 	return (t.Kind == catalog.KindDateTime || t.Kind == catalog.KindTimestamp) && t.Scale == scale
 }
 
-func (b *tableBuilder) failInvalidDefault(column *catalog.Column) {
-	b.fail(1067, "Invalid default value for '%s'", column.Name)
+func (p *planner) failInvalidDefault(column *catalog.Column) {
+	p.fail(1067, "Invalid default value for '%s'", column.Name)
 }
 
 // resolveDefault returns the default of column, or nil if MySQL ignores the clause.

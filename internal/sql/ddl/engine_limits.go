@@ -18,6 +18,8 @@ const (
 	maxMyISAMKeySize  = 1000
 	// maxLocalValueSize is the longest value that InnoDB never moves off the page.
 	maxLocalValueSize = 40
+	// offPageReferenceSize is what remains in the record of a value that InnoDB has moved off the page.
+	offPageReferenceSize = 20
 
 	recordHeaderSize, transactionFieldsSize, rowIDSize = 5, 13, 6
 )
@@ -95,6 +97,9 @@ func (b *tableBuilder) checkInnoDBLimits() {
 			b.fail(1166, "Incorrect column name '%s'", column.Name)
 		}
 	}
+	if i := findIndex(b.indexes, "GEN_CLUST_INDEX"); i >= 0 {
+		b.fail(1280, "Incorrect index name '%s'", b.indexes[i].Name)
+	}
 	format := b.getOption("ROW_FORMAT")
 	hasValidOptions := slices.Contains([]string{"", "1", "2", "4", "8", "16"}, b.getOption("KEY_BLOCK_SIZE")) &&
 		containsName([]string{"", "'none'", "'zlib'", "'lz4'"}, b.getOption("COMPRESSION"))
@@ -120,13 +125,17 @@ func (b *tableBuilder) listPartSizes(index *catalog.Index) (sizes []int) {
 		return nil
 	}
 	for _, part := range index.Parts {
-		if t := &b.table.Columns[part.Column].Type; part.PrefixLength > 0 {
-			sizes = append(sizes, part.PrefixLength*t.Collation.MaxBytesPerCharacter())
-		} else {
-			sizes = append(sizes, t.MaxSize())
-		}
+		sizes = append(sizes, getPartSize(b.table, part))
 	}
 	return sizes
+}
+
+func getPartSize(table *catalog.Table, part catalog.IndexPart) int {
+	t := &table.Columns[part.Column].Type
+	if part.PrefixLength > 0 {
+		return part.PrefixLength * t.Collation.MaxBytesPerCharacter()
+	}
+	return t.MaxSize()
 }
 
 func sumSizes(sizes []int) (total int) {

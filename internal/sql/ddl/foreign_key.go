@@ -15,7 +15,7 @@ func sortForeignKeys(foreignKeys []*catalog.ForeignKey) {
 }
 
 func findForeignKey(foreignKeys []*catalog.ForeignKey, name string) int {
-	return slices.IndexFunc(foreignKeys, func(foreignKey *catalog.ForeignKey) bool { return strings.EqualFold(foreignKey.Name, name) })
+	return slices.IndexFunc(foreignKeys, func(foreignKey *catalog.ForeignKey) bool { return catalog.EqualNames(foreignKey.Name, name) })
 }
 
 func (b *tableBuilder) buildForeignKeys() {
@@ -180,11 +180,26 @@ func (p *planner) checkForeignKeys(old, table *catalog.Table) {
 		p.checkChild(table, foreignKey)
 		if parent := p.catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil && parent.Engine == innoDB {
 			p.checkParent(catalog.Reference{Child: table, ForeignKey: foreignKey}, parent, isNew)
+			if isNew && old != nil && parent.ID == table.ID {
+				p.validateSelfReference(old, foreignKey)
+			}
 		} else if isNew && !p.session.DisableForeignKeyChecks {
 			p.fail(1824, "Failed to open the referenced table '%s'", foreignKey.ReferencedTable)
 		}
 	}
 	p.checkReferences(old, table)
+}
+
+// validateSelfReference requires that a table had the referenced index before the ALTER TABLE that adds foreignKey, because InnoDB
+// looks for it in the old definition.
+func (p *planner) validateSelfReference(old *catalog.Table, foreignKey *catalog.ForeignKey) {
+	columnIndexes, isFound := old.FindColumns(foreignKey.ReferencedColumns)
+	if !isFound || old.FindIndexStartingWith(columnIndexes) == nil {
+		if p.session.DisableForeignKeyChecks {
+			p.fail(1822, "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'", foreignKey.Name, old.Name)
+		}
+		p.fail(1215, "Cannot add foreign key constraint '%s'; add the index that it references in an earlier statement", foreignKey.Name)
+	}
 }
 
 // checkReferences validates the foreign keys of other tables to table.
@@ -203,28 +218,25 @@ func (p *planner) checkReferences(old, table *catalog.Table) {
 func (p *planner) checkChild(table *catalog.Table, foreignKey *catalog.ForeignKey) {
 	setsNull := foreignKey.OnDelete == catalog.ActionSetNull || foreignKey.OnUpdate == catalog.ActionSetNull
 	changesColumn := setsNull || foreignKey.OnUpdate == catalog.ActionCascade
+	setsDefault := foreignKey.OnDelete == catalog.ActionSetDefault || foreignKey.OnUpdate == catalog.ActionSetDefault
 	for _, position := range foreignKey.Columns {
 		column := &table.Columns[position]
 		switch {
 		case setsNull && !column.Nullable:
 			p.fail(1830, "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL", column.Name, foreignKey.Name)
 		case column.IsVirtual():
-			p.fail(3733, "Foreign key '%s' uses virtual column '%s' which is not supported.", foreignKey.Name, column.Name)
+			p.failVirtualColumn(foreignKey, column.Name)
 		case changesColumn && column.Generated != nil:
 			p.fail(3104, "Cannot define foreign key with a referential action on a generated column.")
 		}
 		for _, check := range table.Checks {
-			if changesColumn && containsName(p.parseStored(check.Expression).Columns, column.Name) {
+			if (changesColumn || setsDefault) && containsName(p.parseStored(check.Expression).Columns, column.Name) {
 				p.fail(3823, "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action.",
 					column.Name, check.Name, foreignKey.Name)
 			}
 		}
-		for i := range table.Columns {
-			generated := table.Columns[i].Generated
-			if generated != nil && generated.Stored && (changesColumn || foreignKey.OnDelete == catalog.ActionCascade) &&
-				containsName(p.parseStored(generated.Expression).Columns, column.Name) {
-				p.fail(1215, "Cannot add foreign key constraint")
-			}
+		if (changesColumn || foreignKey.OnDelete == catalog.ActionCascade) && p.isInputOfStoredColumn(table, column.Name) {
+			p.fail(1215, "Cannot add foreign key constraint")
 		}
 	}
 	if table.Partitioning != nil {
@@ -233,6 +245,25 @@ func (p *planner) checkChild(table *catalog.Table, foreignKey *catalog.ForeignKe
 	if table.FindIndexStartingWith(foreignKey.Columns) == nil {
 		p.failIndexNeeded()
 	}
+}
+
+// isInputOfStoredColumn reports whether a STORED column reads the named one, directly or through virtual columns.
+func (p *planner) isInputOfStoredColumn(table *catalog.Table, columnName string) bool {
+	dependents := []string{columnName}
+	for _, column := range table.Columns {
+		if column.Generated == nil || !slices.ContainsFunc(p.parseStored(column.Generated.Expression).Columns, func(name string) bool { return containsName(dependents, name) }) {
+			continue
+		}
+		if column.Generated.Stored {
+			return true
+		}
+		dependents = append(dependents, column.Name)
+	}
+	return false
+}
+
+func (p *planner) failVirtualColumn(foreignKey *catalog.ForeignKey, columnName string) {
+	p.fail(3733, "Foreign key '%s' uses virtual column '%s' which is not supported.", foreignKey.Name, columnName)
 }
 
 func (p *planner) failIndexNeeded() {
@@ -248,6 +279,9 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 			p.fail(3734, "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'",
 				name, foreignKey.Name, parent.Name)
 			return
+		}
+		if isNew && parent.Columns[position].IsVirtual() {
+			p.failVirtualColumn(foreignKey, name)
 		}
 		child := &reference.Child.Columns[foreignKey.Columns[i]]
 		if !areCompatible(&child.Type, &parent.Columns[position].Type, p.session.DisableForeignKeyChecks && !isNew) {

@@ -21,7 +21,7 @@ const (
 func isPrimaryKey(index *catalog.Index) bool { return index.Name == catalog.PrimaryKeyName }
 
 func findIndex(indexes []*catalog.Index, name string) int {
-	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return strings.EqualFold(index.Name, name) })
+	return slices.IndexFunc(indexes, func(index *catalog.Index) bool { return catalog.EqualNames(index.Name, name) })
 }
 
 // buildIndexes sets b.indexes, without IDs, and makes the columns of the primary key NOT NULL.
@@ -92,7 +92,7 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 		indexes[i].ID, indexes[i].Parts = 0, b.retainParts(old)
 	}
 	for _, rename := range b.change.IndexRenames {
-		if strings.EqualFold(rename.From, catalog.PrimaryKeyName) || strings.EqualFold(rename.To, catalog.PrimaryKeyName) {
+		if catalog.EqualNames(rename.From, catalog.PrimaryKeyName) || catalog.EqualNames(rename.To, catalog.PrimaryKeyName) {
 			b.fail(1280, "Incorrect index name 'PRIMARY'")
 		} else if i := b.findExistingIndex(remaining, rename.From); i >= 0 {
 			b.requireParts(indexes[i])
@@ -130,7 +130,7 @@ func (b *tableBuilder) findExistingIndex(indexes []*catalog.Index, name string) 
 // name, so a column that is dropped and added again stays indexed.
 func (b *tableBuilder) findIndexedColumn(oldPosition int) int {
 	for position, source := range b.sources {
-		if source == oldPosition || (source == NewColumn && strings.EqualFold(b.table.Columns[position].Name, b.old.Columns[oldPosition].Name)) {
+		if source == oldPosition || (source == NewColumn && catalog.EqualNames(b.table.Columns[position].Name, b.old.Columns[oldPosition].Name)) {
 			return position
 		}
 	}
@@ -166,7 +166,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 	switch {
 	case definition.IsPrimary:
 		index.Name = catalog.PrimaryKeyName
-	case strings.EqualFold(index.Name, catalog.PrimaryKeyName) || strings.HasSuffix(index.Name, " "):
+	case catalog.EqualNames(index.Name, catalog.PrimaryKeyName) || strings.HasSuffix(index.Name, " "):
 		b.fail(1280, "Incorrect index name '%s'", index.Name)
 	}
 	index.Comment = b.limitComment(index.Comment, 1024, 1688, "index", index.Name)
@@ -201,7 +201,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 	if definition.Method == "rtree" && index.Kind != catalog.IndexSpatial {
 		b.failForClient(1687, "A SPATIAL index may only contain a geometrical type column")
 	}
-	if index.Parser != "" && !strings.EqualFold(index.Parser, "ngram") {
+	if index.Parser != "" && !catalog.EqualNames(index.Parser, "ngram") {
 		b.refuseIfReplayed("the full-text parser %s", index.Parser)
 	}
 	return &index
@@ -245,7 +245,7 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 		other := indexes[i]
 		// SHOW CREATE TABLE does not tell that an index is implicit, so the source may have dropped one
 		// that is still here, and may now use its name again.
-		isStale := !b.session.isClient() && !other.Unique && slices.Contains(oldIndexes, other) && strings.EqualFold(other.Name, index.Name)
+		isStale := !b.session.isClient() && !other.Unique && slices.Contains(oldIndexes, other) && catalog.EqualNames(other.Name, index.Name)
 		if other.Implicit && index.Kind == catalog.IndexFullText && covers(&catalog.Index{Parts: index.Parts}, other) {
 			b.refuseIfReplayed("a FULLTEXT index on the columns of the foreign key's index %s", other.Name)
 		}
@@ -290,11 +290,11 @@ func covers(index, implicit *catalog.Index) bool {
 
 func (b *tableBuilder) generateIndexName(index *catalog.Index, earlier []*catalog.Index) string {
 	base := "functional_index"
-	if index.Parts[0].Expression == "" {
+	if index.Kind != catalog.IndexFunctional {
 		base = b.table.Columns[index.Parts[0].Column].Name
 	}
 	name := base
-	for suffix := 2; findIndex(earlier, name) >= 0 || strings.EqualFold(name, catalog.PrimaryKeyName); suffix++ {
+	for suffix := 2; findIndex(earlier, name) >= 0 || catalog.EqualNames(name, catalog.PrimaryKeyName); suffix++ {
 		name = base[:min(len(base), syntax.MaxNameLength-3)] + "_" + strconv.Itoa(suffix)
 	}
 	return strings.ToValidUTF8(name, "")

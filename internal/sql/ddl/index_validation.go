@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
@@ -48,6 +49,35 @@ func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
 	if keySize > maxKeySize {
 		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
 	}
+}
+
+// ValidateFunctionalIndex checks the types of the expressions of index, which resolveType returns.
+func ValidateFunctionalIndex(table *catalog.Table, index *catalog.Index, resolveType func(expression string) (catalog.Type, error)) error {
+	keySize := 0
+	for _, part := range index.Parts {
+		if part.Expression == "" {
+			keySize += getPartSize(table, part)
+			continue
+		} else if countArrayCasts(part.Expression) > 0 {
+			continue
+		}
+		t, err := resolveType(part.Expression)
+		switch {
+		case err != nil:
+			return err
+		case t.Kind == catalog.KindJSON || t.Kind == catalog.KindGeometry:
+			return sqlerror.New(3753, "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.")
+		case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob:
+			return sqlerror.New(3757, "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.")
+		case t.MaxSize() == 0:
+			return sqlerror.New(3761, "The used storage engine cannot index the expression '%s'.", part.Expression)
+		}
+		keySize += t.MaxSize()
+	}
+	if keySize > maxKeySize {
+		return sqlerror.New(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
+	}
+	return nil
 }
 
 // limitPartSize returns the bytes of a part. Outside strict mode MySQL shortens a long part of a

@@ -277,5 +277,5 @@ func copyTable(table *catalog.Table) *catalog.Table {
 }
 
 func containsName(names []string, name string) bool {
-	return slices.ContainsFunc(names, func(candidate string) bool { return strings.EqualFold(candidate, name) })
+	return slices.ContainsFunc(names, func(candidate string) bool { return catalog.EqualNames(candidate, name) })
 }

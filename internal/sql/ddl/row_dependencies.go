@@ -16,7 +16,7 @@ type RowDependencies struct {
 	HasExpressions bool
 	// EvaluatesBeforeImage is true if a replica finds a row, or its index entry, by generated values that it computes again.
 	EvaluatesBeforeImage bool
-	// MayExceedPage is false if every row fits in InnoDB's smallest page.
+	// MayExceedPage is false if every row and its undo records fit in InnoDB's smallest page.
 	MayExceedPage    bool
 	ConvertsTimeZone bool
 	IsInsertOnly     bool
@@ -28,6 +28,7 @@ type RowDependencies struct {
 	DateCopies map[int]int
 
 	table *catalog.Table
+	undo  *undoLayout
 	// namedZones are the arguments of CONVERT_TZ that need time zone tables.
 	namedZones []string
 	// These ignore the virtual columns that nothing stored is derived from.
@@ -37,6 +38,8 @@ type RowDependencies struct {
 // FindRowDependencies analyzes the definition of table.
 func FindRowDependencies(table *catalog.Table) *RowDependencies {
 	d := &RowDependencies{table: table, DateCopies: map[int]int{}, MayExceedPage: table.HasTransactionalEngine() && measureRecord(table, nil) >= getRecordSizeLimit(minPageSize)}
+	d.undo = newUndoLayout(table)
+	d.MayExceedPage = d.MayExceedPage || d.undo != nil
 	expressions := listEnforcedExpressions(table)
 	d.HasExpressions, d.IsInsertOnly = len(expressions) > 0, table.Engine == "ARCHIVE"
 	for position, column := range table.Columns {

@@ -124,10 +124,13 @@ func (l *SourceLimits) CheckTimeZone(name string) error {
 
 // CheckRow refuses a row change that the source would reject or store differently. An absent image is nil.
 func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings, before, after rowcodec.Row) error {
-	limit := getRecordSizeLimit(cmp.Or(l.PageSize, defaultPageSize))
+	pageSize := cmp.Or(l.PageSize, defaultPageSize)
+	limit := getRecordSizeLimit(pageSize)
 	switch {
 	case d.IsInsertOnly && before != nil:
 		return sqlerror.New(1031, "Table storage engine for '%s' doesn't have this option", d.table.Name)
+	case d.undo != nil && d.undo.measureRecord(pageSize, before, after) > pageSize:
+		return errUndoRecordTooBig
 	case after == nil:
 		return nil
 	case d.MayExceedPage && measureRecord(d.table, after) >= limit:
@@ -149,9 +152,9 @@ func getRecordSizeLimit(pageSize int) int {
 // measureRecord returns the size of the clustered index record of row after InnoDB has moved every value off the page that it can.
 // A nil row stands for the largest one.
 func measureRecord(table *catalog.Table, row rowcodec.Row) int {
-	const referenceSize, prefixSize, documentIDSize = 20, 768, 8
+	const prefixSize, documentIDSize = 768, 8
 	format := getTableOption(table, "ROW_FORMAT")
-	isRedundant, externalSize := format == "REDUNDANT", referenceSize
+	isRedundant, externalSize := format == "REDUNDANT", offPageReferenceSize
 	if isRedundant || format == "COMPACT" {
 		externalSize += prefixSize
 	}

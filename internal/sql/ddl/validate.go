@@ -54,6 +54,8 @@ func (p *planner) parseStored(text string) *syntax.Expression {
 // isOld tells that the old table had it, so that a missing column was dropped or renamed.
 func (b *tableBuilder) checkExpression(context expressionContext, owner string, e *syntax.Expression, isOld bool) []int {
 	switch {
+	case context == indexContext && !isOld && listDefaultReferences(e.Text) != nil:
+		b.failForClient(context.function, "Expression of %s '%s' contains a disallowed function: default.", context.description, owner)
 	case e.HasSubquery:
 		b.fail(context.subquery, "Expression of %s '%s' contains a disallowed function.", context.description, owner)
 	case e.HasRow && !isOld && (context == generatedContext || context == indexContext):
@@ -76,7 +78,7 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 			b.failForClient(context.function, "Expression of %s '%s' contains a disallowed function: %s.", context.description, owner, name)
 		}
 	}
-	isSetAgain := context == defaultContext && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool { return strings.EqualFold(edit.Name, owner) })
+	isSetAgain := context == defaultContext && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool { return catalog.EqualNames(edit.Name, owner) })
 	var positions []int
 	for _, name := range e.Columns {
 		position := b.table.FindColumn(name)
@@ -84,7 +86,7 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 			(b.sources[position] != NewColumn || context != partitionContext && !isSetAgain && b.session.isClient())
 		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
 		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
-			return edit.NewName != "" && strings.EqualFold(edit.Name, name)
+			return edit.NewName != "" && catalog.EqualNames(edit.Name, name)
 		})
 		switch {
 		case (position < 0 && isOld) || isReplaced || isRenamed:

@@ -358,8 +358,11 @@ func (b *tableBuilder) planNullHandling(column *catalog.Column, source *ColumnSo
 	}
 }
 
-// hasChangedInput reports whether a column of expression is new, or differs in type or generation.
+// hasChangedInput reports whether a column of expression is new, or differs in type, in generation or in a default that expression reads.
 func (b *tableBuilder) hasChangedInput(expression string) bool {
+	if slices.ContainsFunc(listDefaultReferences(expression), b.assignsDefault) {
+		return true
+	}
 	return slices.ContainsFunc(b.parseStored(expression).Columns, func(name string) bool {
 		position := b.table.FindColumn(name)
 		if b.sources[position] == NewColumn {

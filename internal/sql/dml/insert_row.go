@@ -23,7 +23,7 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 	for _, isExpression := range []bool{false, true} {
 		for position := 0; position < len(row) && err == nil; position++ {
 			if !r.isAssigned[position] && isExpression == (r.rules.columns[position] != nil) {
-				row[position], err = r.writer.getDefault(ctx, r.rules, position, row)
+				row[position], err = r.getOmittedValue(ctx, row, position)
 			}
 		}
 	}
@@ -36,6 +36,30 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 		}
 	}
 	return row, err
+}
+
+// getOmittedValue returns the default of a column that has no value in row.
+func (r *insertion) getOmittedValue(ctx *expression.Context, row rowcodec.Row, columnIndex int) (_ rowcodec.Value, err error) {
+	e, isGenerated := r.rules.columns[columnIndex], func(i int) bool { return r.Table.Columns[i].Generated != nil }
+	if e == nil || isGenerated(columnIndex) {
+		return r.writer.getDefault(ctx, r.rules, columnIndex, row)
+	}
+	// Only LOAD DATA shows such a default the NULL that a trigger may replace.
+	_, isList := r.Source.(*valuesSource)
+	_, isQuery := r.Source.(querySource)
+	keepsNull := func(i int) bool { return !isList && !isQuery && r.keepsNull(i) }
+	if slices.ContainsFunc(e.inputs, isGenerated) {
+		row = slices.Clone(row)
+		for i := range columnIndex {
+			if !isGenerated(i) {
+				continue
+			}
+			if row[i], err = r.writer.evaluateColumn(ctx, r.rules, i, r.rules.columns[i].replaceNullInputs(row, keepsNull)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r.writer.getDefault(ctx, r.rules, columnIndex, e.replaceNullInputs(row, keepsNull))
 }
 
 // fireBeforeTriggers shows the triggers zero for a missing AUTO_INCREMENT value, which stays missing unless they assign it.
@@ -102,10 +126,11 @@ func (r *insertion) evaluateOnPartialRow(ctx *expression.Context, e *RowExpressi
 				return nil, nil, err
 			}
 		}
-		// An assigned NULL stays until the BEFORE triggers have run.
-		if keepsNull := r.hasBeforeTrigger && r.isAssigned[position] && !column.AutoIncrement; partial[position] == nil && !column.Nullable && !keepsNull {
-			partial[position] = rowcodec.AppendZero(nil, &column.Type)
-		}
 	}
-	return e.Evaluate(ctx, partial)
+	return e.Evaluate(ctx, e.replaceNullInputs(partial, r.keepsNull))
+}
+
+// keepsNull reports whether NULL stays in a NOT NULL column of the current row until the BEFORE triggers have run.
+func (r *insertion) keepsNull(columnIndex int) bool {
+	return r.hasBeforeTrigger && r.isAssigned[columnIndex] && !r.Table.Columns[columnIndex].AutoIncrement
 }

@@ -1,6 +1,8 @@
 package dml
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -123,6 +125,21 @@ func (w *Writer) getDefault(ctx *expression.Context, rules *Rules, position int,
 	default:
 		return column.Default.Value, nil
 	}
+}
+
+// replaceNullInputs returns row as e reads it before validateRow: a NOT NULL column has its implicit default instead of NULL, unless
+// keepsNull is true for its index. e may be nil.
+func (e *RowExpression) replaceNullInputs(row rowcodec.Row, keepsNull func(columnIndex int) bool) rowcodec.Row {
+	if e == nil {
+		return row
+	}
+	for _, columnIndex := range e.inputs {
+		if column := &e.table.Columns[columnIndex]; row[columnIndex] == nil && !column.Nullable && !keepsNull(columnIndex) {
+			row = slices.Clone(row)
+			row[columnIndex] = newNullReplacement(column)
+		}
+	}
+	return row
 }
 
 // replaceMissingDefault handles a column that got no value and has no default.

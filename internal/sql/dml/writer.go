@@ -86,7 +86,17 @@ type Statement interface {
 
 func (w *Writer) store(ctx *expression.Context, table *catalog.Table, position int, value sqlvalue.Datum, t *sqlvalue.Type) (rowcodec.Value, error) {
 	destination := expression.Destination{Column: &table.Columns[position], RowNumber: w.rowNumber, Strict: w.IsStrict}
-	return expression.Store(ctx, destination, value, t)
+	cell, err := expression.Store(ctx, destination, value, t)
+	return ReplaceNullTimestamp(ctx, destination.Column, cell), err
+}
+
+// ReplaceNullTimestamp returns what column stores if cell is assigned to it. With explicit_defaults_for_timestamp=OFF, NULL in a
+// TIMESTAMP NOT NULL becomes the current time.
+func ReplaceNullTimestamp(ctx *expression.Context, column *catalog.Column, cell rowcodec.Value) rowcodec.Value {
+	if cell == nil && ctx.LegacyTimestampDefaults && column.Type.Kind == catalog.KindTimestamp && !column.Nullable && column.Generated == nil {
+		return expression.GetCurrentTimestamp(ctx, &column.Type)
+	}
+	return cell
 }
 
 func (w *Writer) hasTrigger(table *catalog.Table, timing, event string) bool {

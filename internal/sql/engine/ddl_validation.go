@@ -61,32 +61,20 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 	if err != nil {
 		return err
 	}
-	for _, index := range table.ListUserIndexes() {
-		for _, part := range index.Parts {
-			if part.Expression == "" || strings.HasSuffix(part.Expression, " array)") {
-				continue
-			}
-			if err := b.run(func() error { return b.checkFunctionalPart(table, part.Expression) }); err != nil {
-				return err
-			}
+	resolveType := func(text string) (catalog.Type, error) {
+		compiled, err := b.session.compileRowExpression(b.ctx, table, text)
+		if err != nil {
+			return catalog.Type{}, err
 		}
+		return ddl.ParseType(formatColumnType(compiled.Type()), table.Collation)
 	}
-	return nil
-}
-
-func (b definitionBinder) checkFunctionalPart(table *catalog.Table, text string) error {
-	compiled, err := b.session.compileRowExpression(b.ctx, table, text)
-	if err != nil {
-		return err
-	}
-	t, err := ddl.ParseType(formatColumnType(compiled.Type()), table.Collation)
-	switch {
-	case err != nil:
-		return err
-	case t.Kind == catalog.KindJSON || t.Kind == catalog.KindGeometry:
-		return sqlerror.New(3753, "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.")
-	case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob:
-		return sqlerror.New(3757, "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.")
+	for _, index := range table.ListUserIndexes() {
+		if index.Kind != catalog.IndexFunctional {
+			continue
+		}
+		if err := b.run(func() error { return ddl.ValidateFunctionalIndex(table, index, resolveType) }); err != nil {
+			return err
+		}
 	}
 	return nil
 }

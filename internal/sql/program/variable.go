@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -51,7 +52,7 @@ func (v *Variable) Assign(ctx *expression.Context, value sqlvalue.Value) error {
 			cell = storeAdjustedValue(ctx, v.column, value)
 		}
 	}
-	v.setCell(cell)
+	v.setCell(dml.ReplaceNullTimestamp(ctx, v.column, cell))
 	return err
 }
 
@@ -91,7 +92,7 @@ func (v *Variable) IsWritableColumn() bool { return v.isAssigned != nil }
 
 // AssignAdjusted sets a writable column as outside strict mode, without a warning.
 func (v *Variable) AssignAdjusted(ctx *expression.Context, value sqlvalue.Value) {
-	v.setCell(storeAdjustedValue(ctx, v.column, value))
+	v.setCell(dml.ReplaceNullTimestamp(ctx, v.column, storeAdjustedValue(ctx, v.column, value)))
 }
 
 // Decode is Read without the type.
@@ -157,7 +158,7 @@ func (p *Program) NewVariable(name, typeText string) (_ *Variable, err error) {
 		}
 		p.types[typeText] = columnType
 	}
-	return &Variable{column: &catalog.Column{Name: name, Type: columnType}, valueType: sqlvalue.NewColumnType(&columnType), cell: new(rowcodec.Value)}, nil
+	return &Variable{column: &catalog.Column{Name: name, Type: columnType, Nullable: true}, valueType: sqlvalue.NewColumnType(&columnType), cell: new(rowcodec.Value)}, nil
 }
 
 // SaveVariables returns a function that restores the values of the program's variables among targets.
