@@ -49,7 +49,7 @@ func (r *changeRun) visitRows(ctx *expression.Context) error {
 		return executor.RunBuffered(ctx, rows, r.saved, func() error { return r.visitRow(ctx, 0) })
 	}
 	rows.Saved = r.saved.Union(expression.NewColumnSet(r.rowKey))
-	return rows.Run(ctx, func() error { return r.visitKeyedRow(ctx) })
+	return rows.Run(ctx, func() error { return r.visitRow(ctx, r.getKeyedTarget(ctx)) })
 }
 
 // emitTarget sets rowKey and calls emit, unless the target with the given index has no current row.
@@ -80,9 +80,9 @@ func (r *changeRun) getCurrentRow(ctx *expression.Context, index int) *executor.
 	return row
 }
 
-// visitKeyedRow is visitRow for the target in rowKey.
-func (r *changeRun) visitKeyedRow(ctx *expression.Context) error {
-	return r.visitRow(ctx, int(ctx.Registers[r.rowKey.ID].(string)[0]))
+// getKeyedTarget returns the index of the target in rowKey.
+func (r *changeRun) getKeyedTarget(ctx *expression.Context) int {
+	return int(ctx.Registers[r.rowKey.ID].(string)[0])
 }
 
 // visitRow writes the current row of the target with the given index.
@@ -103,7 +103,7 @@ func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
 	}
 	var isChanged bool
 	isWritten, err := r.writer.writeRow(ctx, func() (err error) {
-		isChanged, err = r.changeRow(ctx, &r.targets[index], earlier, row)
+		isChanged, err = r.changeRow(ctx, index, earlier, row)
 		return err
 	})
 	if r.matchedCount++; isWritten && isChanged {
@@ -112,13 +112,16 @@ func (r *changeRun) visitRow(ctx *expression.Context, index int) error {
 	return err
 }
 
-func (r *changeRun) changeRow(ctx *expression.Context, current *target, earlier targetSet, row *executor.StoredRow) (isChanged bool, err error) {
-	w := r.writer
+func (r *changeRun) changeRow(ctx *expression.Context, index int, earlier targetSet, row *executor.StoredRow) (isChanged bool, err error) {
+	w, current := r.writer, &r.targets[index]
 	var before rowcodec.Row
 	if earlier != 0 {
 		before, err = w.rereadCompleteRow(ctx, row.Table, row.PrimaryKey)
 	} else {
 		before, err = w.refreshRow(ctx, row.Table, row.PrimaryKey, row.Cells)
+	}
+	if err == nil {
+		err = r.validatePostponedDeletion(index, row, before)
 	}
 	if before == nil || err != nil {
 		r.vanishedCount++

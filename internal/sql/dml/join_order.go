@@ -61,9 +61,12 @@ func (o *joinOrder) addNode(node plan.Node, prerequisites expression.ColumnSet) 
 		o.addNode(join.Right, prerequisites.Union(preceding))
 	} else {
 		if !slices.ContainsFunc(o.conditions, func(e plan.Expression) bool { return mayRejectNulls(e, right) }) {
-			if preceding = expression.ListColumns(join.Conditions...).Intersection(left); len(preceding) == 0 {
-				preceding = left
+			// MySQL also keeps an outer-joined table after the one that precedes it in the text.
+			previous := join.Left
+			if previousJoin, isJoin := previous.(*plan.Join); isJoin {
+				previous = previousJoin.Right
 			}
+			preceding = preceding.Union(expression.ListColumns(join.Conditions...).Intersection(left)).Union(plan.ListDefinedColumns(previous))
 		}
 		o.addOperand(join.Right, prerequisites.Union(preceding), join)
 	}
@@ -157,7 +160,7 @@ func mayRejectNulls(condition plan.Expression, nullable expression.ColumnSet) bo
 	case *expression.Call:
 		switch call.Name {
 		case "not":
-			if _, isExists := call.Operands()[0].(*expression.Exists); isExists {
+			if mayBecomeSemiJoin(call.Operands()[0]) {
 				return false
 			}
 		case "isnull", "coalesce", "ifnull", string(expression.NullSafeEqual):

@@ -14,21 +14,32 @@ import (
 // So a stored function sees the earlier deletions, and a cascade can remove the partner of a later row. The other targets follow after the
 // join, one table at a time, each in the order of its primary key.
 
-// interleaveDeletion sorts the targets of a DELETE as MySQL deletes them, and returns the number of immediate ones, or 0 if all rows may be read
-// first. It marks the tables of change, so that the planner builds a join that can run between the deletions. dependsOnPlan is true if
-// MySQL chooses by cost whether a subquery sees those deletions.
-func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) (immediateCount int, dependsOnPlan bool) {
+// deletionOrder says when a joined DELETE deletes the rows of its targets. With the zero value, it reads all rows first.
+type deletionOrder struct {
+	// immediateCount is the number of immediate targets.
+	immediateCount int
+	// postponedCount is the number of targets that are immediate only in MySQL, because the join cannot run between their deletions here.
+	postponedCount int
+	// dependsOnPlan is true if MySQL decides by cost whether a subquery sees the immediate deletions.
+	dependsOnPlan bool
+}
+
+// interleaveDeletion sorts the targets of a DELETE as MySQL deletes them. It marks the tables of change, so that the planner builds a join
+// that can run between the deletions.
+func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) deletionOrder {
 	joined := joinedTables{schema: schema}
 	joined.addNode(change.Input)
 	order := newJoinOrder(change.Input)
 	leading := joined.takeLeadingScans(order)
 	readsTargetTwice := slices.ContainsFunc(change.Targets, func(t plan.Target) bool { return joined.isReadTwice(change.Input, t.Scan.Table) })
 	mayComeFirst := slices.ContainsFunc(order.listCandidates(), func(operand *joinOperand) bool { return operand.scan == change.Targets[0].Scan })
-	if leading != nil || readsTargetTwice || !mayComeFirst {
-		slices.SortFunc(change.Targets, func(a, b plan.Target) int {
-			return slices.Index(joined.scans, a.Scan) - slices.Index(joined.scans, b.Scan)
-		})
+	sorted := change.Targets
+	if leading == nil && !readsTargetTwice && mayComeFirst {
+		sorted = sorted[1:]
 	}
+	slices.SortFunc(sorted, func(a, b plan.Target) int {
+		return slices.Index(joined.scans, a.Scan) - slices.Index(joined.scans, b.Scan)
+	})
 	var delayed []plan.Target
 	for _, target := range change.Targets {
 		if slices.Contains(leading, target.Scan) {
@@ -37,21 +48,23 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) (immediate
 			delayed = append(delayed, target)
 		}
 	}
-	if joined.immediate == nil || readsTargetTwice || !joined.observesOrder(change.Targets) ||
-		order.hasSemiJoin && joined.testsTable(func(scan *plan.Scan) bool { return joined.isChanged(scan.Table) }) {
-		return 0, false
+	if joined.immediate == nil || readsTargetTwice || !joined.observesOrder(change.Targets) {
+		return deletionOrder{}
+	}
+	change.Targets = slices.Concat(joined.immediate, delayed)
+	if order.hasSemiJoin && joined.testsTable(func(scan *plan.Scan) bool { return joined.isChanged(scan.Table) }) {
+		return deletionOrder{postponedCount: len(joined.immediate)}
 	}
 	// MySQL calls a DETERMINISTIC function of a constant table before the first deletion, and materializes only the rows for that table.
 	if findFirstScan(change.Input) == nil && (joined.contains(isDeterministicCall) || slices.ContainsFunc(joined.materialized, joined.readsChangedTable)) {
-		return 0, false
+		return deletionOrder{postponedCount: len(joined.immediate)}
 	}
 	// Without an index, MySQL materializes such a subquery. A volatile join cannot be run twice to compare the two plans.
-	dependsOnPlan = joined.testsTable(joined.cascadesToOtherPartners)
+	dependsOnPlan := joined.testsTable(joined.cascadesToOtherPartners)
 	if joined.testsTable(func(scan *plan.Scan) bool { return joined.cascadesToOtherPartners(scan) && joined.lacksLookup(scan) }) ||
 		dependsOnPlan && slices.ContainsFunc(plan.ListTreeExpressions(change.Input), expression.MayHaveEffects) {
-		return 0, false
+		return deletionOrder{postponedCount: len(joined.immediate)}
 	}
-	change.Targets = slices.Concat(joined.immediate, delayed)
 	for i, scan := range append(leading, order.takeScans(order.isOnlyCandidate)...) {
 		scan.Options.ReadOrder = i + 1
 	}
@@ -69,7 +82,7 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) (immediate
 			filter.Conditions[i] = cacheConditionForRow(condition, joined.immediate[0].Scan)
 		}
 	}
-	return len(joined.immediate), dependsOnPlan
+	return deletionOrder{immediateCount: len(joined.immediate), dependsOnPlan: dependsOnPlan}
 }
 
 // readsTargetsInOrder reports whether join reads each target with a ReadOrder before all later tables, and so reads its row only once. The
@@ -144,6 +157,11 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 			isChildOfTarget(operand.scan) && (operand.scan.StoredRow == nil || slices.Index(candidates, operand) == firstLookup)
 	}); next != nil {
 		return append(constants, next)
+	}
+	if order.isOnlyCandidate(nil) && candidates[0].outerJoin != nil {
+		if nested := findFirstScan(candidates[0].outerJoin.Right); nested != nil && nested.StoredRow != nil {
+			return append(constants, nested)
+		}
 	}
 	return constants
 }

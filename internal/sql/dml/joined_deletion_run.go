@@ -8,15 +8,36 @@ import (
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 var errPlanDependentDeletion = sqlerror.NewUnsupported("a joined DELETE whose own cascades change the result of its EXISTS or IN; select the keys first")
+
+var errPostponedDeletion = sqlerror.NewUnsupported("this joined DELETE, whose own cascades change its other targets; delete from one table at a time")
+
+// validatePostponedDeletion fails if MySQL might not have joined row, because a cascade has changed it to current, or has deleted
+// a row of an earlier target. current is nil if a cascade has deleted row.
+func (r *changeRun) validatePostponedDeletion(targetIndex int, row *executor.StoredRow, current rowcodec.Row) error {
+	if r.postponedCount > 0 && targetIndex > 0 && current != nil && (r.vanishedCount > 0 || !rowcodec.EqualRows(row.Table, current, row.Cells)) {
+		return errPostponedDeletion
+	}
+	return nil
+}
 
 // deleteJoinedRows executes a DELETE with a join, in the order that interleaveDeletion has chosen.
 func (r *changeRun) deleteJoinedRows(ctx *expression.Context) error {
 	keys, saved := executor.NewKeys([]*plan.Column{r.rowKey}), r.saved.Union(expression.NewColumnSet(r.rowKey))
 	rows := executor.Sort{Input: &executor.Distinct{Input: delayedRows{r}, Keys: keys, Saved: saved}, Keys: keys, Saved: saved}
-	return rows.Run(ctx, func() error { return r.visitKeyedRow(ctx) })
+	previousIndex := 0
+	return rows.Run(ctx, func() error {
+		index := r.getKeyedTarget(ctx)
+		// The first row of a postponed target is in the joined row that starts the cascades.
+		if index > previousIndex && index < r.postponedCount {
+			previousIndex = index
+			return r.deleteImmediateRow(ctx, r.getCurrentRow(ctx, index))
+		}
+		return r.visitRow(ctx, index)
+	})
 }
 
 // delayedRows is an executor.Operator that deletes the immediate targets of each joined row, and then sets rowKey for each other target.
@@ -65,11 +86,11 @@ func (d delayedRows) runJoin(ctx *expression.Context, seed maphash.Seed, visit f
 }
 
 // deleteImmediateRow counts row and fires its triggers, as in MySQL, even if another target of the same joined row has cascaded to it.
-func (d delayedRows) deleteImmediateRow(ctx *expression.Context, row *executor.StoredRow) error {
-	d.writer.rowNumber++
-	isWritten, err := d.writer.writeRow(ctx, func() error { return d.writer.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, row.Cells) })
+func (r *changeRun) deleteImmediateRow(ctx *expression.Context, row *executor.StoredRow) error {
+	r.writer.rowNumber++
+	isWritten, err := r.writer.writeRow(ctx, func() error { return r.writer.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, row.Cells) })
 	if isWritten {
-		d.changedCount++
+		r.changedCount++
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -17,35 +18,62 @@ import (
 func (p *writePlanner) orderJoinedValues(change *rowChange, bound *plan.Change, hasEarlyValues bool) {
 	order, joined := newJoinOrder(bound.Input), joinedTables{schema: p.schema}
 	joined.addNode(bound.Input)
-	first := order.takeScan(func(operand *joinOperand) bool { return order.isConstant(operand) || order.isOnlyCandidate(operand) })
+	first := order.takeScan(order.isConstant)
+	isConstant := first != nil
+	if !isConstant {
+		first = order.takeScan(order.isOnlyCandidate)
+	}
 	callsFunction := slices.ContainsFunc(listAssignedValues(bound.Targets), func(e plan.Expression) bool { return expression.Contains(e, isVolatileStoredCall) })
+	isDelayed := func(table plan.Target) bool {
+		return first != nil && first != table.Scan || order.hasPrerequisite(table.Scan) || followsStraightJoin(bound.Input, table.Scan) ||
+			joined.isReadTwice(bound.Input, table.Scan.Table) || assignsPrimaryKey(table)
+	}
+	if i := findTarget(bound, first); i >= 0 && !isDelayed(bound.Targets[i]) && len(bound.Targets) > 1 && !hasEarlyValues && joined.materialized == nil {
+		var assigned expression.ColumnSet
+		for _, a := range bound.Targets[i].Assignments {
+			assigned = assigned.Union(expression.NewColumnSet(first.Output[a.Position]))
+		}
+		reread := assigned.Intersection(expression.ListColumns(listAssignedValues(slices.Delete(slices.Clone(bound.Targets), i, i+1))...))
+		isSelected := maySelectByColumns(first, assigned, joined.expressions)
+		filters := slices.DeleteFunc(slices.Clone(joined.expressions), func(e plan.Expression) bool { return !order.hasSemiJoin && joined.isTestedOnce(e, first, isConstant) })
+		if callsFunction && !isSelected || len(reread) > 0 && !maySelectByColumns(first, assigned, filters) {
+			change.targets[i].isImmediate, change.buffersJoin = true, isSelected
+			change.rereadColumns, change.rereadBinding = reread, newRowBinding(first.Table, first.Output, reread)
+		}
+	}
 	for _, scan := range joined.scans {
-		i := slices.IndexFunc(bound.Targets, func(t plan.Target) bool { return t.Scan == scan })
+		i := findTarget(bound, scan)
 		if i < 0 {
 			continue
 		}
-		current, table := &change.targets[i], bound.Targets[i]
-		change.joinedTargets = append(change.joinedTargets, i)
-		switch {
-		case first != nil && first != scan || order.hasPrerequisite(scan) || followsStraightJoin(bound.Input, scan) ||
-			joined.isReadTwice(bound.Input, scan.Table) || assignsPrimaryKey(table):
-			for j, a := range current.assignments {
-				if a.value != nil && (expression.IsVolatile(a.value) || callsFunction && expression.Contains(a.value, isUserVariable) ||
-					expression.ListColumns(a.value).Intersects(change.rereadColumns)) {
-					column := p.builder.NewColumn(a.value.Type())
-					current.joinedValues, current.assignments[j].value = append(current.joinedValues, plan.Definition{Column: column, Value: a.value}), column
-					change.saved = change.saved.Union(expression.NewColumnSet(column))
-				}
-			}
-		case first == scan && len(bound.Targets) > 1 && !hasEarlyValues && joined.materialized == nil:
-			var assigned expression.ColumnSet
-			for _, a := range table.Assignments {
-				assigned = assigned.Union(expression.NewColumnSet(scan.Output[a.Position]))
-			}
-			reread := assigned.Intersection(expression.ListColumns(listAssignedValues(slices.Delete(slices.Clone(bound.Targets), i, i+1))...))
-			if (callsFunction || len(reread) > 0) && !maySelectByColumns(scan, assigned, joined.expressions) {
-				current.isImmediate, change.rereadColumns, change.rereadBinding = true, reread, newRowBinding(scan.Table, scan.Output, reread)
-			}
+		if change.joinedTargets = append(change.joinedTargets, i); isDelayed(bound.Targets[i]) {
+			p.extractJoinedValues(change, &change.targets[i], callsFunction)
+		}
+	}
+}
+
+// isTestedOnce reports whether MySQL evaluates condition only once for a row of first: with that constant table, or as the key of a lookup.
+func (j *joinedTables) isTestedOnce(condition plan.Expression, first *plan.Scan, isConstant bool) bool {
+	columns := expression.NewColumnSet(first.Output...)
+	return isConstant && expression.ListColumns(condition).IsSubsetOf(columns) || slices.ContainsFunc(j.scans, func(scan *plan.Scan) bool {
+		kind := getLookupKind(scan, []plan.Expression{condition}, columns)
+		return scan != first && (kind == uniqueLookup || kind == prefixLookup && isConstant)
+	})
+}
+
+// findTarget returns the index of scan among the targets of change, or -1.
+func findTarget(change *plan.Change, scan *plan.Scan) int {
+	return slices.IndexFunc(change.Targets, func(t plan.Target) bool { return t.Scan == scan })
+}
+
+// extractJoinedValues moves the values of delayed that may change during the join to its joinedValues.
+func (p *writePlanner) extractJoinedValues(change *rowChange, delayed *target, callsFunction bool) {
+	for i, a := range delayed.assignments {
+		if a.value != nil && (expression.IsVolatile(a.value) || callsFunction && expression.Contains(a.value, isUserVariable) ||
+			expression.ListColumns(a.value).Intersects(change.rereadColumns)) {
+			column := p.builder.NewColumn(a.value.Type())
+			delayed.joinedValues, delayed.assignments[i].value = append(delayed.joinedValues, plan.Definition{Column: column, Value: a.value}), column
+			change.saved = change.saved.Union(expression.NewColumnSet(column))
 		}
 	}
 }
@@ -82,34 +110,47 @@ func assignsPrimaryKey(table plan.Target) bool {
 type joinedRows struct{ *changeRun }
 
 func (j joinedRows) Run(ctx *expression.Context, emit func() error) error {
-	return j.input.Run(ctx, func() (err error) {
-		oldValues := ctx.AppendRegisters(nil, j.rereadColumns)
-		for _, index := range j.joinedTargets {
-			if j.getCurrentRow(ctx, index) == nil {
-				continue
-			}
-			if j.targets[index].isImmediate {
-				if err := j.updateImmediateRow(ctx, index); err != nil {
-					return err
-				}
-			}
-			for _, item := range j.targets[index].joinedValues {
-				if ctx.Registers[item.Column.ID], err = item.Value.Eval(ctx); err != nil {
-					return err
-				}
-			}
+	visit := func() error {
+		if err := j.evaluateJoinedRow(ctx); err != nil {
+			return err
 		}
-		ctx.RestoreRegisters(j.rereadColumns, oldValues)
 		return emit()
-	})
+	}
+	if j.buffersJoin {
+		return executor.RunBuffered(ctx, j.input, j.saved, visit)
+	}
+	return j.input.Run(ctx, visit)
 }
 
-// updateImmediateRow leaves the new values of rereadColumns in their registers.
-func (j joinedRows) updateImmediateRow(ctx *expression.Context, index int) error {
-	if err := j.visitRow(ctx, index); err != nil || len(j.rereadColumns) == 0 {
-		return err
+func (j joinedRows) evaluateJoinedRow(ctx *expression.Context) (err error) {
+	defer ctx.RestoreRegisters(j.rereadColumns, ctx.AppendRegisters(nil, j.rereadColumns))
+	for _, index := range j.joinedTargets {
+		current := &j.targets[index]
+		switch {
+		case j.getCurrentRow(ctx, index) == nil:
+			continue
+		case current.isImmediate:
+			err = j.visitRow(ctx, index)
+		case len(current.joinedValues) > 0 && len(j.rereadColumns) > 0:
+			err = j.rereadImmediateRow(ctx)
+		}
+		for i := 0; i < len(current.joinedValues) && err == nil; i++ {
+			item := current.joinedValues[i]
+			ctx.Registers[item.Column.ID], err = item.Value.Eval(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	row := j.getCurrentRow(ctx, index)
+	return nil
+}
+
+// rereadImmediateRow loads rereadColumns with the values that this or an earlier joined row has stored.
+func (j joinedRows) rereadImmediateRow(ctx *expression.Context) error {
+	row := j.getCurrentRow(ctx, slices.IndexFunc(j.targets, func(t target) bool { return t.isImmediate }))
+	if row == nil {
+		return nil
+	}
 	current, err := j.writer.rereadCompleteRow(ctx, row.Table, row.PrimaryKey)
 	if current == nil || err != nil {
 		return err

@@ -15,8 +15,9 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	change, isSorted, mayRepeat := &rowChange{ignoresErrors: bound.Ignores}, false, false
 	isUpdate := bound.Targets[0].Assignments != nil
 	if !isUpdate {
-		change.immediateCount, change.dependsOnPlan = interleaveDeletion(p.schema, bound)
+		change.deletionOrder = interleaveDeletion(p.schema, bound)
 	}
+	p.err = validateStatefulCalls(bound.Input, listAssignedValues(bound.Targets))
 	p.checkStatefulMembers(bound.Input, bound.Targets[0].Scan.Table)
 	plan.VisitNodes(bound.Input, func(node plan.Node) {
 		_, isJoin := node.(*plan.Join)
@@ -45,7 +46,7 @@ func (p *writePlanner) planChange(bound *plan.Change) *rowChange {
 	expressions = append(expressions, plan.ListTreeExpressions(input)...)
 	change.input = p.buildRows(p.cacheConstants(&change.feedback, input), change.saved)
 	if change.immediateCount > 0 && !readsTargetsInOrder(change.input) {
-		change.immediateCount, change.dependsOnPlan = 0, false
+		change.deletionOrder = deletionOrder{postponedCount: change.immediateCount}
 	}
 	change.searchedIndexes = append(executor.ListTargetIndexes(change.input), change.feedback.target.Primary)
 	readTables := change.feedback.readTables

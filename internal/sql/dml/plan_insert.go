@@ -16,7 +16,9 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 			values = append(values, a.Value)
 		}
 	}
-	insert.feedback = newFeedback(bound.Table, nil, cmp.Or[plan.Node](bound.Query, plan.NewSingleRow()), values)
+	query := cmp.Or[plan.Node](bound.Query, plan.NewSingleRow())
+	p.err = validateStatefulCalls(query, values)
+	insert.feedback = newFeedback(bound.Table, nil, query, values)
 	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
 		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)

@@ -31,8 +31,7 @@ func getConstantCallUses(e plan.Expression) *expression.RoutineUses {
 }
 
 func isConstantCallWithEffects(e plan.Expression) bool {
-	uses := getConstantCallUses(e)
-	return uses != nil && (uses.AssignsUserVariable || len(uses.WrittenTables) > 0)
+	return isCallWithEffects(e) && len(expression.ListColumns(e)) == 0
 }
 
 // comparesColumnWithStatefulCall reports whether e compares a column with a stored function of constants that has side effects. MySQL calls a

@@ -33,6 +33,7 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 	before rowcodec.Row) (after rowcodec.Row, assigned []int, err error) {
 	table := rules.table
 	after, assigned = slices.Clone(before), make([]int, len(assignments))
+	keepsNull := func(int) bool { return w.hasTrigger(table, "BEFORE", "UPDATE") }
 	for i, a := range assignments {
 		column := &table.Columns[a.position]
 		switch assigned[i] = a.position; {
@@ -42,7 +43,7 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 		case a.value == nil && column.AutoIncrement:
 			after[a.position] = rowcodec.AppendZero(nil, &column.Type)
 		case a.value == nil:
-			if after[a.position], err = w.getDefault(ctx, rules, a.position, after); err == nil {
+			if after[a.position], err = w.getDefault(ctx, rules, a.position, rules.columns[a.position].replaceNullInputs(after, keepsNull)); err == nil {
 				err = w.replaceMissingDefault(ctx, column, &after[a.position])
 			}
 		default:
@@ -53,7 +54,7 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 		}
 		if err == nil && i < len(assignments)-1 && !a.isBuffered {
 			cell := after[a.position]
-			if cell == nil && !column.Nullable && !w.hasTrigger(table, "BEFORE", "UPDATE") {
+			if cell == nil && !column.Nullable && !keepsNull(a.position) {
 				cell = newNullReplacement(column)
 			}
 			ctx.Registers[a.register], err = ctx.Decode(&column.Type, cell)
@@ -85,14 +86,14 @@ type rowChange struct {
 	saved         expression.ColumnSet
 	targets       []target
 	ignoresErrors bool
-	// immediateCount and dependsOnPlan are the results of interleaveDeletion.
-	immediateCount int
-	dependsOnPlan  bool
+	deletionOrder
 	// joinedTargets has the indexes of the targets of an UPDATE in the order of its join tree.
 	joinedTargets []int
 	// rereadColumns are the assigned columns of the immediate target that the values of other targets read.
 	rereadColumns expression.ColumnSet
 	rereadBinding rowBinding
+	// buffersJoin is true if the join must end before the immediate target changes the columns that it tests.
+	buffersJoin bool
 	// rowKey is nil unless a join can repeat a row. Its value is the index of a target, followed by a primary key.
 	rowKey *plan.Column
 	// pureTarget is the statement's only table if its expressions have no side effect, else nil.

@@ -45,11 +45,26 @@ func (s *Session) isStableCall(p *program.Program, arguments []expression.Expres
 
 func outlivesProgram(variable ast.Variable) bool { return variable.Scope != ast.ScopeBare }
 
+func isUserVariable(variable ast.Variable) bool { return variable.Scope == ast.ScopeUser }
+
+// assignsUserVariable reports whether query, which may be nil, has := or INTO with a user variable.
+func assignsUserVariable(query *ast.Query) (isFound bool) {
+	if query == nil {
+		return false
+	}
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		_, isAssignment := node.(*ast.VariableAssignment)
+		isFound = isFound || isAssignment
+		return !isFound
+	})
+	return isFound || slices.ContainsFunc(query.Into, isUserVariable)
+}
+
 func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.RoutineUses) {
 	expansion := lockExpansion{session: s, schema: s.statement.catalog, isQueued: map[txn.TableLock]bool{}, programs: []*catalog.Object{routine}}
 	search := commandSearch{
-		matchQuery:  func(*ast.Query) bool { return false },
-		matchTarget: func(variable ast.Variable) bool { return variable.Scope == ast.ScopeUser },
+		matchQuery:  assignsUserVariable,
+		matchTarget: isUserVariable,
 		matchOther:  func(ast.Command) bool { return false },
 	}
 	for programIndex, lockIndex := 0, 0; programIndex < len(expansion.programs); programIndex++ {

@@ -29,3 +29,42 @@ func TestInterleavedDeleteHashesUnindexedTableOfView(t *testing.T) {
 	client.MustExecute("DELETE o FROM orders o LEFT JOIN labeled_items i ON CAST(i.code AS SIGNED) = o.id WHERE i.id IS NULL")
 	client.RequireRows("SELECT @@warning_count", "1")
 }
+
+func TestWriteWithUnknownCallCountIsRejected(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute(`CREATE TABLE t (id INT PRIMARY KEY, x INT); CREATE TABLE u LIKE t; INSERT INTO t VALUES (1, 1), (2, 2); INSERT INTO u TABLE t;
+		CREATE FUNCTION get_next() RETURNS INT NO SQL RETURN @counter := @counter + 1; SET @counter = 0`)
+	for _, statement := range []string{
+		"DELETE FROM t WHERE id IN (SELECT FLOOR(RAND(8) * 7) UNION SELECT 9)",
+		"DELETE FROM t WHERE id IN (SELECT 8 UNION SELECT 9 UNION SELECT FLOOR(RAND(8) * 7)) OR x = 5",
+		"DELETE FROM t WHERE id NOT IN (SELECT FLOOR(RAND(8) * 7) UNION SELECT 9)",
+		"DELETE FROM t WHERE id IN (SELECT id FROM u WHERE RAND(@counter) < 0.5 UNION SELECT 9)",
+		"DELETE FROM t WHERE id IN (SELECT x FROM u WHERE RAND(8) < 0.5)",
+		"UPDATE t SET x = id IN (SELECT MAX(id) FROM u WHERE RAND(8) < 0.5 GROUP BY x)",
+		"UPDATE t SET x = 0 WHERE id IN (SELECT a.id FROM u a JOIN u b USING (x) WHERE get_next() < 2)",
+		"INSERT INTO t VALUES (3, 2 IN (SELECT id FROM u WHERE get_next() < 2))",
+		"UPDATE t JOIN (SELECT id, RAND(8) AS r FROM u) d USING (id) SET x = r WHERE r > 0.5",
+		"INSERT INTO t SELECT n + 2, n FROM (SELECT get_next() AS n FROM u) d",
+	} {
+		t.Log(statement)
+		client.RequireError(statement, 1235)
+	}
+	client.RequireRows("SELECT @counter, SUM(x) FROM t", "0,3")
+	client.MustExecute(`UPDATE t SET x = RAND(8); UPDATE t SET x = 1 WHERE id IN (SELECT id FROM u WHERE RAND(8) < 0.5);
+		UPDATE t SET x = 2 WHERE id IN (SELECT id FROM (SELECT id FROM u ORDER BY RAND(8) LIMIT 1) d);
+		UPDATE t SET x = 3 WHERE id IN (SELECT x FROM u WHERE RAND() < 0.5 OR RAND(id) < 0.5 UNION SELECT 9);
+		UPDATE t JOIN (SELECT id, RAND(8) AS r FROM u) d USING (id) SET x = r;
+		INSERT INTO t SELECT n + 2, n FROM (SELECT get_next() AS n FROM u LIMIT 9) d`)
+}
+
+func TestPostponedDeletionThatCascadesToTargetIsUndone(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute(`CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (2);
+		CREATE TABLE items (id INT PRIMARY KEY, order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE SET NULL);
+		CREATE TABLE holds (order_id INT, item_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE);
+		INSERT INTO items VALUES (1, 1), (2, 1), (3, 2)`)
+	const deletion = "DELETE o, i FROM orders o LEFT JOIN items i ON i.order_id = o.id WHERE NOT EXISTS (SELECT 1 FROM holds WHERE item_id = i.id) AND o.id = "
+	client.RequireError(deletion+"1", 1235)
+	client.MustExecute(deletion + "2")
+	client.RequireRows("SELECT * FROM orders, items ORDER BY 2", "1,1,1; 1,2,1")
+}
