@@ -149,7 +149,9 @@ func (p *planner) checkConstraintNames(table *catalog.Table) {
 			}
 		}
 		for i, foreignKey := range table.ForeignKeys {
-			collides := func(candidate *catalog.ForeignKey) bool { return catalog.EqualDictionaryKeys(candidate.Name, foreignKey.Name) }
+			collides := func(candidate *catalog.ForeignKey) bool {
+				return catalog.EqualDictionaryKeys(candidate.Name, foreignKey.Name)
+			}
 			if found := slices.IndexFunc(other.ForeignKeys, collides); found >= 0 && (other.ID != table.ID || found != i) {
 				p.fail(1826, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
 			}
