@@ -13,6 +13,7 @@ type Collation uint16
 
 // Collations that the code refers to by name.
 const (
+	CollationLatin1German2  Collation = 31
 	CollationUTF8MB3General Collation = 33
 	CollationUTF8MB4Binary  Collation = 46
 	CollationBinary         Collation = 63
@@ -26,7 +27,14 @@ var collationEnvironment = collations.MySQL8()
 // LookupCollation returns the collation with the given name. It reports false for a name that
 // MySQL does not know and for a collation without exact weights (see IsKnownCollation).
 func LookupCollation(name string) (Collation, bool) {
-	id := collationEnvironment.LookupByName(strings.ToLower(name))
+	name = strings.ToLower(name)
+	id := collationEnvironment.LookupByName(name)
+	if id == collations.Unknown {
+		name = strings.Replace(name, "utf8_", "utf8mb3_", 1)
+		if own := findOwnCollation(func(own colldata.Collation) bool { return own.Name() == name }); own != nil {
+			id = own.ID()
+		}
+	}
 	return Collation(id), id != collations.Unknown
 }
 
@@ -46,7 +54,12 @@ func LookupDefaultCollation(charsetName string) (Collation, bool) {
 func (c Collation) IsSupported() bool { return c.Implementation() != nil }
 
 // Implementation returns the comparison and weight functions of c.
-func (c Collation) Implementation() colldata.Collation { return colldata.Lookup(collations.ID(c)) }
+func (c Collation) Implementation() colldata.Collation {
+	if implementation := colldata.Lookup(collations.ID(c)); implementation != nil {
+		return implementation
+	}
+	return findOwnCollation(func(own colldata.Collation) bool { return own.ID() == collations.ID(c) })
+}
 
 // Charset returns the encoder and decoder of the character set of c.
 func (c Collation) Charset() charset.Charset { return c.Implementation().Charset() }

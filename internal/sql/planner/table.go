@@ -38,7 +38,7 @@ func hasPart(parts []catalog.IndexPart, position int) bool {
 }
 
 // canSearchColumn reports whether index entries have the values that the session reads in the column at position. An indexed column
-// is computed only if it depends on the time zone, and the load has evaluated it in the global one.
+// is computed only if it depends on the time zone, and its entries have their writers' zone, which is usually the global one.
 func (r *restriction) canSearchColumn(position int) bool {
 	return position < 0 || !r.Table.IsComputedOnRead(position) || sqlvalue.IsUTC(r.builder.ctx.TimeZone) && !r.builder.ctx.HasLocalGlobalTimeZone
 }

@@ -19,4 +19,6 @@ const (
 	FeatureAllRowIDs Feature = 9
 	// FeatureFunctionsVersion9: no member computes the keys of expression indexes with the functions of release 637b8e9.
 	FeatureFunctionsVersion9 Feature = 9
+	// FeatureOwnCollations: every member has latin1_german2_ci and the mysql500 collations.
+	FeatureOwnCollations Feature = 9
 )

@@ -169,7 +169,7 @@ func (b *Builder) buildTerm(t *Term, value sqlvalue.Datum, parent Span) Span {
 	}
 	bound, ok := t.Comparator.FindBound(b.Context, nil, columnType, value)
 	switch {
-	case !ok:
+	case !ok, part.PrefixLength != 0 && columnType.Collation == catalog.CollationLatin1German2: // 'Müller' equals 'Mueller', but their prefixes differ.
 		return parent
 	case t.Comparison == LikeWithEscape:
 		escape, _ := b.Operands[t.Operand+1].(string)
