@@ -24,3 +24,10 @@ Rolling back the caller's transaction was rejected: the caller expects that only
 ## Tests
 
 internal/sql/engine/program_check_test.go also calls each reported procedure, and expects 1235.
+
+## Two other faults of the preflight
+
+- It planned the application's statements in the global `sql_mode`, and so told operators to change queries of sessions with an empty one. Accepting whatever plans in the empty mode would hide
+  the cluster's own false errors. So the source prepares the statement in its global mode, and only if it gives the same error is the statement planned again in the empty mode.
+  A write that the migration's account may not prepare still gets the warning.
+- It accepted a small MyISAM table whose locked copy then failed: renaming a temporary table needs `INSERT` and `CREATE`. The copy is now made twice instead, and needs only the documented privileges.

@@ -32,3 +32,13 @@ func testNewTableOutsideInnoDBIsRefused(f *fixture) {
 	f.load(load.Options{})
 	f.requireEqual()
 }
+
+func testLockedCopyNeedsNoWritePrivilege(f *fixture) {
+	f.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, doubled INT AS (n * 2) STORED, n INT) ENGINE = MyISAM", "INSERT INTO t (n) VALUES (1), (2)",
+		"CREATE USER copier", "GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, CREATE TEMPORARY TABLES, RELOAD, LOCK TABLES, PROCESS, REPLICATION SLAVE, "+
+			"REPLICATION CLIENT, XA_RECOVER_ADMIN, SYSTEM_VARIABLES_ADMIN ON *.* TO copier")
+	defer f.execute("DROP USER copier")
+	f.config.User, f.config.Password = "copier", ""
+	f.load(load.Options{})
+	f.requireEqual()
+}

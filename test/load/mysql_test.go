@@ -60,6 +60,7 @@ func TestInProcess(t *testing.T) {
 		{"StalledVerifyNamesTheDDL", testStalledVerifyNamesTheDDL},
 		{"TableThatLeavesInnoDBIsRefused", testTableThatLeavesInnoDBIsRefused},
 		{"NewTableOutsideInnoDBIsRefused", testNewTableOutsideInnoDBIsRefused},
+		{"LockedCopyNeedsNoWritePrivilege", testLockedCopyNeedsNoWritePrivilege},
 		{"TableLocksMustCoverEveryTable", testTableLocksMustCoverEveryTable},
 		{"VerifyNamesColumnsThatOnlyTheSourceHas", testVerifyNamesColumnsThatOnlyTheSourceHas},
 		{"CopiedRangesSurviveKeyConversions", testCopiedRangesSurviveKeyConversions},

@@ -47,10 +47,22 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 		c.report.StatementCount++
 		// Parameters are planned as NULL, which can cause other errors.
 		err := c.options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
+		if rehearsal.IsRefusal(err, text) && c.needsOtherSQLMode(ctx, database, sqlMode, text, err) {
+			err = c.options.Statements.CheckStatement(ctx, schema, database, "", text)
+		}
 		if rehearsal.IsRefusal(err, text) && (!isPrepared || sqlerror.HasNumber(err, sqlerror.NotSupportedYet)) {
 			c.addWarning("statement "+lexer.Redact(text, mode, maxListedSize), fmt.Sprintf("the cluster refuses it with %s (executions on the source: %s)",
 				rehearsal.DescribeRefusal(err, text, mode), executionCount), "change the application before the cutover")
 		}
 	}
 	return err
+}
+
+// needsOtherSQLMode reports whether the source, in its global mode, also rejects text with clusterError. It has executed the
+// statement, so the session then had another mode, which the digest table does not show.
+func (c *checker) needsOtherSQLMode(ctx context.Context, database, globalMode, text string, clusterError error) bool {
+	if sqlerror.HasNumber(clusterError, sqlerror.NotSupportedYet) {
+		return false
+	}
+	return sqlerror.HasNumber(clusterError, source.GetErrorNumber(source.PrepareInSQLMode(ctx, c.options.Source, database, globalMode, text)))
 }

@@ -173,7 +173,7 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 			changes = append(changes, change+" NULL")
 		}
 	}
-	// A constraint may depend on the session too, and MySQL refuses to rename a temporary table if it has generated the constraint's name.
+	// A constraint may depend on the session too.
 	for _, match := range checkConstraintPattern.FindAllStringSubmatch(definition[1], -1) {
 		changes = append(changes, "DROP CHECK "+match[1])
 	}
@@ -182,9 +182,12 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 			return err
 		}
 	}
-	return l.conn.Execute(ctx,
-		fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", temporary, catalog.JoinIdentifiers(columns, ", "), original),
-		"ALTER TABLE "+temporary+" RENAME "+original)
+	formatCopy := func(to, from string) string {
+		return fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", to, catalog.JoinIdentifiers(columns, ", "), from)
+	}
+	// A second copy gets the original's name, because a rename would need INSERT and CREATE on the original.
+	return l.conn.Execute(ctx, formatCopy(temporary, original),
+		"CREATE TEMPORARY TABLE "+original+" LIKE "+temporary, formatCopy(original, temporary), "DROP TEMPORARY TABLE "+temporary)
 }
 
 func (l lockedCopy) contains(table *catalog.Table) bool {
