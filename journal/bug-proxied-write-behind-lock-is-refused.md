@@ -12,6 +12,8 @@ Found by an independent model's test.
 
 **Still open.** A holder that is not proxied, or that is running a statement: `test/repro/open/progress/proxied_write_behind_lock_is_refused.py`.
 
-**Test.** `TestWriteThatOutlastsTheDrainEndsOnlyOldTransactions`. The first script passes too, but depends on timing.
+**Test.** `TestWriteThatOutlastsTheDrainEndsOnlyOldTransactions` and `switch_ends_blocker_of_proxied_write.py`. The first script passes too, but depends on timing.
 
-**Cost.** Those transactions end even if the attempt is then aborted, or the write was only slow. An independent model's test showed that: `test/repro/open/progress/aborted_cutover_ends_unrelated_transaction.py`. No fix was tried.
+**Second fix.** At first, all those transactions ended even if the write was only slow and the attempt was then aborted. An independent model's test showed that: `test/repro/regression/aborted_cutover_ends_unrelated_transaction.py`. The leader now lists the sessions that block a lock wait, from the source's `performance_schema` or its own lock table, and only those end. It repeats that every 20 ms, since a write can meet a lock later.
+
+**Cost.** A blocker ends even if the attempt is then aborted. A source that cannot list its lock waits that way, such as MySQL 5.7 or the built-in upstream, still loses all old idle transactions.

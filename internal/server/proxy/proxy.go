@@ -19,7 +19,7 @@ const (
 	drainPollInterval = 500 * time.Microsecond
 	// holdMargin is the time, after a drain, in which the leader must commit its attempt.
 	holdMargin = 2 * time.Second
-	// UnblockTimeout bounds a Request with UnblocksWrites, within holdMargin.
+	// UnblockTimeout bounds the requests with UnblocksWrites, within holdMargin.
 	UnblockTimeout = 500 * time.Millisecond
 	// holdTimeout bounds the wait of one command. It exceeds the default timeout of an attempt.
 	holdTimeout = 35 * time.Second
@@ -245,24 +245,16 @@ func (p *Proxy) hasRunningWrite() bool {
 	return slices.ContainsFunc(p.listSessions(), func(session *Session) bool { return session.isWriting.Load() })
 }
 
-// unblockWrites ends the idle transactions that have outlasted a drain, and waits for the writes that their locks may have blocked.
-// The switch would end those transactions too, but the fence would first fail the writes, which cannot be repeated safely.
-func (p *Proxy) unblockWrites(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, UnblockTimeout)
-	defer cancel()
+// endBlockers ends the idle transactions of blockers that have outlasted a drain.
+// The switch would end those transactions too, but the fence would first fail the waiting writes, which cannot be repeated safely.
+func (p *Proxy) endBlockers(blockers *Blockers) {
 	for _, session := range p.listSessions() {
 		if !session.mutex.TryLock() {
 			continue
 		}
-		if route := p.getRoute(); p.isHeld(route) && session.inTransaction() && session.getActivityAge() >= route.DrainTimeout {
+		if route := p.getRoute(); p.isHeld(route) && session.inTransaction() && session.getActivityAge() >= route.DrainTimeout && blockers.includes(session) {
 			_ = session.endSession("A cutover or rollback has begun, and this session has " + obstacleTransaction) // The next command gets the error.
 		}
 		session.mutex.Unlock()
 	}
-	for p.hasRunningWrite() {
-		if err := poll.Sleep(ctx, drainPollInterval); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,6 +1,9 @@
 package proxy
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // Request is a call from the leader.
 type Request struct {
@@ -11,6 +14,19 @@ type Request struct {
 	ConfirmsRoute bool `json:"confirms_route,omitempty"`
 	// UnblocksWrites follows a drain after which a node has reported Response.HasRunningWrite.
 	UnblocksWrites bool `json:"unblocks_writes,omitempty"`
+	// Blockers accompanies UnblocksWrites. If it is nil, they are unknown, and every session counts as one.
+	Blockers *Blockers `json:"blockers,omitempty"`
+}
+
+// Blockers are the sessions that hold a lock for which another waits, by their connection IDs on each side.
+type Blockers struct {
+	SourceIDs  []uint32 `json:"source_ids"`
+	ClusterIDs []uint32 `json:"cluster_ids"`
+}
+
+// includes accepts a nil b.
+func (b *Blockers) includes(session *Session) bool {
+	return b == nil || slices.Contains(b.ClusterIDs, session.login.ConnectionID) || slices.Contains(b.SourceIDs, session.summary.Load().sourceID)
 }
 
 // Response is the answer to a Request.
@@ -35,7 +51,8 @@ func (p *Proxy) HandleRequest(ctx context.Context, request Request) (response Re
 		return response, p.confirmRoute(ctx)
 	}
 	if request.UnblocksWrites {
-		return response, p.unblockWrites(ctx)
+		p.endBlockers(request.Blockers)
+		return Response{HasRunningWrite: p.hasRunningWrite()}, nil
 	}
 	if request.Drain != nil {
 		err = p.drain(ctx, *request.Drain)

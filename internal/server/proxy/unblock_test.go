@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,8 +47,13 @@ func TestWriteThatOutlastsTheDrainEndsOnlyOldTransactions(t *testing.T) {
 		require.NoError(t, holder.failure)
 
 		recent := addSession(nil)
-		_, err = p.HandleRequest(t.Context(), Request{UnblocksWrites: true})
+		holder.login.ConnectionID = 7
+		response, err = p.HandleRequest(t.Context(), Request{UnblocksWrites: true, Blockers: &Blockers{ClusterIDs: []uint32{8}}})
+		require.NoError(t, errors.Join(err, holder.failure))
+		require.True(t, response.HasRunningWrite)
+		response, err = p.HandleRequest(t.Context(), Request{UnblocksWrites: true})
 		require.NoError(t, err)
+		require.False(t, response.HasRunningWrite)
 		require.ErrorIs(t, holder.failure, ErrSessionEnded)
 		require.NoError(t, writer.failure)
 		require.NoError(t, recent.failure)

@@ -1,9 +1,7 @@
-"""A cutover that a long proxied write makes time out now ends the unrelated idle proxied transactions on all nodes, and says "the source is as it was before".
+"""A cutover that a long proxied write makes time out leaves the unrelated idle proxied transactions open.
 
-Promise: CUT-2, PROXY-1; no switch took place.
 Trigger: plain use. A slow INSERT ... SELECT with autocommit, which waits for no lock, runs through one node; a transaction on another table is idle on another.
 The control sends the slow write directly to the source.
-Cause: migration/proxy.go drainProxies calls proxy.unblockWrites for any running write, without checking that it waits for a lock, or for whose.
 """
 import concurrent.futures
 import time

@@ -1,0 +1,67 @@
+package migration
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/server/proxy"
+)
+
+// blockersQuery returns the connection IDs of the source's sessions that block a wait for a row lock, or hold a table for which another waits.
+const blockersQuery = `
+SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_ID IS NOT NULL AND THREAD_ID IN (SELECT * FROM (
+  SELECT BLOCKING_THREAD_ID FROM performance_schema.data_lock_waits
+  UNION SELECT granted.OWNER_THREAD_ID FROM performance_schema.metadata_locks pending
+    JOIN performance_schema.metadata_locks granted USING (OBJECT_TYPE, OBJECT_SCHEMA, OBJECT_NAME)
+    WHERE pending.LOCK_STATUS = 'PENDING' AND granted.LOCK_STATUS = 'GRANTED') blockers)`
+
+// unblockProxiedWrites ends the idle transactions that block a lock wait, until no node has a running write or proxy.UnblockTimeout has passed.
+// responses are those of the drain.
+func (t *term) unblockProxiedWrites(ctx context.Context, current record, responses map[string]proxy.Response) {
+	const pollInterval = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
+	defer cancel()
+	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
+	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(ctx, delay) == nil; delay = pollInterval {
+		responses, _ = t.manager.config.CallProxies(ctx, proxy.Request{UnblocksWrites: true, Blockers: t.listBlockers(ctx, current)})
+	}
+}
+
+// listBlockers inspects the side that accepts writes. It returns nil if that fails.
+func (t *term) listBlockers(ctx context.Context, current record) *proxy.Blockers {
+	var blockers proxy.Blockers
+	if current.Phase == PhaseCompleted || current.Phase == PhaseRollingBack {
+		waits, err := t.manager.config.Transactions.ListLockWaits()
+		if err != nil {
+			return nil
+		}
+		for _, wait := range waits {
+			blockers.ClusterIDs = append(blockers.ClusterIDs, uint32(wait.Blocker.SessionID))
+		}
+		return &blockers
+	}
+	ctx, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout/2)
+	defer cancel()
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	rows, err := conn.Query(ctx, blockersQuery)
+	if err != nil {
+		return nil
+	}
+	for _, row := range rows {
+		id, err := strconv.ParseUint(row[0], 10, 32)
+		if err != nil {
+			return nil
+		}
+		blockers.SourceIDs = append(blockers.SourceIDs, uint32(id))
+	}
+	return &blockers
+}
