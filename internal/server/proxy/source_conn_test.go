@@ -18,6 +18,8 @@ const (
 	eofPayload = "\xfe\x00\x00\x02\x00"
 )
 
+var columnPayload = "\x03def\x00\x00\x00\x00\x00\x0c" + strings.Repeat("\x00", 12)
+
 // loginResponses has the packets that a source with all capabilities sends at each step of connectToSource.
 var loginResponses = []struct {
 	step     string
@@ -25,7 +27,7 @@ var loginResponses = []struct {
 }{
 	{"greeting", []string{"\x0a8.4.0\x00" + strings.Repeat("\xff", 43)}},
 	{"authentication", []string{okPayload}},
-	{"account query", []string{"\x01", "\x03def\x00\x00\x00\x00\x00\x0c" + strings.Repeat("\x00", 12), eofPayload, "\x05app@%", eofPayload}},
+	{"account query", []string{"\x02", columnPayload, columnPayload, eofPayload, "\x05app@%\x04shop", eofPayload}},
 	{"session tracking", []string{okPayload}},
 }
 
