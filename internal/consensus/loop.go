@@ -205,6 +205,9 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			Type: raftpb.MsgApp.Enum(), To: message.To, Term: message.Term,
 			Index: metadata.Index, LogTerm: metadata.Term, Commit: metadata.Index, Context: []byte(snapshotHint),
 		})
+	case raftpb.MsgApp:
+		r.removeRepeatedEntries(message)
+		r.sendMessage(message)
 	case raftpb.MsgPreVote:
 		if r.mayCampaign() {
 			r.sendMessage(message)

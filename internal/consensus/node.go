@@ -56,6 +56,7 @@ type Node struct {
 	// loop serves the probe links. It is nil on a system that does not support one.
 	loop    *eventloop.Loop
 	uploads uploadTable
+	relays  *relayTable
 	replica atomic.Pointer[replica]
 	// changeSlot serializes the membership changes of a leader.
 	changeSlot chan struct{}
@@ -72,6 +73,8 @@ type Node struct {
 	isCatchingUp atomic.Bool
 	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
 	isApplyingFiles atomic.Bool
+	// partialEntryTime is when bytes of a large append last arrived, or nil.
+	partialEntryTime atomic.Pointer[time.Time]
 	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
 	hasCompactionDebt atomic.Bool
 
@@ -89,7 +92,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node := &Node{
 		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
-		proposals: newProposalQueue(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
+		proposals: newProposalQueue(), relays: newRelayTable(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
 		fileGate: semaphore.NewWeighted(fileGateCapacity), foundingRequests: make(chan chan<- FoundingResult),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())

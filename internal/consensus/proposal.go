@@ -39,7 +39,7 @@ func newProposal(term uint64, dataSize int) *Proposal {
 }
 
 // Wait returns nil once the entry is applied on this node, or an error that
-// wraps ErrNotCommitted or ErrOutcomeUnknown. Unless entries are being applied,
+// wraps ErrNotCommitted or ErrOutcomeUnknown. Unless entries are being transferred or applied,
 // it returns within 20 election timeouts.
 func (p *Proposal) Wait(ctx context.Context) error {
 	select {

@@ -170,13 +170,16 @@ func (r *replica) stepDown() {
 	}
 }
 
-// checkProgress ends a leadership under which nothing gets applied, so that every
+// checkProgress ends a leadership under which nothing gets applied or transferred, so that every
 // proposal has an outcome within a bounded time. A leader that is not established
 // has no proposals, and may take as long as its backlog needs.
 func (r *replica) checkProgress() {
 	appliedIndex := r.node.appliedIndex.Load()
 	if appliedIndex != r.progressIndex || !r.node.proposals.hasAppended() || !r.node.views.load().isEstablishedLeader() {
 		r.progressIndex, r.progressTick = appliedIndex, r.tickCount
+	}
+	if r.progressTick != r.tickCount && appliedIndex == r.status.GetCommit() && r.isNextEntryInTransit() {
+		r.progressTick = r.tickCount
 	}
 	if r.tickCount-r.progressTick < progressTickCount || r.isApplyingFiles(appliedIndex) {
 		return

@@ -18,8 +18,6 @@ const (
 	// maximumTransferCount bounds the files in transit to one member.
 	maximumTransferCount = 8
 	transferRetryDelay   = 20 * time.Millisecond
-	// minimumRelaySize is the size below which the extra hop saves too little.
-	minimumRelaySize = 1 << 20
 	// reverificationDelay is the time without an acknowledgement after which the leader verifies its own copy.
 	reverificationDelay relativeDuration = 4
 )
@@ -71,7 +69,7 @@ func (n *Node) DiscardFile(file logentry.FileReference) {
 func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentry.FileReference) error {
 	offerContext, stopOffering := context.WithCancel(leading.leadership)
 	defer stopOffering()
-	relay := n.chooseRelay(file)
+	route := n.newFileRoute(file.Size)
 	syncedIDs := make(chan uint64)
 	offered, holderIDs := map[uint64]bool{}, n.uploads.listHolderIDs(file.ID)
 	for {
@@ -81,7 +79,7 @@ func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentr
 				offered[member.ID] = true
 				isReserved := n.reserveTransfer(member.ID)
 				n.uploads.transfers.Go(func() {
-					if n.transferFile(offerContext, leading.leadership, member, relay, file, isReserved) {
+					if n.transferFile(offerContext, leading.leadership, member, route, file, isReserved) {
 						select {
 						case syncedIDs <- member.ID:
 						case <-offerContext.Done():
@@ -92,6 +90,7 @@ func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentr
 		}
 		if hasFileQuorum(current.configuration, holderIDs) {
 			n.uploads.setHolderIDs(file.ID, holderIDs)
+			route.recordQuorum(holderIDs)
 			return nil
 		}
 		if !slices.Contains(holderIDs, current.id) {
@@ -106,6 +105,8 @@ func (n *Node) syncFileOnQuorum(ctx context.Context, leading *view, file logentr
 		case id := <-syncedIDs:
 			holderIDs = append(holderIDs, id)
 		case <-current.replaced:
+		case <-route.expired:
+			route.replaceRelay()
 		case <-time.After(reverificationDelay.scale(n.config.ElectionTimeout)):
 			// No member accepts a file that was corrupted after its import.
 			if err := n.files.Verify(file, diskfile.SkipThrottling); err != nil {
@@ -126,16 +127,10 @@ func (n *Node) reserveTransfer(id uint64) bool {
 
 // transferFile starts attempts until one succeeds or offerContext ends. A member
 // that misses the file fetches it when it applies the entry.
-func (n *Node) transferFile(offerContext, leadership context.Context, member, relay Member, file logentry.FileReference, isReserved bool) bool {
-	sources := []bulk.Source{{Address: n.config.PeerAddress}}
-	if relay.ID != 0 && relay.ID != member.ID {
-		sources = append([]bulk.Source{{Address: relay.PeerAddress, Upstream: n.config.PeerAddress}}, sources...)
-		n.uploads.addRelayedTransfers(relay.ID, 1)
-		defer n.uploads.addRelayedTransfers(relay.ID, -1)
-	}
+func (n *Node) transferFile(offerContext, leadership context.Context, member Member, route *fileRoute, file logentry.FileReference, isReserved bool) bool {
 	for ; ; isReserved = n.reserveTransfer(member.ID) {
 		if isReserved {
-			err := n.files.RequestStore(leadership, member.PeerAddress, file, sources)
+			err := n.requestStore(leadership, member, route, file)
 			n.uploads.releaseTransfer(member.ID)
 			if err == nil {
 				return true
@@ -148,25 +143,19 @@ func (n *Node) transferFile(offerContext, leadership context.Context, member, re
 	}
 }
 
-// chooseRelay returns the follower that forwards the file to the others, so that
-// the leader sends it once. It has the fewest transfers in progress, in either direction, so a
-// member with a slow link relays little. Ties rotate.
-func (n *Node) chooseRelay(file logentry.FileReference) (relay Member) {
-	peers := n.listReachablePeers()
-	if len(peers) < 2 || file.Size < minimumRelaySize {
-		return Member{}
-	}
-	n.uploads.mutex.Lock()
-	defer n.uploads.mutex.Unlock()
-	n.uploads.rotation++
-	countTransfers := func(id uint64) int { return n.uploads.transferCounts[id] + n.uploads.relayedCounts[id] }
-	for offset := range peers {
-		candidate := peers[(n.uploads.rotation+offset)%len(peers)]
-		if relay.ID == 0 || countTransfers(candidate.ID) < countTransfers(relay.ID) {
-			relay = candidate.Member
+// requestStore returns once member has synced the file. It repeats the request whenever the relay is replaced.
+func (n *Node) requestStore(leadership context.Context, member Member, route *fileRoute, file logentry.FileReference) error {
+	for {
+		assignment := route.assignment.Load()
+		ctx, cancel := context.WithCancel(leadership)
+		context.AfterFunc(assignment.ctx, cancel)
+		n.relays.addTransfers(member.ID, assignment.relay.ID, 1)
+		err := n.files.RequestStore(ctx, member.PeerAddress, file, assignment.listSources(member.ID, n.config.PeerAddress))
+		n.relays.addTransfers(member.ID, assignment.relay.ID, -1)
+		if cancel(); err == nil || assignment.ctx.Err() == nil {
+			return err
 		}
 	}
-	return relay
 }
 
 // uploadTable tracks the files of the term in which this node last led.
@@ -178,9 +167,8 @@ type uploadTable struct {
 	term  uint64
 	// files has every file of term that is neither discarded nor compacted.
 	files map[string]upload
-	// transferCounts has the transfers in progress to each member, and relayedCounts those through it.
-	transferCounts, relayedCounts map[uint64]int
-	rotation                      int
+	// transferCounts has the transfers in progress to each member.
+	transferCounts map[uint64]int
 }
 
 type upload struct {
@@ -301,15 +289,6 @@ func (t *uploadTable) reserveTransfer(id uint64) bool {
 	}
 	t.transferCounts[id]++
 	return true
-}
-
-func (t *uploadTable) addRelayedTransfers(id uint64, count int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.relayedCounts == nil {
-		t.relayedCounts = map[uint64]int{}
-	}
-	t.relayedCounts[id] += count
 }
 
 func (t *uploadTable) releaseTransfer(id uint64) {

@@ -2,34 +2,20 @@ package bulk
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/transport"
 )
-
-// readTimeout is how long a source may send nothing before the next one is tried.
-const readTimeout = 3 * time.Second
 
 // ErrNotFound means that every source answered that it lacks the file, or sent
 // a corrupt copy.
 var ErrNotFound = errors.New("no source has an intact copy of the file")
-
-// Source is a peer from which to download.
-type Source struct {
-	Address string `json:"address"`
-	// Upstream, if set, makes the source a relay: it downloads the file from
-	// Upstream and forwards each chunk as it arrives.
-	Upstream string `json:"upstream,omitempty"`
-}
 
 // Download is one attempt to obtain a file, shared by all who need it.
 type Download struct {
@@ -41,6 +27,10 @@ type Download struct {
 	// and replaced when that changes.
 	written  int64
 	progress chan struct{}
+	// requestedSources are those of the last request, and remainingSources the ones that have not failed since.
+	requestedSources, remainingSources []Source
+	// cancelSource ends the stream from remainingSources[0]. It may be nil.
+	cancelSource context.CancelCauseFunc
 }
 
 // Wait returns nil once the file is verified and synced.
@@ -91,7 +81,7 @@ func (s *Store) StartDownload(reference logentry.FileReference, sources []Source
 	if running := s.downloads[reference.ID]; running != nil {
 		return running
 	}
-	download := &Download{done: make(chan struct{}), progress: make(chan struct{})}
+	download := &Download{done: make(chan struct{}), progress: make(chan struct{}), requestedSources: sources, remainingSources: sources}
 	switch {
 	case !idPattern.MatchString(reference.ID):
 		download.err = fmt.Errorf("file id %q is invalid", reference.ID)
@@ -102,7 +92,7 @@ func (s *Store) StartDownload(reference logentry.FileReference, sources []Source
 	default:
 		s.downloads[reference.ID] = download
 		s.group.Go(func() {
-			download.err = s.downloadFile(download, reference, sources)
+			download.err = s.downloadFile(download, reference)
 			s.mutex.Lock()
 			delete(s.downloads, reference.ID)
 			s.mutex.Unlock()
@@ -117,20 +107,23 @@ func (s *Store) StartDownload(reference logentry.FileReference, sources []Source
 // diskError is a failure of the local disk, which no other source can remedy.
 type diskError struct{ error }
 
-func (s *Store) downloadFile(download *Download, reference logentry.FileReference, sources []Source) error {
+func (s *Store) downloadFile(download *Download, reference logentry.FileReference) error {
 	if s.storeDerivedFile(reference) {
 		download.publishProgress(reference.Size)
 		return nil
 	}
-	failure := ErrNotFound
-	if len(sources) == 0 {
-		failure = errors.New("no source is reachable")
+	if !download.hasSource() {
+		return fmt.Errorf("download file %s: no source is reachable", reference.ID)
 	}
-	for _, source := range sources {
-		err := s.copyFromSource(download, reference, source)
+	failure := ErrNotFound
+	for download.hasSource() {
+		content := &sourceReader{store: s, download: download, reference: reference}
+		err := s.storeContent(download, reference, content)
+		content.closeStream()
 		if err == nil {
 			return nil
 		}
+		download.removeSource(content.source)
 		download.publishProgress(0)
 		_ = s.options.FS.Remove(s.formatScratchPath(reference.ID)) // Open removes what is left.
 		if fault, isFault := errors.AsType[diskError](err); isFault {
@@ -139,30 +132,16 @@ func (s *Store) downloadFile(download *Download, reference logentry.FileReferenc
 			return err
 		}
 		if !errors.Is(err, ErrNotFound) {
-			failure = fmt.Errorf("from %s: %w", source.Address, err)
+			failure = fmt.Errorf("from %s: %w", content.source.Address, err)
 		}
 	}
 	return fmt.Errorf("download file %s: %w", reference.ID, failure)
 }
 
-func (s *Store) copyFromSource(download *Download, reference logentry.FileReference, source Source) error {
-	ctx, cancel := context.WithTimeout(s.ctx, readTimeout)
-	defer cancel()
-	stream, err := s.options.Dial(ctx, source.Address, readService)
-	if err != nil {
+func (s *Store) storeContent(download *Download, reference logentry.FileReference, content *sourceReader) error {
+	if err := content.openStream(); err != nil {
 		return err
 	}
-	defer transport.CloseWhenDone(s.ctx, stream)()
-	limited := transport.IdleLimitedStream{Stream: stream, Timeout: readTimeout}
-	answer, err := transport.Exchange[json.RawMessage](limited, readRequest{Reference: reference, Upstream: source.Upstream, AcceptsCoding: true})
-	if err != nil {
-		return err
-	}
-	if string(answer) != answerCoded {
-		return ErrNotFound
-	}
-	content := &codingReader{stream: limited}
-
 	path := s.formatScratchPath(reference.ID)
 	file, err := diskfile.CreateLarge(s.options.FS, path)
 	if err != nil {
