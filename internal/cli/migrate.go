@@ -215,8 +215,10 @@ func newVerifyCommand() *cobra.Command {
 			if err == nil {
 				err = printResult(session, report, printVerifyReport)
 			}
-			if err == nil && !report.IsEqual {
+			if err == nil && len(report.ListDifferences()) > 0 {
 				return errors.New("the cluster differs from the source")
+			} else if err == nil && !report.IsEqual {
+				return errors.New("the cluster may differ from the source")
 			}
 			return err
 		})

@@ -154,8 +154,11 @@ func printVerifyReport(output io.Writer, report *verify.Report) {
 	for _, name := range report.UncomparedTables {
 		fmt.Fprintf(output, "%s was not compared, because it is being copied again.\n", name)
 	}
+	for _, name := range report.ReplacedObjects {
+		fmt.Fprintf(output, "%s was copied again, because its text could not be compared.\n", name)
+	}
 	for _, sentence := range report.InconclusiveObjects {
-		fmt.Fprintf(output, "%s; compare SHOW CREATE on both sides.\n", sentence)
+		fmt.Fprintf(output, "%s; define it again, on the side that accepts writes, with the text of SHOW CREATE on the source.\n", sentence)
 	}
 	if report.RecopyCommand != "" {
 		fmt.Fprintln(output, "To copy those tables again, run:", report.RecopyCommand)

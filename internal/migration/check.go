@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
-	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -177,34 +176,5 @@ func (t *term) detectSourceFailover(ctx context.Context, config source.Config) e
 		}
 		current.ComparedServerUUID = uuid
 		return nil
-	})
-}
-
-// checkSchemaAfterFailover precedes the freeze. If continuous DDL interrupts it, drainStream compares the schema of the fenced source.
-func (t *term) checkSchemaAfterFailover(ctx context.Context) error {
-	err := t.compareSchemaAfterFailover(ctx)
-	t.hasComparedSchema.Store(err == nil)
-	if source.IsCausedByDDL(err) {
-		return nil
-	}
-	return err
-}
-
-// compareSchemaAfterFailover refuses the objects in which a promoted replica differs from the server that was loaded.
-func (t *term) compareSchemaAfterFailover(ctx context.Context) error {
-	current, err := readRecord(t.machine.State())
-	if err != nil || current.SourceUUID == "" || cmp.Or(current.ComparedServerUUID, current.SourceUUID) == current.SourceUUID {
-		return err
-	}
-	options := t.newVerifyOptions(current)
-	options.TableIDs, options.IncludesSchema, options.MayLackEvents = map[uint32]bool{}, true, true
-	isRetryable := func(err error) bool { return stream.IsTransient(err) && !source.IsCausedByDDL(err) }
-	return retry(ctx, isRetryable, func(ctx context.Context) error {
-		report, err := verify.Run(ctx, options)
-		if err != nil || report.IsEqual {
-			return err
-		}
-		return fmt.Errorf("the source differs from the server that was loaded: %.*s; `transload migrate verify` lists all differences",
-			maxDifferenceLength, strings.Join(report.SchemaDifferences, "; "))
 	})
 }

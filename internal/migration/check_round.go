@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 var errRoundOutdated = errors.New("DDL or a verification has superseded every comparison of rows in this round")
@@ -64,6 +65,10 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 			return errSuperseded
 		}
 		state := t.machine.State()
+		verification, err := readCheckRecord(state, verifyRecordName)
+		if err != nil {
+			return err
+		}
 		transaction.Records = listObsoleteCheckRecords(state)
 		if len(scanned) > 0 {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
@@ -88,6 +93,9 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 			}
 			if len(result.Differences) > 0 && latest.revision == check.revision {
 				t.logger.Error("table differs from the source", "table", latest.table.QualifiedName())
+				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
+			} else if len(result.Differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)) && txn.IsDifferingTable(state, check.table) {
+				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, false))
 			}
 			transaction.Records = append(transaction.Records, result.encode(getCheckRecordName(check.table)))
 		}
@@ -136,10 +144,8 @@ func (t *term) compareDefinitions(ctx context.Context, current record, checks []
 		return nil, err
 	}
 	defer conn.Close()
-	if current.Reverse != nil {
-		if err := waitUntilSourceHas(ctx, conn, t.machine.State().ExecutedGTIDSet()); err != nil {
-			return nil, err
-		}
+	if err := waitUntilSourceHasState(ctx, current, t.machine.State()); err != nil {
+		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
 	differences := map[uint32][]string{}

@@ -26,8 +26,9 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 	if err == nil {
 		err = session.stopEventScheduler(startContext, current) // A restart of the source starts it.
 	}
+	reserver := lockReserver{term: t, session: session}
 	if err == nil {
-		err = t.reserveNamedLocks(startContext, session, current)
+		err = reserver.reserveLocks(startContext, current)
 	}
 	refill := memoryRefill{term: t, session: session}
 	if err == nil && current.Reverse != nil {
@@ -72,7 +73,7 @@ func (t *term) runCompletedPhase(ctx context.Context, current record) error {
 			}
 		}
 		if err == nil {
-			err = t.reserveNamedLocks(ctx, session, current)
+			err = reserver.reserveLocks(ctx, current)
 		}
 		if err == nil && !areEventsFenced {
 			areEventsFenced, err = t.completeEventFence(ctx, session, current)

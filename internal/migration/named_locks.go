@@ -15,7 +15,7 @@ import (
 // Neither side knows the named locks (GET_LOCK) of the other, and a session that only holds one never meets a fence.
 // A cutover and a rollback therefore end the source's holders in the freeze. txn.NamedLockFenceRecordName ends the cluster's.
 
-// maxReservedLockCount bounds the names that reserveNamedLocks acquires.
+// maxReservedLockCount bounds the locks that a lockReserver acquires.
 const maxReservedLockCount = 1000
 
 // errNamedLocksHidden means that any session of the source may hold a named lock.
@@ -65,11 +65,13 @@ func (s transloadServer) listNamedLocks(ctx context.Context) ([]namedLockRequest
 	return queryNamedLocks(ctx, s.conn, "TRANSLOAD NAMED LOCKS")
 }
 
-// listDirectNamedLocks omits the locks of the migration, and those of proxied sessions, which their node ends with error 1152.
+// listDirectNamedLocks omits the locks of any node's migration, and those of proxied sessions, which their node ends with error 1152.
 func listDirectNamedLocks(ctx context.Context, conn *source.Conn, ownUser string) ([]namedLockRequest, error) {
 	server := newSourceServer(conn)
 	requests, err := server.listNamedLocks(ctx)
-	requests = slices.DeleteFunc(requests, func(request namedLockRequest) bool { return conn.IsOwnSession(request.connectionID) })
+	requests = slices.DeleteFunc(requests, func(request namedLockRequest) bool {
+		return strings.HasPrefix(request.name, "transload.") || strings.HasPrefix(request.name, "transload:")
+	})
 	if len(requests) == 0 {
 		return nil, err
 	}
@@ -119,9 +121,16 @@ func (t *term) endVisibleNamedLockHolders(ctx context.Context, session controlSe
 	return names, err
 }
 
-// reserveNamedLocks keeps a client that reconnects to the fenced source from acquiring its lock there again. It ends the current holders,
-// and acquires their locks, and those that the freeze has released, for as long as session lasts.
-func (t *term) reserveNamedLocks(ctx context.Context, session controlSession, current record) error {
+// lockReserver keeps a client that reconnects to the fenced source from acquiring its lock there again, for as long as session lasts.
+type lockReserver struct {
+	term          *term
+	session       controlSession
+	reservedCount int
+}
+
+// reserveLocks ends the current holders, and acquires their locks and those that the freeze has released.
+func (r *lockReserver) reserveLocks(ctx context.Context, current record) error {
+	t, session := r.term, r.session
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	names, err := t.endVisibleNamedLockHolders(ctx, session, current)
@@ -129,17 +138,14 @@ func (t *term) reserveNamedLocks(ctx context.Context, session controlSession, cu
 		return err
 	}
 	names, t.releasedLockNames = slices.Compact(slices.Sorted(slices.Values(append(names, t.releasedLockNames...)))), nil
-	if len(names) == 0 {
+	if names = names[:min(len(names), maxReservedLockCount-r.reservedCount)]; len(names) == 0 || errors.Is(err, errKillDenied) {
 		return nil
 	}
-	// A session releases its locks shortly after KILL has returned.
-	waitSeconds := 1
-	if errors.Is(err, errKillDenied) {
-		waitSeconds = 0
-	}
+	r.reservedCount += len(names)
 	var calls []string
-	for _, name := range names[:min(len(names), maxReservedLockCount)] {
-		calls = append(calls, fmt.Sprintf("GET_LOCK(_utf8mb4 X'%x', %d)", name, waitSeconds))
+	for _, name := range names {
+		// A session releases its locks shortly after KILL has returned.
+		calls = append(calls, fmt.Sprintf("GET_LOCK(_utf8mb4 X'%x', 1)", name))
 	}
 	// AND limits the statement to one timeout. The next call finds the holder that has caused it.
 	if err := session.Execute(ctx, "DO "+strings.Join(calls, " AND ")); !isRefusal(err) {

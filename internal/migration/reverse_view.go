@@ -25,6 +25,7 @@ var errApplierFailed = errors.New("the reverse stream is not running")
 
 // openReverseViewAt is verify.Options.ViewAt while the source follows the cluster.
 func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
+	t.waitForReverseBacklog(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*reverseStepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
 	defer cancel()
 	if err := poll.WaitUntil(ctx, t.checkRefillHasEnded); err != nil {
@@ -49,6 +50,19 @@ func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.
 		return t.restartApplier(sessionContext, stream)
 	})
 	return view, cmp.Or(requestError, err)
+}
+
+// waitForReverseBacklog waits, without a timeout, until the source has the transactions before the call. It also returns if the
+// reverse stream stops or fails, which the caller's next step reports.
+func (t *term) waitForReverseBacklog(ctx context.Context) {
+	ctx, cancel := cancelWhen(ctx, errApplierFailed, func() bool {
+		status := t.reverseStatus.Load()
+		return status != nil && !status.Running
+	})
+	defer cancel()
+	if current, err := readRecord(t.machine.State()); err == nil {
+		_ = waitUntilSourceHasState(ctx, current, t.machine.State())
+	}
 }
 
 // runOnReverseSession lends the session of runCompletedPhase to run, whose error ends that session. It fails only if run did not start.
@@ -125,8 +139,21 @@ func waitUntilSourceHas(ctx context.Context, conn *source.Conn, required gtid.Se
 		} else if state.applierError != "" {
 			return fmt.Errorf("%w: %s", errApplierFailed, state.applierError)
 		}
-		if err := backoff.Wait(ctx); err != nil {
-			return err
+		if backoff.Wait(ctx) != nil {
+			return context.Cause(ctx)
 		}
 	}
+}
+
+// waitUntilSourceHasState returns when the source has the transactions of state, which it has at once unless it follows the cluster.
+func waitUntilSourceHasState(ctx context.Context, current record, state *statemachine.State) error {
+	if current.Reverse == nil {
+		return nil
+	}
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return waitUntilSourceHas(ctx, conn, state.ExecutedGTIDSet())
 }

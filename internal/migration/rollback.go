@@ -76,15 +76,14 @@ func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Dur
 	if err == nil {
 		err = t.validateSettingsForSource(checkContext, checked)
 	}
-	// The fence would end a body between two of its commits, and neither side would run the rest.
-	eventPause, resumeEvents := context.WithCancel(ctx)
-	defer resumeEvents()
+	var resumeEvents func()
 	if err == nil {
-		err = t.manager.config.PauseEvents(eventPause)
+		resumeEvents, err = t.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
+	defer resumeEvents()
 	if checked.Proxy != nil {
 		t.waitForLowReverseLag(ctx, checked)
 	}
@@ -93,6 +92,22 @@ func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Dur
 	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		return beginRollbackAttempt(current, transaction, checked.AttemptNumber, timeout, t.epoch.State().Gate.Mode)
 	})
+}
+
+// pauseEvents waits, until checkContext ends, for the event runs that have committed. The fence would end such a body, and neither side would
+// run the rest. A pause delays the other events, whose times the source may skip, so they catch up between pauses of growing length.
+func (t *term) pauseEvents(ctx, checkContext context.Context) (resume func(), err error) {
+	const catchUpTime = 2 * time.Second
+	for timeout := time.Second; ; timeout = min(2*timeout, time.Minute) {
+		pause, resume := context.WithCancel(ctx)
+		timer := time.AfterFunc(timeout, resume)
+		if err = t.manager.config.PauseEvents(pause); timer.Stop() && err == nil {
+			return resume, nil
+		}
+		if resume(); poll.Sleep(checkContext, catchUpTime) != nil {
+			return nil, cmp.Or(err, context.Cause(checkContext))
+		}
+	}
 }
 
 // waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.

@@ -55,8 +55,6 @@ type term struct {
 	releasedLockNames []string
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
-	// hasComparedSchema is true if the last checkSchemaAfterFailover of this term left nothing for the freeze to compare.
-	hasComparedSchema atomic.Bool
 }
 
 func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {

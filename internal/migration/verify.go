@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // Verify compares the cluster with the source at one GTID set, while both keep running. A difference
@@ -51,6 +52,9 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 		if result, err = t.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 			return err
 		}
+		if err := t.resolveInconclusiveObjects(ctx, current, result); err != nil {
+			return err
+		}
 		result.Replica = replica
 		if current.Reverse == nil {
 			result.RecopyCommand = m.formatRecopyCommand(result.DifferingTables)
@@ -71,9 +75,14 @@ func (t *term) recordVerification(initialResult []byte, revisions map[uint32]str
 		if err := recordEqualRows(transaction, state, revisions, report); err != nil {
 			return err
 		}
-		if !report.IsEqual {
+		if differences := report.ListDifferences(); len(differences) > 0 {
+			for _, name := range report.DifferingTables {
+				if table := state.Catalog.Table(name.Database, name.Name); table != nil {
+					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))
+				}
+			}
 			transaction.Records = append(transaction.Records, checkRecord{
-				Revision: strconv.FormatUint(state.AppliedIndex, 10), Differences: report.ListDifferences(),
+				Revision: strconv.FormatUint(state.AppliedIndex, 10), Differences: differences,
 				Tables: report.DifferingTables, HasDifferingRoutine: report.HasDifferingRoutine,
 			}.encode(verifyRecordName))
 			return nil
@@ -85,6 +94,9 @@ func (t *term) recordVerification(initialResult []byte, revisions map[uint32]str
 		// A difference that was recorded in the meantime may be newer than the report.
 		if bytes.Equal(state.Record(verifyRecordName), initialResult) {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyRecordName})
+			for name := range state.ScanRecords(txn.DifferingTableRecordPrefix) {
+				transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
+			}
 		}
 		summary, err := summarizeChecks(state, current)
 		for _, table := range summary.differingTables {

@@ -20,6 +20,8 @@ type Session struct {
 	// CommitHook and ReplicaRules may be nil.
 	CommitHook   CommitHook
 	ReplicaRules ReplicaRules
+	// ReadsDifferingTables permits reads of a table for which IsDifferingTable is true.
+	ReadsDifferingTables bool
 
 	manager *Manager
 	id      uint64

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -151,16 +152,16 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if stored := snapshot.Catalog.TableByID(table.ID); stored != nil && stored.Version < table.Version && !hasSameNames(stored, table) {
 		t.hasReadLaterNames = true
 	}
-	return t.iterators, checkView(snapshot, t.statement.hasFreshSnapshot, table, index)
+	return t.iterators, t.checkView(snapshot, t.statement.hasFreshSnapshot, table, index)
 }
 
 // checkView fails unless view can show index as table defines it. isFresh is true if view was opened during the statement.
-func checkView(view *statemachine.View, isFresh bool, table *catalog.Table, index *catalog.Index) error {
+func (t *Transaction) checkView(view *statemachine.View, isFresh bool, table *catalog.Table, index *catalog.Index) error {
 	if view.Gate.GetMode(table.Database) == logentry.GateLoading {
 		return statemachine.GateError{Mode: logentry.GateLoading}
 	}
 	stored := view.Catalog.TableByID(table.ID)
-	if err := refuseRecopiedTable(table, stored); err != nil {
+	if err := cmp.Or(refuseRecopiedTable(table, stored), t.options.Session.rejectDifferingTable(view.State, table)); err != nil {
 		return err
 	}
 	switch {

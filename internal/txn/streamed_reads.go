@@ -111,7 +111,7 @@ func (t *Transaction) openStreamedView(ctx context.Context, table *catalog.Table
 			return nil, err
 		}
 	}
-	return t.streamed.view.Reader, checkView(t.streamed.view, true, table, index)
+	return t.streamed.view.Reader, t.checkView(t.streamed.view, true, table, index)
 }
 
 func (r *streamedReads) closeView() {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,7 +50,7 @@ func (t *Transaction) passGate(ctx context.Context, table *catalog.Table, mode L
 	if gateMode == logentry.GateOpen {
 		return refuseRecopiedTable(table, nil)
 	}
-	return refuseRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID))
+	return cmp.Or(refuseRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID)), t.options.Session.rejectDifferingTable(epoch.State(), table))
 }
 
 // checkAuthority fails if the stream of a migration may have written under one of the transaction's locks.

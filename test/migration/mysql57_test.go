@@ -135,7 +135,8 @@ func TestMySQL57RefusesUnsupportedSources(t *testing.T) {
 	clustertest.Execute(t, open, "BEGIN", "INSERT INTO entries (note) VALUES ('open')")
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only", "--no-reverse-stream")
 	_, err := open.ExecContext(t.Context(), "COMMIT")
-	require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(err))
+	require.Error(t, err)
+	require.Equal(t, "0", queryValue(t, k.source, "SELECT COUNT(*) FROM entries WHERE note = 'open'"))
 	k.requireSameData()
 	k.requireOnlyClusterWritable()
 }

@@ -189,9 +189,9 @@ func TestLateTruncationOfAMemoryTableIsNoWriteOfTheSource(t *testing.T) {
 func TestTemporaryTableOfMySQL57IsNoWriteOfTheSource(t *testing.T) {
 	k, _ := newRestartableTakeover(t, 1, mysqltest.MySQL57)
 	k.follow()
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 	session := k.openSession(k.source)
 	clustertest.Execute(t, session, "CREATE TEMPORARY TABLE scratch (id INT)")
-	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 	final := readExecutedSet(t, k.source)
 	discardSession(session)
 	k.waitForCondition(k.source, "NOT GTID_SUBSET(@@global.gtid_executed, '"+final.String()+"')")

@@ -278,9 +278,12 @@ func TestRollbackDisablesACompletedEventBeforeItRemovesThePersistedFence(t *test
 	k.execute(eventRuns)
 	k.follow()
 	k.RunCLI("migrate", "cutover")
-	clustertest.Execute(t, k.connect(k.Leader()), "CREATE EVENT payout ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN "+formatRunInsert("payout")+"; DO SLEEP(300); END")
+	clustertest.Execute(t, k.connect(k.Leader()), "CREATE EVENT payout ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN "+formatRunInsert("payout")+
+		"; WHILE @@global.event_scheduler = 'ON' DO DO SLEEP(0.05); END WHILE; END")
 	k.waitForCondition(k.source, "COUNT(*) FROM runs")
-	k.executeUnlogged("ALTER EVENT payout ENABLE") // As an event that the cutover could not disable.
+	k.requireRefusal("`payout` has committed a part of its body", "migrate", "rollback", "--timeout", "5s")
+	clustertest.Execute(t, k.connect(k.Leader()), "SET GLOBAL event_scheduler = OFF") // The run ends, and the event stays enabled.
+	k.executeUnlogged("ALTER EVENT payout ENABLE")                                    // As an event that the cutover could not disable.
 	k.execute("SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON")
 	k.RunCLI("migrate", "rollback")
 	require.Regexp(t, "^ALTER .* DISABLE$", queryValue(t, k.source,

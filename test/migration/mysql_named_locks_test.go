@@ -41,8 +41,7 @@ func TestNamedLockHasOneHolderAfterEachSwitch(t *testing.T) {
 			}()
 			k.waitForCondition(k.source, "COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE = 'User lock' AND INFO LIKE '%job%'")
 			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
-			<-waitResult
-			require.False(t, isGranted.Bool, "the waiter got the lock on the fenced source")
+			require.False(t, <-waitResult == nil && isGranted.Bool, "the waiter got the lock on the fenced source")
 			require.False(t, isSessionOpen(t, sourceHolder))
 			require.Equal(t, options == nil, isSessionOpen(t, bystander))
 
@@ -71,7 +70,8 @@ func TestCutoverEndsNamedLockHoldersOfTheBuiltInUpstream(t *testing.T) {
 func TestOldSourceDoesNotKeepGrantingNamedLocks(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.follow()
-	k.acquireNamedLock(k.source)
+	uninstrumented := k.openSession(k.source)
+	clustertest.Execute(t, uninstrumented, "UPDATE performance_schema.threads SET INSTRUMENTED = 'NO' WHERE PROCESSLIST_ID = CONNECTION_ID()", "DO GET_LOCK('job', 0)")
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, "0", queryValue(t, k.source, "SELECT GET_LOCK('job', 0)"), "the holder has reconnected")
 	lateHolder := k.openSession(k.source)

@@ -86,7 +86,7 @@ func TestLaggingMySQL57StaysDurable(t *testing.T) {
 }
 
 func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
-	const query = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@slave_parallel_workers, @@slave_parallel_type)"
+	const query = "SELECT CONCAT_WS(',', @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@slave_parallel_workers, @@slave_parallel_type, @@slave_preserve_commit_order)"
 	k, server := newRestartableTakeover(t, 1, mysqltest.MySQL57, "--lc-messages-dir="+t.TempDir()) // Its errors then have only numbers.
 	k.follow()
 	for _, crashesSource := range []bool{false, true} {
@@ -96,7 +96,7 @@ func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
 		clustertest.Execute(t, blocker, "LOCK TABLES totals READ")
 		clustertest.Execute(t, k.connect(k.Leader()), "CREATE INDEX added ON totals (id)", "DROP INDEX added ON totals")
 		waitForRollback := k.startCLI("migrate", "rollback", "--timeout", "100s")
-		k.waitForCondition(k.source, "@@slave_parallel_workers > 0")
+		k.waitForCondition(k.source, "@@slave_parallel_workers > 0 AND @@slave_preserve_commit_order")
 		require.Equal(t, "1,1", queryValue(t, k.source, syncSettingsQuery))
 		if crashesSource {
 			server.AddOptions("--super-read-only=ON")
@@ -112,7 +112,7 @@ func TestMySQL57AppliesInParallelForARollback(t *testing.T) {
 		k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 		output, err := waitForRollback()
 		require.NoError(t, err, output)
-		require.Equal(t, "1,1,0,DATABASE", queryValue(t, k.source, query))
+		require.Equal(t, "1,1,0,DATABASE,0", queryValue(t, k.source, query))
 		k.requireSameData()
 	}
 }

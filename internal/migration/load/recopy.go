@@ -147,19 +147,16 @@ func isView(definition source.Definition) bool { return definition.Kind == strin
 // If the source cannot print that text, as for a view that later DDL has broken, an existing view stays.
 func (p *SchemaPlan) replaceView(ctx context.Context, snapshot *source.Snapshot, view source.Definition) error {
 	schema := &source.Schema{Databases: []string{view.Database}, Definitions: []source.Definition{view}}
-	base, err := dropReplacedObjects(p.Catalog, schema)
-	if err != nil {
-		return err
-	}
-	if err = snapshot.ReadDefinitions(ctx, schema, nil); source.IsTransient(err) || ctx.Err() != nil {
+	err := snapshot.ReadDefinitions(ctx, schema, nil)
+	if source.IsTransient(err) || ctx.Err() != nil {
 		return cmp.Or(err, context.Cause(ctx))
 	}
-	replaced := &SchemaPlan{Catalog: base}
+	var replaced *catalog.Catalog
 	if err == nil {
-		err = replaced.add(schema.Definitions[0])
+		replaced, err = ReplaceObject(p.Catalog, schema.Definitions[0])
 	}
 	if err == nil {
-		p.Catalog = replaced.Catalog
+		p.Catalog = replaced
 	} else if !view.ExistsIn(p.Catalog) {
 		p.recordFailure(view, err)
 	}

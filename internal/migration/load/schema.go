@@ -159,6 +159,24 @@ func dropReplacedObjects(current *catalog.Catalog, schema *source.Schema) (*cata
 	return current.Apply(change)
 }
 
+// ReplaceObject returns current with the source's definition of a view or stored program. A trigger keeps its firing order.
+func ReplaceObject(current *catalog.Catalog, definition source.Definition) (*catalog.Catalog, error) {
+	base, err := dropReplacedObjects(current, &source.Schema{Definitions: []source.Definition{definition}})
+	if err != nil {
+		return nil, err
+	}
+	plan, kind := &SchemaPlan{Catalog: base}, catalog.ObjectKind(definition.Kind)
+	if err := plan.add(definition); err != nil {
+		return nil, err
+	}
+	if previous := current.Object(kind, definition.Database, definition.Name); previous != nil {
+		// No other goroutine has the new object yet.
+		object := plan.Catalog.Object(kind, definition.Database, definition.Name)
+		object.Order, object.CreateTime = previous.Order, previous.CreateTime
+	}
+	return plan.Catalog, nil
+}
+
 // createSchema creates, in one transaction, what the catalog lacks of the snapshot's objects,
 // takes over the accounts and settings of sourceConn, and makes the snapshot's set the load position. conn is to the snapshot's server.
 func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {

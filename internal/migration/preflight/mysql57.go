@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"context"
-	"regexp"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -12,8 +11,8 @@ import (
 
 // mysql57Differences are what an application of MySQL 5.7 may notice after the cutover, since the cluster behaves as MySQL 8.4.
 var mysql57Differences = []struct{ subject, problem, remedy string }{
-	{"collations", "columns keep their collations, but utf8mb4 without COLLATE means utf8mb4_0900_ai_ci, not utf8mb4_general_ci, in SET NAMES, CONVERT, " +
-		"introducers and new DDL; it compares trailing spaces and some letters differently", "name the collation, also in views and stored programs"},
+	{"collations", "definitions keep their collations, but utf8mb4 without COLLATE means utf8mb4_0900_ai_ci, not utf8mb4_general_ci, in SET NAMES, CONVERT, " +
+		"introducers and new DDL; it compares trailing spaces and some letters differently", "name the collation in the application's statements"},
 	{"GROUP BY", "it does not sort, and does not accept ASC or DESC", "add ORDER BY where the order matters"},
 	{"reserved words", "RANK, ROWS, GROUPS, SYSTEM, WINDOW and the other reserved words of MySQL 8 are not identifiers", "quote them"},
 	{"removed features", "tx_isolation, tx_read_only, the query cache and its variables, NO_AUTO_CREATE_USER, GRANT ... IDENTIFIED BY, " +
@@ -59,16 +58,6 @@ func (c *checker) checkLostCascades(schema *catalog.Catalog) {
 				"and the cluster does not, so tables such as "+table.QualifiedName()+" may differ", "upgrade the source to the last release of MySQL 5.7")
 			return
 		}
-	}
-}
-
-// utf8mb4ExpressionPattern matches CONVERT, CAST and introducers, whose result has the default collation of utf8mb4.
-var utf8mb4ExpressionPattern = regexp.MustCompile(`(?i)\b(?:using\s+|as\s+char\S*\s+(?:charset|character\s+set)\s+|_)utf8mb4\b`)
-
-func (c *checker) checkMySQL57Expressions(definition source.Definition) {
-	if c.conn.Dialect() == source.MySQL57 && utf8mb4ExpressionPattern.MatchString(definition.SQL) {
-		c.addWarning(definition.Describe(), "an expression in it names utf8mb4, whose default collation on the cluster is utf8mb4_0900_ai_ci",
-			"add COLLATE utf8mb4_general_ci if the value is compared, sorted or grouped")
 	}
 }
 

@@ -40,7 +40,6 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 	}
 	for _, definition := range schema.Definitions {
 		c.checkUncarriedDefinition(definition)
-		c.checkMySQL57Expressions(definition)
 	}
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {

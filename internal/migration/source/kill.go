@@ -47,7 +47,7 @@ func (c *Conn) ListClientSessionIDs(ctx context.Context) ([]uint64, error) {
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("parse the source's process list: %w", err)
-		case !isClient || c.IsOwnSession(id):
+		case !isClient || c.usage.ownsSession(row[idColumn]):
 		case row[stateColumn] == "User lock":
 			waiterIDs = append(waiterIDs, id)
 		default:
@@ -55,9 +55,4 @@ func (c *Conn) ListClientSessionIDs(ctx context.Context) ([]uint64, error) {
 		}
 	}
 	return append(waiterIDs, otherIDs...), err
-}
-
-// IsOwnSession reports whether this process has opened the session connectionID.
-func (c *Conn) IsOwnSession(connectionID uint64) bool {
-	return c.usage.ownsSession(strconv.FormatUint(connectionID, 10))
 }

@@ -153,6 +153,23 @@ func (c *Conn) listSchema(ctx context.Context, selection Selection) (*Schema, er
 	return schema, err
 }
 
+// ListDefinitions returns the kind and name of each object in databases, or in all user databases if that is empty. It opens no table.
+func (c *Conn) ListDefinitions(ctx context.Context, databases []string) ([]Definition, error) {
+	names, err := c.ListDatabases(ctx, nil)
+	schema := &Schema{Databases: slices.DeleteFunc(names, func(name string) bool { return !IsSelected(databases, name) })}
+	for index := 0; index < len(schema.Databases) && err == nil; index++ {
+		var rows [][]string
+		rows, err = c.Query(ctx, "SELECT TABLE_NAME, TABLE_TYPE FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+catalog.QuoteString(schema.Databases[index]))
+		for _, row := range rows {
+			schema.Tables = append(schema.Tables, TableSummary{Database: schema.Databases[index], Name: row[0], IsView: row[1] == "VIEW"})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.listObjects(ctx, schema)
+}
+
 // readDefinitions fills in definitions, which are in the order of Schema.Definitions.
 func (c *Conn) readDefinitions(ctx context.Context, definitions []*Definition) (err error) {
 	// A table's text is exact only without conversion, which replaces 4-byte characters. The text

@@ -14,9 +14,7 @@ import (
 )
 
 // MySQL prints parts of a view or stored program in its own form, and the cluster keeps the text that it has received. A mismatch
-// counts as a difference only if no such rewriting can cause it. Any other is reported as inconclusive, and blocks nothing.
-
-const queryPart, resultPart, modePart, schedulePart = "query", "result type", "sql_mode", "schedule"
+// counts as a difference only if no such rewriting can cause it. Any other is inconclusive.
 
 // objectComparison names the parts of an object that are not equal.
 type objectComparison struct {
@@ -36,62 +34,67 @@ func (c *objectComparison) addText(name string, onSource, inCluster []textToken)
 	c.addPart(name, slices.Equal(onSource, inCluster), !slices.Equal(listPortableTokens(onSource), listPortableTokens(inCluster)))
 }
 
-// compareObjects compares the views and stored programs that both sides have.
+// compareObjects reports a difference as inconclusive if DDL since the snapshot may have caused it.
 func (v *verifier) compareObjects(ctx context.Context, snapshot *source.Snapshot, schema *source.Schema, cluster *catalog.Catalog) error {
-	if len(cluster.AllObjects()) == 0 {
-		return nil
+	mismatches, err := compareObjects(ctx, v.options.Source, schema.Definitions, cluster)
+	for index := 0; index < len(mismatches) && err == nil; index++ {
+		var isRedefined bool
+		isRedefined, err = snapshot.IsObjectRedefined(ctx, mismatches[index].Definition)
+		if isRedefined || v.options.Followed != nil && v.options.Followed.State().Catalog.Version != cluster.Version {
+			mismatches[index].IsInconclusive = true
+		}
 	}
-	conn, err := source.Connect(ctx, v.options.Source)
+	v.report.AddMismatches(mismatches...)
+	return err
+}
+
+// compareObjects compares the views and stored programs that both sides have.
+func compareObjects(ctx context.Context, config source.Config, definitions []source.Definition, cluster *catalog.Catalog) (mismatches []Mismatch, err error) {
+	if len(cluster.AllObjects()) == 0 {
+		return nil, nil
+	}
+	conn, err := source.Connect(ctx, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer conn.Close()
 	// The default database of this session would change the result of SHOW CREATE VIEW.
-	queryConn, err := source.Connect(ctx, v.options.Source)
+	queryConn, err := source.Connect(ctx, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer queryConn.Close()
 	lastOrderByGroup := map[[4]string]int{}
-	for _, definition := range schema.Definitions {
+	for _, definition := range definitions {
 		object := cluster.Object(catalog.ObjectKind(definition.Kind), definition.Database, definition.Name)
 		if object == nil {
 			continue
 		}
-		comparison, err := compareObject(ctx, conn, queryConn, definition, object)
+		var comparison objectComparison
+		err := conn.ReadObjectDefinition(ctx, &definition)
+		if err == nil {
+			comparison, err = compareObject(ctx, queryConn, definition, object, cluster.GetProgramCollation(object))
+		}
 		if number := source.GetErrorNumber(err); number != 0 && !source.IsTransient(err) {
 			comparison.addPart(fmt.Sprintf("definition (error %d on the source)", number), false, false)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		if object.Kind == catalog.ObjectTrigger {
 			group := [4]string{object.Database, object.Table, object.Timing, object.Event}
 			comparison.addPart("firing order", object.Order >= lastOrderByGroup[group], true)
 			lastOrderByGroup[group] = object.Order
 		}
-		// After the cutover, no recopy could remove a mismatch that MySQL's rewriting has caused, and it would block the rollback.
-		isTolerated := v.options.IsReverse && !slices.ContainsFunc(comparison.differingParts, func(part string) bool {
-			return !slices.Contains([]string{queryPart, resultPart, modePart, schedulePart}, part)
-		})
-		if len(comparison.differingParts) > 0 && !isTolerated {
-			if isRedefined, err := snapshot.IsObjectRedefined(ctx, definition); err != nil {
-				return err
-			} else if !isRedefined && (v.options.Followed == nil || v.options.Followed.State().Catalog.Version == cluster.Version) {
-				v.report.addSchemaDifferences(definition.GetTableName(), definition.Describe()+" differs in its "+strings.Join(comparison.differingParts, ", "))
-				continue
-			}
-		}
-		if parts := slices.Concat(comparison.differingParts, comparison.inconclusiveParts); len(parts) > 0 {
-			v.report.InconclusiveObjects = append(v.report.InconclusiveObjects, definition.Describe()+" may differ in its "+strings.Join(parts, ", "))
+		if parts := comparison.differingParts; len(parts) > 0 {
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " differs in its " + strings.Join(parts, ", ")}, false})
+		} else if parts := comparison.inconclusiveParts; len(parts) > 0 {
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " may differ in its " + strings.Join(parts, ", ")}, true})
 		}
 	}
-	return nil
+	return mismatches, nil
 }
 
-func compareObject(ctx context.Context, conn, queryConn *source.Conn, definition source.Definition, object *catalog.Object) (comparison objectComparison, err error) {
-	if err := conn.ReadObjectDefinition(ctx, &definition); err != nil {
-		return comparison, err
-	}
+func compareObject(ctx context.Context, queryConn *source.Conn, definition source.Definition, object *catalog.Object, databaseCollation catalog.Collation) (comparison objectComparison, err error) {
 	session := ddl.Session{Origin: ddl.OriginDefinition, Database: object.Database, SQLMode: object.SQLMode}
 	inCluster, clusterError := ddl.ParseProgram(session, object.SQL)
 	session.SQLMode, session.ServerVersion = definition.SQLMode, definition.ServerVersion
@@ -99,6 +102,8 @@ func compareObject(ctx context.Context, conn, queryConn *source.Conn, definition
 	if comparison.addPart("syntax", cmp.Or(clusterError, sourceError) == nil, false); onSource == nil || inCluster == nil {
 		return comparison, nil
 	}
+	// Release 637b8e9 has not marked the definitions of MySQL 5.7.
+	comparison.addPart("collations", !strings.Contains(onSource.Body, catalog.MySQL57CollationMark) || strings.Contains(object.SQL, catalog.MySQL57CollationMark), false)
 	// ALTER EVENT replaces the definer.
 	comparison.addPart("definer", hasDefiner(onSource, object), object.Kind != catalog.ObjectEvent)
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
@@ -112,12 +117,15 @@ func compareObject(ctx context.Context, conn, queryConn *source.Conn, definition
 	comparison.addText("parameters", sourceParameters, clusterParameters)
 	comparison.addText("body", listTokens(onSource.Body, definition.SQLMode), listTokens(inCluster.Body, object.SQLMode))
 	comparison.addPart("table or event", strings.EqualFold(definition.Table, object.Table) && onSource.Timing == object.Timing && onSource.Event == object.Event, true)
-	comparison.addPart(resultPart, slices.Equal(sourceResult, clusterResult), isOtherResultType(sourceResult, clusterResult))
+	if !slices.Equal(sourceResult, clusterResult) {
+		isEqual, isConclusive := compareResultTypes(sourceResult, clusterResult, object.SQLMode, databaseCollation)
+		comparison.addPart("result type", isEqual, isConclusive)
+	}
 	sourceModes, clusterModes := listSQLModes(definition.SQLMode), listSQLModes(object.SQLMode)
-	comparison.addPart(modePart, slices.Equal(sourceModes, clusterModes), !slices.Equal(listBasicModes(sourceModes), listBasicModes(clusterModes)))
+	comparison.addPart("sql_mode", slices.Equal(sourceModes, clusterModes), !slices.Equal(listBasicModes(sourceModes), listBasicModes(clusterModes)))
 	if object.Kind == catalog.ObjectEvent {
 		sourceSchedule, clusterSchedule := listScheduleTokens(definition.SQL, definition.SQLMode), listScheduleTokens(object.SQL, object.SQLMode)
-		comparison.addPart(schedulePart, slices.Equal(sourceSchedule, clusterSchedule), isOtherInterval(sourceSchedule, clusterSchedule))
+		comparison.addPart("schedule", slices.Equal(sourceSchedule, clusterSchedule), isOtherInterval(sourceSchedule, clusterSchedule))
 	}
 	return comparison, nil
 }
@@ -149,16 +157,27 @@ func (c *objectComparison) addQuery(ctx context.Context, conn *source.Conn, onSo
 	if err != nil {
 		return err
 	}
-	sourceTokens, clusterTokens := listQueryTokens(sourceBlocks, view), listQueryTokens(clusterBlocks, view)
-	isTraced := len(sourceBlocks) > 0 && len(clusterBlocks) > 0
-	// MySQL generates such a name for a view's column only when it stores the view.
-	isEqual := slices.EqualFunc(sourceTokens, clusterTokens, func(a, b textToken) bool { return a == b || strings.HasPrefix(a.text, "name_exp_") })
-	hasExists := strings.Contains(onSource.Body, "exists(")
-	hasOtherTerms := !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists))
 	// MySQL stores these joins as LEFT JOIN and with ON, which changes the order of conditions and of query blocks.
 	hasRewrittenJoin := slices.ContainsFunc(listTokens(view.Body, view.SQLMode), func(token textToken) bool {
 		return token.is("using") || token.is("natural") || token.is("right")
 	})
-	c.addPart(queryPart, isTraced && isEqual, isTraced && (hasOtherTerms || !hasRewrittenJoin && isRearranged(sourceTokens, clusterTokens)))
+	hasExists := strings.Contains(onSource.Body, "exists(")
+	sourceTokens, clusterTokens := listQueryTokens(sourceBlocks, view), listQueryTokens(clusterBlocks, view)
+	if len(sourceBlocks) == 0 || len(clusterBlocks) == 0 {
+		c.addPart("query", false, false)
+		return nil
+	} else if areQueriesEqual(sourceTokens, clusterTokens) {
+		return nil
+	}
+	hasOtherTerms := !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists))
+	// The source's text has been printed and parsed once more than the cluster's. That fails for the text of a transformed subquery.
+	reprintedBlocks, err := conn.ExpandQuery(ctx, cmp.Or(view.DefaultDatabase, view.Database), strings.Join(parsingModes, ","), clusterBlocks[len(clusterBlocks)-1])
+	if err == nil && len(reprintedBlocks) > 0 {
+		clusterTokens = listQueryTokens(reprintedBlocks, view)
+		hasRewrittenJoin = hasRewrittenJoin && !haveSameJoins(sourceTokens, clusterTokens)
+	} else if err != nil && (source.GetErrorNumber(err) == 0 || source.IsTransient(err)) {
+		return err
+	}
+	c.addPart("query", areQueriesEqual(sourceTokens, clusterTokens), hasOtherTerms || !hasRewrittenJoin && isRearranged(sourceTokens, clusterTokens))
 	return nil
 }

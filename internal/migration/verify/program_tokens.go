@@ -124,6 +124,18 @@ func listInvariantTokens(tokens []textToken, hasExists bool) (texts []string) {
 
 var invariantKeywords = lexer.NewWordSet("between desc distinct like limit or")
 
+// areQueriesEqual takes results of listQueryTokens.
+func areQueriesEqual(onSource, inCluster []textToken) bool {
+	// MySQL generates such a name for a view's column only when it stores the view.
+	return slices.EqualFunc(onSource, inCluster, func(a, b textToken) bool { return a == b || strings.HasPrefix(a.text, "name_exp_") })
+}
+
+// haveSameJoins reports whether two queries are equal from their first FROM on.
+func haveSameJoins(first, second []textToken) bool {
+	from := textToken{lexer.Word, "from"}
+	return slices.Equal(first[slices.Index(first, from)+1:], second[slices.Index(second, from)+1:])
+}
+
 // isRearranged reports whether two queries have the same tokens in another order. MySQL's rewriting can move parentheses, so they do not count.
 func isRearranged(first, second []textToken) bool {
 	listTexts := func(tokens []textToken) (texts []string) {
@@ -139,30 +151,33 @@ func isRearranged(first, second []textToken) bool {
 	return !slices.Equal(a, b) && slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
-// isOtherResultType compares two RETURNS clauses. It ignores what depends on the character set, which only MySQL adds.
-func isOtherResultType(first, second []textToken) bool {
+// compareResultTypes compares two RETURNS clauses, to which only MySQL adds databaseCollation. A mismatch of collations is inconclusive.
+func compareResultTypes(first, second []textToken, sqlMode string, databaseCollation catalog.Collation) (isEqual, isConclusive bool) {
 	var types []catalog.Type
 	for _, tokens := range [][]textToken{first, second} {
 		var words []string
 		for _, token := range tokens {
 			if token.kind == lexer.String {
 				words = append(words, catalog.QuoteString(token.text))
+			} else if token.is("real") && slices.Contains(listSQLModes(sqlMode), "REAL_AS_FLOAT") {
+				words = append(words, "float")
 			} else if !token.is("returns") {
 				words = append(words, token.text)
 			}
 		}
-		table, err := parseDefinition("d", "CREATE TABLE t (c "+strings.Join(words, " ")+")", 0)
-		if err != nil || slices.Contains(words, "real") || slices.Contains(words, "text") && slices.Contains(words, "(") {
-			return false // The latter two depend on the sql_mode and the character set.
+		table, err := parseDefinition("d", "CREATE TABLE t (c "+strings.Join(words, " ")+") COLLATE "+databaseCollation.Name(), 0)
+		if err != nil || slices.Contains(words, "text") && slices.Contains(words, "(") {
+			return false, false // The latter depends on the character set.
 		}
 		types = append(types, table.Columns[0].Type)
 	}
 	a, b := types[0], types[1]
 	if a.Collation != 0 && b.Collation != 0 && (a.Collation == catalog.CollationBinary) != (b.Collation == catalog.CollationBinary) {
-		return false
+		return false, false
 	}
-	return a.Kind != b.Kind || a.Unsigned != b.Unsigned || a.Precision != b.Precision || a.Scale != b.Scale || len(a.Labels) != len(b.Labels) ||
+	isConclusive = a.Kind != b.Kind || a.Unsigned != b.Unsigned || a.Precision != b.Precision || a.Scale != b.Scale || len(a.Labels) != len(b.Labels) ||
 		a.Collation != 0 && a.Length != b.Length
+	return !isConclusive && a.Collation == b.Collation && slices.Equal(a.Labels, b.Labels) && (a.Length == b.Length || a.Kind.IsInteger()), isConclusive
 }
 
 // listBasicModes omits the modes that stand for others, and those that only some versions have.

@@ -25,8 +25,6 @@ const (
 	// maximumStalledAttemptCount bounds the attempts in a row that get no further than an earlier one.
 	maximumStalledAttemptCount = 10
 	retryDelay                 = 100 * time.Millisecond
-	// maximumSchemaRetryCount replaces maximumStalledAttemptCount for DDL under Options.IncludesSchema.
-	maximumSchemaRetryCount = 3
 )
 
 // verifier is one call of Run.
@@ -59,7 +57,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		if err == nil {
 			return v.finishReport(time.Since(v.startTime)), nil
 		}
-		if !source.IsTransient(err) || (options.IncludesSchema && source.IsCausedByDDL(err) && v.stalledAttemptCount >= maximumSchemaRetryCount) {
+		if !source.IsTransient(err) {
 			return nil, err
 		}
 		if progress := v.measureProgress(); progress > maximumProgress {
@@ -132,8 +130,10 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 	}
 	v.report.SnapshotCount++
 	v.report.GTIDSet = snapshot.GTIDSet.String()
-	if options.TableIDs == nil || options.IncludesSchema {
-		v.report.compareSchemas(schema, view.Catalog, selection, options.MayLackEvents)
+	if options.TableIDs == nil {
+		v.report.AddMismatches(slices.DeleteFunc(compareNames(schema.Definitions, view.Catalog, selection.IncludesDefinition), func(mismatch Mismatch) bool {
+			return options.MayLackEvents && mismatch.Kind == string(catalog.ObjectEvent) && !mismatch.ExistsIn(view.Catalog)
+		})...)
 		if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
 			return err
 		}
@@ -224,17 +224,18 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 
 func (v *verifier) finishReport(duration time.Duration) *Report {
 	report := &v.report
-	report.IsEqual, report.Seconds = len(report.SchemaDifferences) == 0, duration.Seconds()
+	report.Seconds = duration.Seconds()
 	for _, comparison := range v.comparisons {
 		comparison.addIndexDifferences()
 		slices.SortFunc(comparison.Result.Differences, func(a, b Difference) int { return strings.Compare(a.Key, b.Key) })
 		report.Tables = append(report.Tables, comparison.Result)
 		if comparison.Result.DifferenceCount > 0 {
-			report.IsEqual, report.DifferingTables = false, report.DifferingTables.Union(ddl.GetTableName(comparison.table))
+			report.DifferingTables = report.DifferingTables.Union(ddl.GetTableName(comparison.table))
 		}
 		report.ComparedRows += comparison.Result.SourceRows
 		report.TransferredRows += comparison.TransferredRowCount
 		report.ComparedBytes += comparison.ByteCount
 	}
+	report.updateIsEqual()
 	return report
 }

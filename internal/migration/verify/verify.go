@@ -33,8 +33,6 @@ type Options struct {
 	MayLackEvents bool
 	// TableIDs, unless nil, restricts the comparison to the rows of those tables.
 	TableIDs map[uint32]bool
-	// IncludesSchema compares all definitions although TableIDs is set, and gives up sooner under continuous DDL.
-	IncludesSchema bool
 	// IsReverse means that the source follows the cluster.
 	IsReverse bool
 	// Followed is the cluster's state machine if the source follows it without log_replica_updates, and nil otherwise.
@@ -112,6 +110,10 @@ type Report struct {
 	UncomparedTables []string `json:"uncompared_tables,omitempty"`
 	// InconclusiveObjects are sentences about the views and stored programs that were shown neither equal nor different.
 	InconclusiveObjects []string `json:"inconclusive_objects,omitempty"`
+	// InconclusiveNames has the source.Definition.Describe of each.
+	InconclusiveNames map[string]bool `json:"-"`
+	// ReplacedObjects, which Run leaves to its caller, were inconclusive and have got the source's definition.
+	ReplacedObjects []string `json:"replaced_objects,omitempty"`
 	// Replica, which Run leaves to its caller, names the server that was read if that is not the migration's source.
 	Replica string `json:"replica,omitempty"`
 	// RecopyCommand, which Run leaves to its caller, repairs DifferingTables.
@@ -119,6 +121,25 @@ type Report struct {
 	// DifferingTables are the tables and views with a difference, in their triggers too.
 	DifferingTables     source.TableNames `json:"-"`
 	HasDifferingRoutine bool              `json:"-"`
+}
+
+// AddMismatches also updates IsEqual, which is false while any object is inconclusive.
+func (r *Report) AddMismatches(mismatches ...Mismatch) {
+	if r.InconclusiveNames == nil {
+		r.InconclusiveNames = map[string]bool{}
+	}
+	for _, mismatch := range mismatches {
+		if mismatch.IsInconclusive {
+			r.InconclusiveObjects, r.InconclusiveNames[mismatch.Describe()] = append(r.InconclusiveObjects, mismatch.Descriptions...), true
+		} else {
+			r.addSchemaDifferences(mismatch.GetTableName(), mismatch.Descriptions...)
+		}
+	}
+	r.updateIsEqual()
+}
+
+func (r *Report) updateIsEqual() {
+	r.IsEqual = len(r.ListDifferences())+len(r.InconclusiveObjects) == 0
 }
 
 // addSchemaDifferences takes the result of source.Definition.GetTableName.
@@ -132,7 +153,7 @@ func (r *Report) addSchemaDifferences(table ddl.Name, differences ...string) {
 
 // beginSnapshot forgets the findings about definitions, and returns selection without the tables of cluster that are not readable.
 func (r *Report) beginSnapshot(cluster *catalog.Catalog, selection source.Selection) source.Selection {
-	r.SchemaDifferences, r.UncomparedTables, r.InconclusiveObjects, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, nil, false
+	r.SchemaDifferences, r.UncomparedTables, r.InconclusiveObjects, r.InconclusiveNames, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, nil, nil, false
 	var unreadable []ddl.Name
 	for _, table := range cluster.ListRecopiedTables() {
 		if unreadable = append(unreadable, ddl.GetTableName(table)); table.Recopy.State == catalog.RecopyBlocked {
@@ -170,27 +191,4 @@ func (r *TableResult) ListDifferences() (lines []string) {
 		lines = append(lines, fmt.Sprintf("%s: %d more differences", name, unlistedCount))
 	}
 	return lines
-}
-
-// compareSchemas names the objects that only one side has.
-func (r *Report) compareSchemas(schema *source.Schema, cluster *catalog.Catalog, selection source.Selection, mayLackEvents bool) {
-	onSource := map[string]bool{}
-	for _, definition := range schema.Definitions {
-		onSource[definition.Describe()] = true
-		if !definition.ExistsIn(cluster) && (definition.Kind != string(catalog.ObjectEvent) || !mayLackEvents) {
-			r.addSchemaDifferences(definition.GetTableName(), definition.Describe()+" is missing in the cluster")
-		}
-	}
-	var inCluster []source.Definition
-	for _, table := range cluster.AllTables() {
-		inCluster = append(inCluster, source.Definition{Kind: source.KindTable, Database: table.Database, Name: table.Name})
-	}
-	for _, object := range cluster.AllObjects() {
-		inCluster = append(inCluster, source.Definition{Kind: string(object.Kind), Database: object.Database, Name: object.Name, Table: object.Table})
-	}
-	for _, definition := range inCluster {
-		if !onSource[definition.Describe()] && selection.IncludesDefinition(definition) {
-			r.addSchemaDifferences(definition.GetTableName(), definition.Describe()+" is only in the cluster")
-		}
-	}
 }

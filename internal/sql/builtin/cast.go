@@ -131,7 +131,7 @@ func (b *binder) getCharacterSet(index int) catalog.Collation {
 	if !isGiven {
 		return b.Collation
 	}
-	collation, isSupported := catalog.LookupDefaultCollation(name)
+	collation, isSupported := catalog.LookupExpressionCollation(name)
 	if !isSupported {
 		if catalog.IsKnownCollation(name + "_bin") {
 			b.Refuse("the character set %s", name)

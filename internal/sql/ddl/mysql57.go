@@ -8,9 +8,8 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
 )
-
-const mysql57UTF8MB4Collation = "utf8mb4_general_ci"
 
 // IsMySQL57 reports whether serverVersion, a value of Session.ServerVersion, is older than MySQL 8.
 func IsMySQL57(serverVersion int) bool { return serverVersion != 0 && serverVersion < 80000 }
@@ -18,8 +17,7 @@ func IsMySQL57(serverVersion int) bool { return serverVersion != 0 && serverVers
 // getUTF8MB4Collation returns the collation of utf8mb4 without a COLLATE clause.
 func (s *Session) getUTF8MB4Collation() catalog.Collation {
 	if IsMySQL57(s.ServerVersion) {
-		collation, _ := catalog.LookupCollation(mysql57UTF8MB4Collation)
-		return collation
+		return catalog.CollationMySQL57UTF8MB4
 	}
 	return cmp.Or(s.UTF8MB4Collation, catalog.CollationDefault)
 }
@@ -50,20 +48,46 @@ func (p *planner) checkMySQL57RenameWithCopy(old *catalog.Table) {
 	}
 }
 
-// addDeclarationCollations makes the default collation of MySQL 5.7 explicit in the declarations of a stored program:
-// parameters, the result, variables and the columns of tables that it creates. The type in a CAST accepts no COLLATE clause.
-func addDeclarationCollations(sql string, mode lexer.Mode) string {
-	var result strings.Builder
+// rejectMySQL57CharUsing makes the stream copy a view or table with CHAR(... USING ...) again. MySQL 5.7.20 stores it without that clause.
+func (p *planner) rejectMySQL57CharUsing(sql string) {
+	if !IsMySQL57(p.session.ServerVersion) || p.session.Origin != OriginStream || p.statement.Object.IsStoredProgram() {
+		return
+	}
 	var previous lexer.Token
-	copiedOffset, isInCast := 0, []bool{false}
+	isInChar := []bool{false}
+	for cursor := lexer.NewCursor(sql, lexer.ParseMode(p.session.SQLMode)); cursor.Token.Kind != lexer.End; previous = cursor.Advance() {
+		switch last := len(isInChar) - 1; {
+		case cursor.IsAt("("):
+			isInChar = append(isInChar, previous.Is("char"))
+		case cursor.IsAt(")") && last > 0:
+			isInChar = isInChar[:last]
+		case cursor.IsAt("using") && isInChar[last]:
+			p.refuse("CHAR(... USING ...) in a view or table of MySQL 5.7")
+		}
+	}
+}
+
+// addDefaultCollations makes the default collation of utf8mb4 in MySQL 5.7 explicit. Expressions get catalog.MySQL57CollationMark.
+// If isProgram, declarations get COLLATE: parameters, the result, variables and the columns of tables that the program creates.
+func addDefaultCollations(sql string, mode lexer.Mode, isProgram bool) string {
+	var edits []lexer.Edit
+	appendText := func(token lexer.Token, text string) {
+		edits = append(edits, lexer.Edit{Start: token.EndOffset(), End: token.EndOffset(), Text: text})
+	}
+	isUTF8MB4 := func(token lexer.Token) bool { return strings.EqualFold(token.Unquote(mode), "utf8mb4") }
+	var previous lexer.Token
+	isInCast := []bool{false}
 	for cursor := lexer.NewCursor(sql, mode); cursor.Token.Kind != lexer.End; previous = cursor.Advance() {
-		if cursor.Accept("charset") || cursor.Accept("character", "set") || cursor.Accept("char", "set") {
-			name, next := cursor.Token, cursor.Peek()
-			hasCollation := previous.Is("binary") || next.Is("binary") || next.Is("collate")
-			if strings.EqualFold(name.Unquote(mode), "utf8mb4") && !hasCollation && !isInCast[len(isInCast)-1] {
-				result.WriteString(sql[copiedOffset:name.EndOffset()] + " COLLATE " + mysql57UTF8MB4Collation)
-				copiedOffset = name.EndOffset()
+		switch {
+		case cursor.Accept("charset") || cursor.Accept("character", "set") || cursor.Accept("char", "set"):
+			hasCollation := previous.Is("binary") || cursor.Peek().Is("binary") || cursor.Peek().Is("collate")
+			if needsCollation := isUTF8MB4(cursor.Token) && !hasCollation; needsCollation && isInCast[len(isInCast)-1] {
+				appendText(cursor.Token, catalog.MySQL57CollationMark)
+			} else if needsCollation && isProgram {
+				appendText(cursor.Token, " COLLATE "+catalog.CollationMySQL57UTF8MB4.Name())
 			}
+		case cursor.IsAt("_utf8mb4"), previous.Is("using") && isUTF8MB4(cursor.Token):
+			appendText(cursor.Token, catalog.MySQL57CollationMark)
 		}
 		if cursor.IsAt("(") {
 			isInCast = append(isInCast, previous.Is("cast") || previous.Is("convert"))
@@ -71,7 +95,10 @@ func addDeclarationCollations(sql string, mode lexer.Mode) string {
 			isInCast = isInCast[:len(isInCast)-1]
 		}
 	}
-	return result.String() + sql[copiedOffset:]
+	if len(edits) == 0 {
+		return sql
+	}
+	return parser.RestoreItemNames(sql, lexer.ApplyEdits(sql, edits), parser.Mode{Mode: mode})
 }
 
 // MySQL57Statements describes, for an error message, the statements that IsPortableToMySQL57.

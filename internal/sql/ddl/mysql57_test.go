@@ -15,10 +15,10 @@ func TestAddDeclarationCollations(t *testing.T) {
 	for _, text := range []string{
 		"CREATE FUNCTION f(a CHAR(1) CHARSET utf8mb4^) RETURNS TEXT CHARACTER SET 'UTF8MB4'^ RETURN CHARSET(a)",
 		"DECLARE a TEXT CHARSET utf8mb4 COLLATE utf8mb4_bin; DECLARE b TEXT BINARY CHARSET utf8mb4; DECLARE c TEXT CHARSET latin1",
-		"SELECT CAST(f(a) AS CHAR(1) CHARSET utf8mb4), 'CHARSET utf8mb4'; DECLARE a TEXT CHAR SET utf8mb4^",
+		"SELECT CAST(f(a) AS CHAR(1) CHARSET utf8mb4~) a, 'CHARSET utf8mb4'; DECLARE a TEXT CHAR SET utf8mb4^",
 	} {
-		actual := addDeclarationCollations(strings.ReplaceAll(text, "^", ""), lexer.Mode{})
-		require.Equal(t, strings.ReplaceAll(text, "^", " COLLATE utf8mb4_general_ci"), actual)
+		actual := addDefaultCollations(strings.NewReplacer("^", "", "~", "").Replace(text), lexer.Mode{}, true)
+		require.Equal(t, strings.NewReplacer("^", " COLLATE utf8mb4_general_ci", "~", "/*general_ci*/").Replace(text), actual)
 	}
 }
 

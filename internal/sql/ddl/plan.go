@@ -102,6 +102,7 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL, p.result.IsReplayed = text, session.IsReplayed
 	p.planStatement()
+	p.rejectMySQL57CharUsing(text)
 	p.editBinlogSQL()
 	for _, option := range statement.ServerOptions {
 		p.refuseIfReplayed("the option %s", option)

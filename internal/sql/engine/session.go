@@ -103,6 +103,7 @@ type Session struct {
 func (e *Engine) NewSession(options SessionOptions) *Session {
 	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, originalVariableNames: map[string]string{}, prepared: map[string]*Statement{}}
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
+	s.locks.ReadsDifferingTables = options.Account.User == accounts.Root.User
 	s.locks.ReplicaRules = replicarules.New(replicaHost{s}, &s.values.Settings)
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.values.CheckMemory, s.values.Session = s.values.Memory.Check, s

@@ -194,7 +194,7 @@ func (c *cursor) parseCharacters() ast.Expression {
 	if !c.Accept("using") {
 		return newOperation("char", codes...)
 	}
-	characterSet := newName(c.parseIdentifierOrString())
+	characterSet := c.parseCharacterSetName()
 	if c.definition != nil {
 		return newOperation("char using", append(codes, characterSet)...)
 	}

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -22,7 +23,7 @@ func (c *cursor) parseConversion(functionName string) ast.Expression {
 	case functionName == "cast":
 		c.Expect("as")
 	case c.ExpectAny("using", ",") == "using":
-		return newOperation("convert using", operand, newName(c.parseIdentifierOrString()))
+		return newOperation("convert using", operand, c.parseCharacterSetName())
 	}
 	cast := c.parseCastType(operand)
 	if c.definition != nil && c.Accept("array") {
@@ -110,7 +111,7 @@ func (c *cursor) parseCharacterCast(operand ast.Expression) ast.Expression {
 	length, characterSet := c.parseOptionalLength(), nullLiteral
 	hasBinaryCollation := c.Accept("binary")
 	if c.acceptCharacterSetKeyword() {
-		characterSet = newName(c.parseIdentifierOrString())
+		characterSet = c.parseCharacterSetName()
 	} else if shorthand := c.AcceptAny("ascii", "unicode", "byte"); shorthand != "" {
 		characterSet = newName(characterSetShorthands[shorthand])
 	}
@@ -118,6 +119,19 @@ func (c *cursor) parseCharacterCast(operand ast.Expression) ast.Expression {
 		return newOperation("cast as char binary", operand, length, characterSet)
 	}
 	return newOperation("cast as char", operand, length, characterSet)
+}
+
+func (c *cursor) parseCharacterSetName() *ast.Literal {
+	token := c.Token
+	return newName(c.addCollationMark(c.parseIdentifierOrString(), token))
+}
+
+// addCollationMark returns characterSet, which token names, or catalog.MySQL57UTF8MB4 if its mark follows token.
+func (c *cursor) addCollationMark(characterSet string, token lexer.Token) string {
+	if strings.EqualFold(characterSet, "utf8mb4") && strings.HasPrefix(c.text[token.EndOffset():], catalog.MySQL57CollationMark) {
+		return catalog.MySQL57UTF8MB4
+	}
+	return characterSet
 }
 
 func (c *cursor) acceptCharacterSetKeyword() bool {

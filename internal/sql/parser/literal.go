@@ -73,7 +73,7 @@ func (c *cursor) acceptKeywordLiteral() ast.Expression {
 
 // parseIntroduced parses an introducer and its literal. It returns nil if characterSet is not the name of one.
 func (c *cursor) parseIntroduced(characterSet string) ast.Expression {
-	collation, isSupported := catalog.LookupDefaultCollation(characterSet)
+	collation, isSupported := catalog.LookupExpressionCollation(c.addCollationMark(characterSet, c.Token))
 	if !isSupported && !catalog.IsKnownCollation(characterSet+"_bin") {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -143,6 +144,8 @@ func (p *parser) printCastType(cast *ast.Operation, isArray bool) string {
 		size = cmp.Or(size, "10") + "," + cmp.Or(words[1], "0")
 	case isArray && characterSet == "binary":
 		keyword = characterSet
+	case keyword == "char" && characterSet == "" && p.options.Collation.CharsetName() == "utf8mb4" && p.options.Version != 0 && p.options.Version < 80000:
+		suffix = " charset " + catalog.MySQL57UTF8MB4
 	case keyword == "char" && (!isArray || characterSet != ""):
 		suffix = " charset " + cmp.Or(characterSet, p.options.Collation.CharsetName())
 	}

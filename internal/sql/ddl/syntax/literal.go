@@ -61,7 +61,11 @@ func (p *parser) printLiteral(tree *ast.Literal) operand {
 		return printMinus(p.printLiteral(&unsigned))
 	}
 	literal := p.convertLiteral(tree)
-	return operand{text: literal.format(), literal: literal, isBoolean: tree.Kind == ast.LiteralBoolean}
+	text := literal.format()
+	if tree.Collation == catalog.CollationMySQL57UTF8MB4 {
+		text = strings.Replace(text, "_utf8mb4", "_"+catalog.MySQL57UTF8MB4, 1)
+	}
+	return operand{text: text, literal: literal, isBoolean: tree.Kind == ast.LiteralBoolean}
 }
 
 // cutSign removes and returns the minus of a number.

@@ -1,8 +1,4 @@
-"""MIG-18: `verify` only prints "may differ", and exits with 0, for a streamed view with USING that has the same tokens in another order.
-
-Trigger: the operands of a subtraction are swapped without a binlog event. Control: they are not.
-Cause: MySQL's own rewriting also reorders tokens, and a false difference would block the cutover.
-"""
+"""`verify` fails for a streamed view with USING whose operands are swapped without a binlog event."""
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 

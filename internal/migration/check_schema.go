@@ -1,0 +1,155 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// DDL with sql_log_bin=0, or a failover, changes the source's definitions without a binlog event. Every cutover therefore compares all of them.
+
+const (
+	// maxSchemaRoundCount is the number of comparisons in which a mismatch must recur while DDL runs. An object that is created and
+	// dropped within one of them, or a view whose table changes, leaves no trace in its own catalog entry.
+	maxSchemaRoundCount = 10
+	// definitionTimeout is added to the timeout of a cutover's checks for each definition.
+	definitionTimeout = 5 * time.Millisecond
+)
+
+func getSchemaTimeout(schema *catalog.Catalog) time.Duration {
+	return time.Duration(len(schema.AllTables())+len(schema.AllObjects())) * definitionTimeout
+}
+
+// validateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
+func (t *term) validateSchema(ctx context.Context, current record) error {
+	startTime := time.Now()
+	mismatches, _, err := t.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
+	if err != nil {
+		return fmt.Errorf("compare the definitions with the source: %w", err)
+	}
+	if t.logger.Info("definitions compared", "duration", time.Since(startTime)); len(mismatches) == 0 {
+		return nil
+	}
+	var report verify.Report
+	report.AddMismatches(mismatches...)
+	if err := t.requestDefinitionChecks(report.DifferingTables); err != nil {
+		return err
+	}
+	hint := "Define a routine again on the source with sql_log_bin=1"
+	if command := t.manager.formatRecopyCommand(report.DifferingTables); command != "" {
+		hint = "Repair the source, or copy those tables again: " + command
+	}
+	return fmt.Errorf("the source and the cluster differ: %.*s. %s", maxRecordedDifferenceCount*maxDifferenceLength, verify.DescribeMismatches(mismatches), hint)
+}
+
+// requestDefinitionChecks makes the tables names pending, so that the next round records their differences.
+func (t *term) requestDefinitionChecks(names source.TableNames) error {
+	return t.updateRecord(func(_ *record, transaction *logentry.Transaction) error {
+		state := t.machine.State()
+		for _, name := range names {
+			table := state.Catalog.Table(name.Database, name.Name)
+			if table == nil {
+				continue
+			}
+			last, err := readCheckRecord(state, getCheckRecordName(table))
+			if err != nil {
+				return err
+			}
+			if last.Revision != "" && len(last.Differences) == 0 {
+				last.Revision = ""
+				transaction.Records = append(transaction.Records, last.encode(getCheckRecordName(table)))
+			}
+		}
+		return nil
+	})
+}
+
+// resolveInconclusiveObjects removes from report the inconclusive objects that a second comparison finds equal, or that it can replace.
+func (t *term) resolveInconclusiveObjects(ctx context.Context, current record, report *verify.Report) error {
+	if len(report.InconclusiveNames) == 0 {
+		return nil
+	}
+	mismatches, replaced, err := t.reconcileSchema(ctx, current, func(definition source.Definition) bool { return report.InconclusiveNames[definition.Describe()] })
+	report.InconclusiveObjects, report.InconclusiveNames, report.ReplacedObjects = nil, nil, replaced
+	report.AddMismatches(mismatches...)
+	return err
+}
+
+// reconcileSchema compares the definitions that isSelected accepts. While the cluster follows the source, an inconclusive
+// view or stored program gets the source's text, which makes it equal. replaced describes those objects.
+func (t *term) reconcileSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
+	const maxTryCount = 10
+	tryCount := 0
+	err = retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
+		tryCount++
+		var compared *catalog.Catalog
+		mismatches, compared, err = t.compareSchema(ctx, current, isSelected)
+		if err != nil || current.Reverse != nil || !slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return mismatch.IsInconclusive }) {
+			return err
+		}
+		return t.changeCatalog(ctx, current, func(_ *record, transaction *logentry.Transaction) error {
+			latest := t.machine.State().Catalog
+			if slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return hasChanged(mismatch.Definition, compared, latest) }) {
+				return source.ErrDefinitionChanged
+			}
+			planned := latest
+			replaced = nil
+			mismatches = slices.DeleteFunc(mismatches, func(mismatch verify.Mismatch) bool {
+				if !mismatch.IsInconclusive {
+					return false
+				}
+				next, err := load.ReplaceObject(planned, mismatch.Definition)
+				if err == nil {
+					planned, replaced = next, append(replaced, mismatch.Describe())
+				}
+				return err == nil
+			})
+			transaction.Catalog = catalog.Diff(latest, planned)
+			return nil
+		})
+	})
+	return mismatches, replaced, err
+}
+
+// compareSchema returns the mismatches that no logged DDL has caused, and the catalog that has them.
+func (t *term) compareSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
+	for roundCount := 1; ; roundCount++ {
+		before := t.machine.State()
+		if err := waitUntilSourceHasState(ctx, current, before); err != nil {
+			return nil, nil, err
+		}
+		mismatches, err := verify.CompareSchema(ctx, current.Source, current.Selection, before.Catalog, isSelected)
+		if err != nil || len(mismatches) == 0 {
+			return nil, nil, err
+		}
+		if err := t.applyLatestDDL(ctx, current); err != nil {
+			return nil, nil, err
+		}
+		after, isMismatched := t.machine.State(), map[string]bool{}
+		mayLackPrograms := before.Record(stream.MissingProgramsRecordName) != nil || after.Record(stream.MissingProgramsRecordName) != nil
+		mismatches = slices.DeleteFunc(mismatches, func(mismatch verify.Mismatch) bool {
+			isDueForCopy := mayLackPrograms && mismatch.Kind != source.KindTable && !mismatch.ExistsIn(after.Catalog)
+			isMismatched[mismatch.Describe()] = !isDueForCopy && !hasChanged(mismatch.Definition, before.Catalog, after.Catalog)
+			return !isMismatched[mismatch.Describe()]
+		})
+		if len(mismatches) == 0 || after.Catalog.Version == before.Catalog.Version || roundCount == maxSchemaRoundCount {
+			return mismatches, after.Catalog, nil
+		}
+		isSelected = func(definition source.Definition) bool { return isMismatched[definition.Describe()] }
+	}
+}
+
+// hasChanged reports whether the object that definition names was created, changed or dropped between two catalogs.
+func hasChanged(definition source.Definition, before, after *catalog.Catalog) bool {
+	kind, database, name := catalog.ObjectKind(definition.Kind), definition.Database, definition.Name
+	return before.Database(database) != after.Database(database) || before.Table(database, name) != after.Table(database, name) ||
+		before.Object(kind, database, name) != after.Object(kind, database, name)
+}
