@@ -10,7 +10,7 @@ Transactions, DDL and account statements reach the log on separate paths. Return
 `gtid_executed` before and after would include other sessions. `commit.GTIDRecorder` travels in the statement's context instead, and `Epoch.Submit` fills it.
 A session without tracking costs one context lookup for each commit.
 
-Differences from MySQL: the variable can be set in a transaction, where MySQL returns 1766. With `ALL_GTIDS`, a `BEGIN` that commits a change reports the set, where MySQL reports nothing.
+Differences from MySQL: the variable can be set in a transaction, where MySQL returns 1766. With `ALL_GTIDS`, a `BEGIN` that commits a change reports the set, and so does the `SET` that replaces `OWN_GTID`, where MySQL reports nothing.
 A leader of release 637b8e9 reports nothing for forwarded statements.
 
 **Tests.** `requireGTIDReports` in `test/clients`: on the leader, on a follower, and through the proxy on both sides of a cutover.

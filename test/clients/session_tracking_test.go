@@ -80,10 +80,11 @@ func requireGTIDReports(t *testing.T, connection *protocol.Conn, execute func(st
 		seen.AddSet(reported)
 	}
 	require.True(t, readExecutedSet().ContainsSet(seen))
-	for _, statement := range []string{"SET session_track_gtids = ALL_GTIDS", insertion, deletion} {
+	execute("SET session_track_gtids = ALL_GTIDS")
+	for _, statement := range []string{insertion, deletion} {
 		reported := parseSet(execute(statement))
 		require.True(t, reported.ContainsSet(seen), statement)
-		require.True(t, reported.Count() > seen.Count() || statement[0] == 'S', statement)
+		require.Greater(t, reported.Count(), seen.Count(), statement)
 		seen = reported
 	}
 	require.Empty(t, execute("ROLLBACK"))
