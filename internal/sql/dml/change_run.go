@@ -20,6 +20,8 @@ type changeRun struct {
 	// visited has the rows that another alias of their table can reach, or that have moved within a scanned index.
 	visited       visitedRows
 	isInterleaved bool
+	// hasUncascadedRow is true once validatePostponedDeletion has seen a row that no cascade deleted.
+	hasUncascadedRow bool
 }
 
 func (c *rowChange) changeRows(ctx *expression.Context, writer *Writer) (Outcome, error) {

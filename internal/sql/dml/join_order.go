@@ -56,21 +56,28 @@ func (o *joinOrder) addNode(node plan.Node, prerequisites expression.ColumnSet) 
 	if join.IsStraight {
 		preceding = left
 	}
-	if join.Kind == plan.InnerJoin || slices.ContainsFunc(o.conditions, func(e plan.Expression) bool { return !expression.IsVolatile(e) && planner.RejectsNulls(e, right) }) {
+	if o.isInner(join) {
 		o.conditions = append(o.conditions, join.Conditions...)
 		o.addNode(join.Right, prerequisites.Union(preceding))
 	} else {
 		if !slices.ContainsFunc(o.conditions, func(e plan.Expression) bool { return mayRejectNulls(e, right) }) {
-			// MySQL also keeps an outer-joined table after the one that precedes it in the text.
-			previous := join.Left
-			if previousJoin, isJoin := previous.(*plan.Join); isJoin {
-				previous = previousJoin.Right
+			if preceding = expression.ListColumns(join.Conditions...).Intersection(left); len(preceding) == 0 {
+				preceding = left
 			}
-			preceding = preceding.Union(expression.ListColumns(join.Conditions...).Intersection(left)).Union(plan.ListDefinedColumns(previous))
+			// MySQL keeps the order of consecutive outer joins.
+			if previous, isJoin := join.Left.(*plan.Join); isJoin && !o.isInner(previous) {
+				preceding = preceding.Union(plan.ListDefinedColumns(previous.Right))
+			}
 		}
 		o.addOperand(join.Right, prerequisites.Union(preceding), join)
 	}
 	o.addNode(join.Left, prerequisites)
+}
+
+// isInner reports whether join is an inner join, or conditions make it one.
+func (o *joinOrder) isInner(join *plan.Join) bool {
+	right := plan.ListDefinedColumns(join.Right)
+	return join.Kind == plan.InnerJoin || slices.ContainsFunc(o.conditions, func(e plan.Expression) bool { return !expression.IsVolatile(e) && planner.RejectsNulls(e, right) })
 }
 
 func (o *joinOrder) addOperand(node plan.Node, prerequisites expression.ColumnSet, outerJoin *plan.Join) {
@@ -101,6 +108,15 @@ func (o *joinOrder) takeScan(matches func(*joinOperand) bool) *plan.Scan {
 func (o *joinOrder) takeScans(matches func(*joinOperand) bool) (scans []*plan.Scan) {
 	for scan := o.takeScan(matches); scan != nil; scan = o.takeScan(matches) {
 		scans = append(scans, scan)
+	}
+	return scans
+}
+
+// takeOrderedScans takes the tables for which MySQL has no alternative, including those of a nested join that comes last.
+func (o *joinOrder) takeOrderedScans() []*plan.Scan {
+	scans := o.takeScans(o.isOnlyCandidate)
+	if len(o.unread) == 1 && o.unread[0].outerJoin != nil {
+		return append(scans, newJoinOrder(o.unread[0].outerJoin.Right).takeOrderedScans()...)
 	}
 	return scans
 }

@@ -65,7 +65,7 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) deletionOr
 		dependsOnPlan && slices.ContainsFunc(plan.ListTreeExpressions(change.Input), expression.MayHaveEffects) {
 		return deletionOrder{postponedCount: len(joined.immediate)}
 	}
-	for i, scan := range append(leading, order.takeScans(order.isOnlyCandidate)...) {
+	for i, scan := range append(leading, order.takeOrderedScans()...) {
 		scan.Options.ReadOrder = i + 1
 	}
 	for _, scan := range joined.scans {

@@ -16,9 +16,13 @@ var errPlanDependentDeletion = sqlerror.NewUnsupported("a joined DELETE whose ow
 var errPostponedDeletion = sqlerror.NewUnsupported("this joined DELETE, whose own cascades change its other targets; delete from one table at a time")
 
 // validatePostponedDeletion fails if MySQL might not have joined row, because a cascade has changed it to current, or has deleted
-// a row of an earlier target. current is nil if a cascade has deleted row.
+// only some rows of the later targets. current is nil if a cascade has deleted row.
 func (r *changeRun) validatePostponedDeletion(targetIndex int, row *executor.StoredRow, current rowcodec.Row) error {
-	if r.postponedCount > 0 && targetIndex > 0 && current != nil && (r.vanishedCount > 0 || !rowcodec.EqualRows(row.Table, current, row.Cells)) {
+	if r.postponedCount == 0 || targetIndex == 0 {
+		return nil
+	}
+	r.hasUncascadedRow = r.hasUncascadedRow || current != nil
+	if r.hasUncascadedRow && (current == nil || r.vanishedCount > 0 || !rowcodec.EqualRows(row.Table, current, row.Cells)) {
 		return errPostponedDeletion
 	}
 	return nil
