@@ -20,6 +20,6 @@ would reject ordinary lookups; joins whose order MySQL chooses by cost; and a `D
 **What failed.** [Caching every union](bug-tableless-subquery-repeats-function.md), and caching `ALL` inside `COALESCE`, which MySQL repeats.
 
 **Test.** tableless_derived_calls.txt and joined_update_calls.txt in internal/sql/engine/testdata, and `TestWriteWithStatefulMemberIsRefused`. They replace `function_call_counts_differ.py`.
-test/repro/open/answers/joined_write_follows_other_plan.py has an open form.
+[joined-write-order.md](joined-write-order.md) continues with the open forms.
 
 **Cost.** The refusal. A stored derived table has no index, so its subquery reads all of its rows.

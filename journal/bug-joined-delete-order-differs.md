@@ -27,6 +27,6 @@ constant tables were ignored, so were the cascades of a table to itself, and the
 **What failed.** Always reading a child directly after its constant parent fired triggers that MySQL usually skips if another table precedes the child.
 A constant target within a nested join was read again after its deletion, which lost joined rows; `readsTargetsInOrder` now falls back to reading first.
 
-**Test.** joined_deletion_order.txt in internal/sql/engine/testdata, recorded on MySQL 8.4. test/repro/open/answers/joined_write_follows_other_plan.py has open forms.
+**Test.** joined_deletion_order.txt in internal/sql/engine/testdata, recorded on MySQL 8.4. [joined-write-order.md](joined-write-order.md) continues with the open forms.
 
 **Cost.** The keys of the delayed targets are sorted. No format changes.

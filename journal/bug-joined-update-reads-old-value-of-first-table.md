@@ -10,6 +10,6 @@ Found while fixing other bugs, by comparison with MySQL 8.4. Partly open.
 
 **Open.** Joins whose order MySQL chooses by cost, and a constant table that follows its reader in the text.
 
-**Test.** joined_update_calls.txt in internal/sql/engine/testdata. test/repro/open/answers/joined_write_follows_other_plan.py has an open form.
+**Test.** joined_update_calls.txt in internal/sql/engine/testdata. [joined-write-order.md](joined-write-order.md) continues with the open forms.
 
 **Cost.** Such a statement reads the first table's row again for each joined row.

@@ -13,6 +13,6 @@ For three of these six forms, MySQL's own answer changed with `optimizer_switch`
 
 **What failed.** Storing the subquery's rows once. A `DELETE` with repeated outer keys, which had agreed with MySQL, then removed other rows.
 
-**Test.** seeded_random.txt in internal/sql/engine/testdata. test/repro/open/answers/joined_write_follows_other_plan.py has an open form.
+**Test.** seeded_random.txt in internal/sql/engine/testdata. [joined-write-order.md](joined-write-order.md) continues with the open forms.
 
 **Cost.** None measured; no format changes.

@@ -36,7 +36,9 @@ func (p *writePlanner) orderJoinedValues(change *rowChange, bound *plan.Change, 
 		reread := assigned.Intersection(expression.ListColumns(listAssignedValues(slices.Delete(slices.Clone(bound.Targets), i, i+1))...))
 		isSelected := maySelectByColumns(first, assigned, joined.expressions)
 		equal := addEqualColumns(assigned, order.conditions)
-		isSemiJoined := slices.ContainsFunc(order.conditions, func(e plan.Expression) bool { return mayBecomeSemiJoin(e) && expression.ListColumns(e).Intersects(equal) })
+		isSemiJoined := slices.ContainsFunc(order.conditions, func(e plan.Expression) bool {
+			return mayBecomeSemiJoin(e) && expression.ListColumns(e).Intersects(equal)
+		})
 		filters := slices.DeleteFunc(slices.Clone(joined.expressions), func(e plan.Expression) bool { return !isSemiJoined && joined.isTestedOnce(e, first, isConstant) })
 		if callsFunction && !isSelected || len(reread) > 0 && !maySelectByColumns(first, assigned, filters) {
 			change.targets[i].isImmediate, change.buffersJoin = true, isSelected
