@@ -17,7 +17,9 @@ Only the last was built.
 | A self-join on the source | It can try other zones, but [no other mode](source-table-cache.md) |
 | Look up each row under the values that our engine computes for likely settings | Chosen. One lookup for each row while the writers' settings stay the same |
 
-The candidates are the source's own value, four modes, the week formats, the division scales and 105 zone offsets. Those that matched last come first. A query looks up 128 rows.
+The candidates are the source's own value, four modes, the week formats, the division scales and 105 zone offsets. A query looks up 128 rows.
+The first version tried each candidate on 4,096 rows, and had not loaded 250,000 rows of `+09:00` after two minutes. Now one row tries all candidates, and the others those that matched.
+Counting the lookups in the duration of a range query was undone: it shrank the ranges, each of which searches again, and `verify` took 85 s or more instead of about 20.
 
 ## What the experiments showed
 
@@ -36,5 +38,6 @@ Functional indexes have no stored value, and a unique one on a `TIMESTAMP` was a
 
 ## Cost and tests
 
-Only tables whose indexed virtual column uses dates, times, a division or encryption pay for lookups, and `verify` reads their rows instead of digests. The cost was not measured.
+Only tables whose indexed virtual column uses dates, times, a division or encryption pay for lookups, and `verify` reads their rows instead of digests. In single runs on 5.7 and 8.0.21, with four
+shared and overloaded cores, a lookup took the source 50 to 100 µs for each row. That is far more than sending the row. It was not measured on an idle host, or optimized.
 `TestClusterHasTheIndexedValuesOfEachWriter` in test/load has seven kinds of expression under three kinds of key, each written by two sessions.

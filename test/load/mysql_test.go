@@ -79,6 +79,7 @@ func TestInProcess(t *testing.T) {
 		{"VectorsHaveDigests", testVectorsHaveDigests},
 		{"OnlyDifferingRangesAreTransferred", testOnlyDifferingRangesAreTransferred},
 		{"RowUnderAWrongKeyIsReported", testRowUnderAWrongKeyIsReported},
+		{"IndexLookupsTryAllZonesOnlyForASample", testIndexLookupsTryAllZonesOnlyForASample},
 		{"Mysqldump", testMysqldump},
 		{"DumpWithTrailingComments", testDumpWithTrailingComments},
 		{"DumpBeforeAChangeOfTheDatabase", testDumpBeforeAChangeOfTheDatabase},

@@ -78,6 +78,20 @@ func TestClusterHasTheIndexedValuesOfEachWriter(t *testing.T) {
 	require.Equal(t, []string{"`" + f.database + "`.`text0`: row (id=2) differs in v"}, f.verify().ListDifferences())
 }
 
+func testIndexLookupsTryAllZonesOnlyForASample(f *fixture) {
+	const rowCount, rowsPerQuery = 20_000, 10
+	f.execute("CREATE TABLE t (id INT PRIMARY KEY, input TIMESTAMP NULL, v DATETIME AS (input), UNIQUE v (v))")
+	f.insertSeries("t (id, input)", "n, FROM_UNIXTIME(n)", rowCount)
+	readSelectCount := func() (selectCount int) {
+		require.NoError(f.t, f.pool.QueryRow("SHOW GLOBAL STATUS LIKE 'Com_select'").Scan(new(string), &selectCount))
+		return selectCount
+	}
+	initialCount := readSelectCount()
+	f.load(load.Options{ConnectionCount: 1})
+	require.Less(f.t, readSelectCount()-initialCount, rowCount/rowsPerQuery)
+	require.Equal(f.t, f.listSourceValues("t"), f.listClusterValues("t"))
+}
+
 // listSourceValues returns the sorted values in the index v of a table. NULL is empty.
 func (f *fixture) listSourceValues(tableName string) (values []string) {
 	rows, err := f.pool.QueryContext(f.ctx, "SELECT v FROM "+tableName+" FORCE INDEX (v)")

@@ -121,7 +121,10 @@ func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition st
 		query.Hints = "SET_VAR(optimizer_switch = 'use_invisible_indexes=on')"
 	}
 	if IsOrdered(table) {
-		err = l.rangeQuery.visitRows(ctx, l.conn, query, visit)
+		// No single lookup is long enough to yield to DDL, which must not wait for all of them.
+		if err = l.rangeQuery.visitRows(ctx, l.conn, query, visit); err == nil {
+			err = l.conn.ReleaseMetadataLocks(ctx)
+		}
 	} else {
 		// The time limit ends a wait behind DDL that waits for the scan of the table.
 		err = l.conn.VisitRows(ctx, "SELECT /*+ MAX_EXECUTION_TIME(1500) "+query.Hints+" */ "+query.Text, visit)

@@ -68,8 +68,10 @@ type virtualIndex struct {
 	indexLookup
 	// resolvedColumns are the indexes of the columns that this index decides. computedColumns adds their virtual inputs.
 	resolvedColumns, computedColumns []int
-	// settings has those of the latest matches first. A nil element stands for the values that the source has sent.
+	// settings are the candidates. A nil element stands for the values that the source has sent.
 	settings []*writerSettings
+	// matchedSettings are those that have resolved a row in the last call of resolveRows.
+	matchedSettings []*writerSettings
 	// defaultSettings apply to a row whose entry cannot be identified. They have the source's global time zone, or are nil.
 	defaultSettings *writerSettings
 }
@@ -173,18 +175,9 @@ func (v *virtualIndex) resolveRows(ctx context.Context, rows []*pendingRow) (err
 	for _, pending := range rows {
 		pending.triedValues = nil
 	}
-	var matchedSettings, otherSettings []*writerSettings
-	for _, settings := range v.settings {
-		rowCount := len(rows)
-		if rows, err = v.resolveWithSettings(ctx, rows, settings); err != nil {
-			return err
-		} else if len(rows) < rowCount && !v.findsOnlyValues(settings) {
-			matchedSettings = append(matchedSettings, settings)
-		} else {
-			otherSettings = append(otherSettings, settings)
-		}
+	if rows, err = v.lookUpRows(ctx, rows); err != nil {
+		return err
 	}
-	v.settings = append(matchedSettings, otherSettings...)
 	if rows = slices.DeleteFunc(rows, func(pending *pendingRow) bool { return v.inferValues(ctx, pending) }); len(rows) == 0 {
 		return nil
 	}
@@ -195,6 +188,41 @@ func (v *virtualIndex) resolveRows(ctx context.Context, rows []*pendingRow) (err
 		}
 		return nil
 	})
+}
+
+// lookUpRows completes the rows whose entry has the values of any of v.settings, and returns the others in their order.
+// Only a sample is looked up under all settings, and the other rows under those that match.
+func (v *virtualIndex) lookUpRows(ctx context.Context, rows []*pendingRow) (unresolved []*pendingRow, err error) {
+	if rows, v.matchedSettings, err = v.resolveWithEach(ctx, rows, v.matchedSettings); err != nil {
+		return nil, err
+	}
+	for sampleSize := 1; len(rows) > 0; {
+		count := min(sampleSize, len(rows))
+		sample, matched, err := v.resolveWithEach(ctx, slices.Clone(rows[:count]), v.settings)
+		if err != nil {
+			return nil, err
+		}
+		if rows, _, err = v.resolveWithEach(ctx, rows[count:], matched); err != nil {
+			return nil, err
+		}
+		unresolved, v.matchedSettings = append(unresolved, sample...), append(v.matchedSettings, matched...)
+		sampleSize = min(sampleSize+len(sample), lookupBatchSize)
+	}
+	return unresolved, nil
+}
+
+// resolveWithEach calls resolveWithSettings for candidates in order. matched omits those for which findsOnlyValues, which must not precede the source's values.
+func (v *virtualIndex) resolveWithEach(ctx context.Context, rows []*pendingRow, candidates []*writerSettings) (_ []*pendingRow, matched []*writerSettings, err error) {
+	for _, settings := range candidates {
+		rowCount := len(rows)
+		if rows, err = v.resolveWithSettings(ctx, rows, settings); err != nil {
+			return nil, nil, err
+		}
+		if len(rows) < rowCount && !v.findsOnlyValues(settings) {
+			matched = append(matched, settings)
+		}
+	}
+	return rows, matched, nil
 }
 
 // findsOnlyValues reports whether a lookup for settings cannot tell whose entry it has found. The source would compute the row under other settings.
