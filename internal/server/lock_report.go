@@ -61,7 +61,24 @@ func (s *Server) serveLockReport(socket net.Conn) {
 	transport.NewCallHandler(respond)(s.ctx, transport.Hello{}, socket)
 }
 
-func (s *Server) fetchLockReport(ctx context.Context) (report systemtable.LockReport, err error) {
+// namedLockService returns the leader's txn.Manager.ListNamedLocks.
+const namedLockService = "named-locks-1"
+
+func (s *Server) serveNamedLocks(socket net.Conn) {
+	respond := func(context.Context, struct{}) ([]txn.NamedLockRequest, error) {
+		return s.config.Transactions.ListNamedLocks()
+	}
+	transport.NewCallHandler(respond)(s.ctx, transport.Hello{}, socket)
+}
+
+func (s *Server) listNamedLocks(ctx context.Context) ([]txn.NamedLockRequest, error) {
+	if s.isLeader() {
+		return s.config.Transactions.ListNamedLocks()
+	}
+	return fetchLeaderReport[[]txn.NamedLockRequest](ctx, s, namedLockService)
+}
+
+func fetchLeaderReport[Report any](ctx context.Context, s *Server, service string) (report Report, err error) {
 	admission.ReleaseSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, lockReportTimeout)
 	defer cancel()
@@ -72,7 +89,7 @@ func (s *Server) fetchLockReport(ctx context.Context) (report systemtable.LockRe
 	dial := func(ctx context.Context, _, service string) (net.Conn, error) {
 		return s.config.Cluster.Dial(ctx, leader, service)
 	}
-	return transport.Call[systemtable.LockReport](ctx, dial, leader.PeerAddress, lockReportService, struct{}{})
+	return transport.Call[Report](ctx, dial, leader.PeerAddress, service, struct{}{})
 }
 
 // ReadLockReport implements systemtable.Monitor. A follower adds its own READ ONLY transactions to the leader's report.
@@ -81,7 +98,7 @@ func (s *session) ReadLockReport(ctx context.Context) (systemtable.LockReport, e
 	if err == nil {
 		return report, nil
 	}
-	if report, err = s.server.fetchLockReport(ctx); err != nil {
+	if report, err = fetchLeaderReport[systemtable.LockReport](ctx, s.server, lockReportService); err != nil {
 		return systemtable.LockReport{}, sqlerror.New(sqlerror.OptionPrevents, "Cannot read transactions and lock waits from the leader: %v", err)
 	}
 	transactions := s.server.listTransactions()

@@ -49,11 +49,11 @@ func (s *session) showProxiedSessions(_ context.Context, writer engine.ResultWri
 }
 
 // showNamedLocks executes TRANSLOAD NAMED LOCKS, with which a cutover finds the sessions to end on a Transload source.
-func (s *session) showNamedLocks(_ context.Context, writer engine.ResultWriter) error {
+func (s *session) showNamedLocks(ctx context.Context, writer engine.ResultWriter) error {
 	if err := s.checkGlobalPrivilege(accounts.Process); err != nil {
 		return err
 	}
-	requests, err := s.server.config.Transactions.ListNamedLocks()
+	requests, err := s.server.listNamedLocks(ctx)
 	if err != nil {
 		return err
 	}
