@@ -13,6 +13,8 @@ The comparison after a failover opened a snapshot, gave up under continuous DDL,
 The new one needs no snapshot. It reads the source, waits until the stream has applied what the source had, and drops the mismatches whose catalog entry has changed meanwhile.
 A view that is created and dropped within one round leaves no such trace. While any DDL runs, a mismatch must therefore recur in ten rounds, which read only the suspects.
 
+20,000 tables took 13 s on four connections, in one run on four busy cores.
+
 Unlogged DDL between that comparison and the fence is still missed. Rows that change without a binlog event are found only by `verify`; MySQL's own replica lacks them too.
 
 ## "May differ"
@@ -27,6 +29,8 @@ Unlogged DDL between that comparison and the fence is still missed. Rows that ch
 | After the cutover, log the cluster's definition again | Not built: dropping a routine on the source would lose its grants. `verify` exits non-zero instead. |
 
 Of 18 views, 13 result types and four other programs, none stayed inconclusive on MySQL 8.4, in either direction. On 5.7, two streamed views were replaced.
+Generated views with such joins then gave no false difference, but 55 of 357 streamed ones and 52 of 363 from the cluster were inconclusive on 8.4.
+With `derived_merge=off` in the comparing session, none was. On 5.7, 63 of 220 are replaced.
 After the cutover, a conclusive difference of a view now blocks the rollback, as a row does.
 
 ## A differing table

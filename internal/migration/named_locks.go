@@ -67,24 +67,32 @@ func (s transloadServer) listNamedLocks(ctx context.Context) ([]namedLockRequest
 
 // listDirectNamedLocks omits the locks of any node's migration, and those of proxied sessions, which their node ends with error 1152.
 func listDirectNamedLocks(ctx context.Context, conn *source.Conn, ownUser string) ([]namedLockRequest, error) {
-	server := newSourceServer(conn)
-	requests, err := server.listNamedLocks(ctx)
+	requests, err := newSourceServer(conn).listNamedLocks(ctx)
 	requests = slices.DeleteFunc(requests, func(request namedLockRequest) bool {
 		return strings.HasPrefix(request.name, "transload.") || strings.HasPrefix(request.name, "transload:")
 	})
 	if len(requests) == 0 {
 		return nil, err
 	}
-	clients, err := server.listClients(ctx, ownUser, func() map[string]proxy.Response { return nil })
+	isProxied, err := findProxiedSessions(ctx, conn, ownUser)
+	return slices.DeleteFunc(requests, func(request namedLockRequest) bool { return isProxied[request.connectionID] }), err
+}
+
+// findProxiedSessions returns no connection ID if the account may not list them. The proxy requires that privilege.
+func findProxiedSessions(ctx context.Context, conn *source.Conn, ownUser string) (map[uint64]bool, error) {
+	clients, err := newSourceServer(conn).listClients(ctx, ownUser, func() map[string]proxy.Response { return nil })
+	if source.IsAccessDenied(err) {
+		return nil, nil
+	}
 	isProxied := map[uint64]bool{}
 	for _, client := range clients {
 		isProxied[client.connectionID] = client.node != ""
 	}
-	return slices.DeleteFunc(requests, func(request namedLockRequest) bool { return isProxied[request.connectionID] }), err
+	return isProxied, err
 }
 
 // endNamedLockHolders ends the direct sessions of the source that hold or wait for a named lock, and returns the names.
-// If the source does not show its locks, it ends all client sessions.
+// If the source does not show its locks, it ends all direct sessions.
 func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
 	if names, err = t.endVisibleNamedLockHolders(ctx, session, current); !errors.Is(err, errNamedLocksHidden) {
 		return names, err
@@ -93,6 +101,11 @@ func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, 
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
+	isProxied, err := findProxiedSessions(ctx, session.Conn, current.Source.User)
+	if err != nil {
+		return nil, err
+	}
+	ids = slices.DeleteFunc(ids, func(id uint64) bool { return isProxied[id] })
 	deniedIDs, err := session.KillSessions(ctx, ids)
 	t.logger.Warn("ended the sessions of a source that does not show its named locks", "session_count", len(ids), "denied_count", len(deniedIDs))
 	// A managed source has sessions that no account of the operator may end.

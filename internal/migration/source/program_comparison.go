@@ -35,12 +35,12 @@ func (s *Snapshot) IsObjectRedefined(ctx context.Context, definition Definition)
 var expandedQueryPattern = regexp.MustCompile(`"expanded_query": ("(?:[^"\\]|\\.)*")`)
 
 // ExpandQuery returns MySQL's text of each block of query after name resolution, without executing it.
-// It changes the session's default database.
+// It changes the session's default database and optimizer_switch: the text of a merged derived table or view could not be parsed again.
 func (c *Conn) ExpandQuery(ctx context.Context, database, sqlMode, query string) (blocks []string, err error) {
 	query = convertStringLiterals(query, lexer.ParseMode(sqlMode), c.convertsLiterals)
 	addedModes := slices.DeleteFunc(strings.Split(sqlMode, ","), func(member string) bool { return slices.Contains(expressionModes, member) })
 	err = c.Execute(ctx, "USE "+catalog.QuoteIdentifier(database), "SET SESSION TRANSACTION READ ONLY", fmt.Sprintf("SET @query = _utf8mb4 x'%x', @sql_mode = @@sql_mode, "+
-		"optimizer_trace = 'enabled=on', optimizer_trace_offset = -2, optimizer_trace_limit = 2, optimizer_trace_max_mem_size = 16777216, sql_mode = TRIM(',' FROM CONCAT(@@sql_mode, ',', %s))",
+		"optimizer_switch = 'derived_merge=off', optimizer_trace = 'enabled=on', optimizer_trace_offset = -2, optimizer_trace_limit = 2, optimizer_trace_max_mem_size = 16777216, sql_mode = TRIM(',' FROM CONCAT(@@sql_mode, ',', %s))",
 		query, catalog.QuoteString(strings.Join(addedModes, ","))))
 	if err != nil {
 		return nil, err
