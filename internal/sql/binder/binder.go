@@ -36,6 +36,9 @@ type Relation struct {
 	System *SystemTable
 	// NameCase applies to the definition of View.
 	NameCase catalog.NameCase
+	// IgnoredIndexes and RecomputedColumns go into the plan.TableOptions of Table.
+	IgnoredIndexes    []string
+	RecomputedColumns []int
 }
 
 // Environment resolves the names that a statement does not define itself.

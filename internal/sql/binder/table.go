@@ -108,7 +108,7 @@ func isVolatileFunction(e plan.Expression) bool {
 }
 
 func (s *scope) bindStoredTable(node *ast.Table, reference *Reference) *table {
-	options := plan.TableOptions{SelectsPartitions: len(node.Partitions) > 0}
+	options := plan.TableOptions{SelectsPartitions: len(node.Partitions) > 0, IgnoredIndexes: slices.Clip(reference.IgnoredIndexes), RecomputedColumns: reference.RecomputedColumns}
 	for _, hint := range node.IndexHints {
 		switch {
 		case hint.Purpose == "order" || hint.Purpose == "group": // These must not restrict how rows are found.

@@ -123,9 +123,10 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 		return found, err
 	}
 	found = binder.Relation{Table: schema.Table(name.Database, name.Name), View: schema.Object(catalog.ObjectView, name.Database, name.Name)}
-	if found != (binder.Relation{}) {
+	if found.Table != nil || found.View != nil {
 		found.NameCase = schema.NameCase
 		e.addObject(found.View)
+e.avoidStaleKeys(&found)
 		return found, nil
 	}
 	if name.Database == "sys" && name.Name == systemtable.LockWaitsViewName {

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -78,20 +79,24 @@ func newCompiledTable(table *catalog.Table) *compiledTable {
 	return compiled
 }
 
-// compileRowExpression binds an expression of a table's definition. Its value does not depend on the session's collation or on
-// NO_BACKSLASH_ESCAPES.
 func (s *Session) compileRowExpression(ctx *expression.Context, table *catalog.Table, text string) (*dml.RowExpression, error) {
-	defer func(settings sqlvalue.Settings) { ctx.Settings = settings }(ctx.Settings)
-	ctx.Collation, ctx.Mode.NoBackslashEscapes = catalog.CollationDefault, false
-	tree, err := parser.ParseExpression(text)
-	if err != nil {
-		return nil, err
-	}
-	bound, err := binder.BindRowExpression(ctx, &environment{session: s, ctx: ctx}, table, tree)
+	bound, err := s.bindRowExpression(ctx, table, text)
 	if err != nil {
 		return nil, err
 	}
 	return dml.NewRowExpression(table, bound), nil
+}
+
+// bindRowExpression binds an expression of a table's definition. Its value does not depend on the session's collation or on
+// NO_BACKSLASH_ESCAPES.
+func (s *Session) bindRowExpression(ctx *expression.Context, table *catalog.Table, text string) (plan.RowExpression, error) {
+	defer func(settings sqlvalue.Settings) { ctx.Settings = settings }(ctx.Settings)
+	ctx.Collation, ctx.Mode.NoBackslashEscapes = catalog.CollationDefault, false
+	tree, err := parser.ParseExpression(text)
+	if err != nil {
+		return plan.RowExpression{}, err
+	}
+	return binder.BindRowExpression(ctx, &environment{session: s, ctx: ctx}, table, tree)
 }
 
 // writeHost implements dml.Host.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,8 +65,8 @@ type Engine struct {
 	userVariableSize atomic.Int64
 	// lastQueriedTableID is the largest ID of a permanent table in any executed query, or in the catalog at the start.
 	lastQueriedTableID atomic.Uint32
-	// computedKeysCheck is that of the latest UpdateComputedKeys.
-	computedKeysCheck atomic.Pointer[computedKeysCheck]
+	// staleKeys maps a staleKeysCacheKey to its staleKeys. It grows only during an upgrade.
+	staleKeys sync.Map
 }
 
 // New returns the engine of a node.

@@ -52,6 +52,8 @@ type TableOptions struct {
 	SelectsPartitions bool
 	// OnlyIndexes comes from USE INDEX and FORCE INDEX, and IgnoredIndexes from IGNORE INDEX.
 	OnlyIndexes, IgnoredIndexes []string
+	// RecomputedColumns has the indexes of virtual columns whose stored values must not be used.
+	RecomputedColumns []int
 }
 
 // TakesLocks reports whether the reference has a locking clause.
@@ -75,6 +77,11 @@ func (s *Scan) FindPosition(id expression.ColumnID) int {
 		return position
 	}
 	return -1
+}
+
+// IsComputedOnRead reports whether the scan evaluates a column instead of using its cell.
+func (s *Scan) IsComputedOnRead(columnIndex int) bool {
+	return s.Table.IsComputedOnRead(columnIndex) || slices.Contains(s.Options.RecomputedColumns, columnIndex)
 }
 
 // CanUseIndex reports whether index is visible, and the index hints permit it.

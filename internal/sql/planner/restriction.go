@@ -73,7 +73,7 @@ func (r *restriction) countReads(id expression.ColumnID) (count int) {
 }
 
 func (r *restriction) readsComputedColumn() bool {
-	return slices.ContainsFunc(r.readPositions, r.Table.IsComputedOnRead)
+	return slices.ContainsFunc(r.readPositions, r.IsComputedOnRead)
 }
 
 func (r *restriction) addCondition(target *keyrange.Conjunction, condition plan.Expression) {

@@ -87,9 +87,9 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 
 // listComputedColumns returns the positions of the virtual columns to compute for columns, without the positions computed.
 func (t filteredTable) listComputedColumns(columns expression.ColumnSet, computed []int) []int {
-	virtual, _ := partition(t.listPositions(columns), t.Table.IsComputedOnRead)
+	virtual, _ := partition(t.listPositions(columns), t.IsComputedOnRead)
 	return slices.DeleteFunc(t.Table.AddVirtualInputs(virtual), func(position int) bool {
-		return !t.Table.IsComputedOnRead(position) || slices.Contains(computed, position)
+		return !t.IsComputedOnRead(position) || slices.Contains(computed, position)
 	})
 }
 

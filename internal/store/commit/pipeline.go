@@ -139,7 +139,11 @@ func (e *Epoch) ensureIdentity() error {
 	}
 	transaction := &logentry.Transaction{Identity: logentry.NewIdentity(clusterID, e.State().Identity)}
 	if e.State().Catalog.TableCount() == 0 {
-		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord()}
+		version := statemachine.FunctionsVersion
+		if !e.SupportsFeature(statemachine.FunctionsFeature) {
+			version--
+		}
+		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord(version)}
 	}
 	return e.Commit(e.ctx, transaction)
 }

@@ -19,8 +19,8 @@ const (
 	FeatureAllRowIDs Feature = 9
 	// FeatureOrderedMySQL57Workers: every leader restores slave_preserve_commit_order only after the old source's applier has stopped.
 	FeatureOrderedMySQL57Workers Feature = 9
-	// FeatureFunctionsVersion9: no member computes the keys of expression indexes with the functions of release 637b8e9.
-	FeatureFunctionsVersion9 Feature = 9
+	// FeatureFunctionsVersion2: no member computes the keys of expression indexes with the functions of release 637b8e9.
+	FeatureFunctionsVersion2 Feature = 9
 	// FeatureOwnCollations: every member has latin1_german2_ci and the mysql500 collations.
 	FeatureOwnCollations Feature = 9
 )

@@ -7,28 +7,35 @@ import (
 )
 
 const (
-	// functionsVersion must change in each release in which a deterministic SQL function gives another value.
-	functionsVersion = "1"
-	// functionsRecordName holds the functionsVersion against which all indexes on expressions were last checked.
+	// FunctionsVersion increases in each release in which a deterministic SQL function gives another value. Package engine lists
+	// the changes. Release 637b8e9 has version 1, and the earlier ones have 0.
+	FunctionsVersion = 2
+	// FunctionsFeature is supported by the members that have FunctionsVersion.
+	FunctionsFeature    = logentry.FeatureFunctionsVersion2
 	functionsRecordName = "functions_version"
 )
 
-// NewFunctionsRecord returns the record that makes HasCurrentComputedKeys true.
-func NewFunctionsRecord() logentry.RecordWrite {
-	return logentry.RecordWrite{Name: functionsRecordName, Value: []byte(functionsVersion)}
+// NewFunctionsRecord returns the record that sets GetFunctionsVersion.
+func NewFunctionsRecord(version int) logentry.RecordWrite {
+	return logentry.RecordWrite{Name: functionsRecordName, Value: []byte(strconv.Itoa(version))}
 }
 
-// HasCurrentComputedKeys reports whether all indexes on expressions are known to hold the values of this release's functions.
-func (s *State) HasCurrentComputedKeys() bool {
-	return string(s.Record(functionsRecordName)) == functionsVersion
-}
-
-// NewTableFunctionsRecord returns the record that makes HasCheckedComputedKeys true for one table.
+// NewTableFunctionsRecord returns the record that raises GetTableFunctionsVersion to FunctionsVersion.
 func NewTableFunctionsRecord(tableID uint32) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: functionsRecordName + "/" + strconv.FormatUint(uint64(tableID), 10), Value: []byte(functionsVersion)}
+	record := NewFunctionsRecord(FunctionsVersion)
+	record.Name += "/" + strconv.FormatUint(uint64(tableID), 10)
+	return record
 }
 
-// HasCheckedComputedKeys is HasCurrentComputedKeys for one table.
-func (s *State) HasCheckedComputedKeys(tableID uint32) bool {
-	return s.HasCurrentComputedKeys() || string(s.Record(NewTableFunctionsRecord(tableID).Name)) == functionsVersion
+// GetFunctionsVersion returns the version against which all indexes on expressions were last checked.
+func (s *State) GetFunctionsVersion() int { return s.readFunctionsRecord(functionsRecordName) }
+
+// GetTableFunctionsVersion is GetFunctionsVersion for one table.
+func (s *State) GetTableFunctionsVersion(tableID uint32) int {
+	return max(s.GetFunctionsVersion(), s.readFunctionsRecord(NewTableFunctionsRecord(tableID).Name))
+}
+
+func (s *State) readFunctionsRecord(name string) int {
+	version, _ := strconv.Atoi(string(s.Record(name))) // An absent record means 0.
+	return version
 }

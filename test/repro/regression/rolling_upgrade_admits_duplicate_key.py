@@ -7,7 +7,7 @@ import pymysql
 
 from harness import IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario
 
-INSERT = "INSERT INTO d.t (id, due, reported) VALUES ({}, '2020-01-01', '2020-01-01 10:00:00')"
+INSERT = "INSERT INTO d.t (id, flag) VALUES ({}, 'false')"
 
 
 def upgrade_node(cluster: Cluster, node: Server) -> None:
@@ -17,10 +17,10 @@ def upgrade_node(cluster: Cluster, node: Server) -> None:
 
 
 def scenario() -> None:
-    cluster = Cluster(3, binary=os.environ["TRANSLOAD_4E7F83E"])
+    cluster = Cluster(3, binary=os.environ["TRANSLOAD_637B8E9"])
     first, second, last = cluster.nodes
-    first.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, due DATE, reported VARCHAR(30), "
-                "is_on_time INT AS (due = reported), UNIQUE (is_on_time))", INSERT.format(1),
+    first.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, flag JSON, "
+                "is_false INT AS (IF(flag, 0, 1)), UNIQUE (is_false))", INSERT.format(1),
                 "CREATE TABLE d.u (n INT PRIMARY KEY, doubled INT AS (n * 2), UNIQUE (doubled))", "INSERT INTO d.u (n) VALUES (1)")
     for node in cluster.nodes if IS_CONTROL else (first, second):
         upgrade_node(cluster, node)
@@ -31,8 +31,8 @@ def scenario() -> None:
     with contextlib.suppress(pymysql.IntegrityError, pymysql.OperationalError):
         first.query("SET innodb_lock_wait_timeout = 1", INSERT.format(2))
     upgrade_node(cluster, last)
-    for clause in "FORCE INDEX (is_on_time) WHERE is_on_time >= 0", "":  # The first query waits for the rebuild.
-        rows = first.query(f"SELECT id, is_on_time, due = reported FROM d.t {clause} ORDER BY id")
+    for clause in "FORCE INDEX (is_false) WHERE is_false >= 0", "":  # The first query waits for the rebuild.
+        rows = first.query(f"SELECT id, is_false, IF(flag, 0, 1) FROM d.t {clause} ORDER BY id")
         expect(rows == [(1, 1, 1)], f"(id, column, expression) = {rows}")
 
 

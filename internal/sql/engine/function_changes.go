@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// functionChange describes calls whose value differs between two releases. Indexes with such a call are not used during an upgrade,
+// so hasChangedOperands should be as narrow as the change.
+type functionChange struct {
+	// version is the first statemachine.FunctionsVersion with the new values.
+	version int
+	// names has values of expression.Call.Name.
+	names              []string
+	hasChangedOperands func(operands []expression.Expression) bool
+}
+
+// functionChanges must have an entry for each change of a function that an index or a generated column may call.
+var functionChanges = []functionChange{
+	// A JSON condition is converted to a number.
+	{2, []string{"if", "case"}, hasJSONCondition},
+	// These compare FLOAT(M,D) and DOUBLE(M,D) without a tolerance.
+	{2, []string{"in", "case of"}, matchAnyOperand(func(t *sqlvalue.Type) bool {
+		return (t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble) && t.Scale < sqlvalue.VariableScale
+	})},
+	// The result has another collation, on which an enclosing comparison may depend.
+	{2, []string{"nullif"}, func(operands []expression.Expression) bool {
+		return operands[0].Type().Kind.IsTemporal() || operands[0].Type().Kind == catalog.KindYear
+	}},
+}
+
+func matchAnyOperand(isChanged func(*sqlvalue.Type) bool) func([]expression.Expression) bool {
+	return func(operands []expression.Expression) bool {
+		return slices.ContainsFunc(operands, func(operand expression.Expression) bool { return isChanged(operand.Type()) })
+	}
+}
+
+// hasJSONCondition takes pairs of a condition and a result, which a default result may follow.
+func hasJSONCondition(operands []expression.Expression) bool {
+	for branch := range slices.Chunk(operands, 2) {
+		if len(branch) == 2 && branch[0].Type().Class() == sqlvalue.ClassJSON {
+			return true
+		}
+	}
+	return false
+}
+
+// hasChangedSince reports whether an expression of table may have had another value in the functions version.
+func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, text string) (hasChanged bool) {
+	isChangedCall := func(e expression.Expression) bool {
+		call, isCall := e.(*expression.Call)
+		return isCall && slices.ContainsFunc(functionChanges, func(change functionChange) bool {
+			return change.version > version && slices.Contains(change.names, call.Name) && change.hasChangedOperands(call.Operands())
+		})
+	}
+	// The values of an expression that does not bind were computed by the source.
+	_ = b.run(func() error {
+		bound, err := b.session.bindRowExpression(b.ctx, table, text)
+		// The changes before version 1 are not listed.
+		hasChanged = err == nil && (version == 0 || expression.Contains(bound.Value, isChangedCall))
+		return err
+	})
+	return hasChanged
+}
+
+// staleKeys has the parts of a table that may hold values of an earlier functions version.
+type staleKeys struct {
+	indexNames     []string
+	columnIndexes  []int
+	hasUniqueIndex bool
+}
+
+type staleKeysCacheKey struct {
+	table            *catalog.Table
+	functionsVersion int
+}
+
+// findStaleKeys returns the zero value outside upgrades. table may be from an earlier catalog than that of state.
+func (e *Engine) findStaleKeys(state *statemachine.State, table *catalog.Table) (stale staleKeys) {
+	if table.IsTemporary() || !slices.ContainsFunc(table.Indexes, table.IsIndexOnExpression) {
+		return stale
+	}
+	key := staleKeysCacheKey{table, state.GetTableFunctionsVersion(table.ID)}
+	if key.functionsVersion >= statemachine.FunctionsVersion {
+		if hasReplacedIndex(table, state.Catalog.TableByID(table.ID)) { // The snapshot of table may predate the rebuild.
+			return e.newDefinitionBinder(context.Background(), state.Catalog).listStaleKeys(statemachine.FunctionsVersion-1, table)
+		}
+		return stale
+	}
+	if cached, isCached := e.staleKeys.Load(key); isCached {
+		return cached.(staleKeys)
+	}
+	stale = e.newDefinitionBinder(context.Background(), state.Catalog).listStaleKeys(key.functionsVersion, table)
+	e.staleKeys.Store(key, stale)
+	return stale
+}
+
+// hasReplacedIndex reports whether newest, which may be nil, lacks an index of table.
+func hasReplacedIndex(table, newest *catalog.Table) bool {
+	return newest != table && newest != nil && slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+		return !slices.ContainsFunc(newest.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID })
+	})
+}
+
+func (b definitionBinder) listStaleKeys(version int, table *catalog.Table) (stale staleKeys) {
+	var changedColumns []int
+	hasChanged := func(text string) bool {
+		return slices.ContainsFunc(changedColumns, func(input int) bool { return table.Columns[input].MayBeReadBy(text) }) || b.hasChangedSince(version, table, text)
+	}
+	for columnIndex, column := range table.Columns {
+		if column.IsVirtual() && hasChanged(column.Generated.Expression) {
+			changedColumns = append(changedColumns, columnIndex)
+		}
+	}
+	for _, index := range table.Indexes {
+		if slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			if part.Expression != "" {
+				return hasChanged(part.Expression)
+			}
+			return slices.Contains(changedColumns, part.Column)
+		}) {
+			stale.indexNames, stale.hasUniqueIndex = append(stale.indexNames, index.Name), stale.hasUniqueIndex || index.Unique
+		}
+	}
+	stale.columnIndexes = changedColumns
+	return stale
+}
