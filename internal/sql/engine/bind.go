@@ -126,7 +126,7 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 	if found.Table != nil || found.View != nil {
 		found.NameCase = schema.NameCase
 		e.addObject(found.View)
-e.avoidStaleKeys(&found)
+		e.avoidStaleKeys(&found)
 		return found, nil
 	}
 	if name.Database == "sys" && name.Name == systemtable.LockWaitsViewName {
