@@ -1,23 +1,26 @@
 """BACKUP-4, UPG-1: a target before a rollback stays reachable after a second cutover or, with --upgrade, after a cutover by 443ddc7."""
-import os
 import subprocess
 import sys
 
+from fixtures import open_migration
 from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, run_scenario, wait_until
 
 IS_UPGRADE = "--upgrade" in sys.argv and not IS_CONTROL
 
 
-def scenario() -> None:
-    source, cluster = MySQL(), Cluster(1, binary=os.environ["TRANSLOAD_443DDC7"] if IS_UPGRADE else TRANSLOAD)
-    node, restored, backup = cluster.nodes[0], Cluster(1, start=False), str(DIRECTORY / "backup")
+def cut_over(cluster: Cluster, source: MySQL) -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     cluster.follow(source)
     cluster.run("migrate", "cutover")
+
+
+def scenario() -> None:
     if IS_UPGRADE:
-        node.kill()
-        node.command[0] = cluster.binary = TRANSLOAD
-        cluster.start()
+        cluster, source = open_migration("cutover", "443ddc7", cut_over)
+    else:
+        cluster, source = Cluster(1), MySQL()
+        cut_over(cluster, source)
+    node, restored, backup = cluster.nodes[0], Cluster(1, start=False), str(DIRECTORY / "backup")
     cluster.run("backup", "--output", backup)
     [(server_uuid,)] = node.query("INSERT INTO d.t VALUES (1)", "DELETE FROM d.t", "SELECT @@server_uuid")
     cluster.run("migrate", "rollback")

@@ -1,38 +1,36 @@
 """UPG-1: the views of earlier releases with SELECT * over columns without an alias give the same rows."""
-import os
-import signal
 
 import pymysql
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+from fixtures import open_cluster
+from harness import Cluster, expect, run_scenario
 
-
-ALIAS = " AS label" if IS_CONTROL else ""
 LONG_EXPRESSION = "CASE WHEN id = 1 THEN 'waiting for the carrier' ELSE 'delivered to the customer' END"
 DEFINITIONS = {
-    "labels": f"SELECT id, {LONG_EXPRESSION}{ALIAS} FROM t",
+    "labels": f"SELECT id, {LONG_EXPRESSION} FROM t",
     "nested": "SELECT * FROM labels",
-    "strings": f"SELECT * FROM (SELECT id, 'a' 'b'{ALIAS} FROM t) derived",
+    "strings": "SELECT * FROM (SELECT id, 'a' 'b' FROM t) derived",
 }
+EXPECTED_ROWS = {"labels": [(1, "waiting for the carrier")], "nested": [(1, "waiting for the carrier")], "strings": [(1, "ab")]}
+
+
+def create_views(cluster: Cluster) -> None:
+    cluster.nodes[0].query("CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)",
+                           *(f"CREATE VIEW {name} AS {body}" for name, body in DEFINITIONS.items()))
 
 
 def scenario() -> None:
     failures = []
-    for release in "95EF8F9", "D233862", "4E7F83E":
-        cluster = Cluster(1, binary=os.environ[f"TRANSLOAD_{release}"])
-        node = cluster.nodes[0]
-        node.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1)")
-        expected = {name: node.query("USE d", f"CREATE VIEW {name} AS {body}", f"SELECT * FROM {name}") for name, body in DEFINITIONS.items()}
-        node.kill(signal.SIGTERM)
-        node.command[0] = TRANSLOAD
-        cluster.start()
-        for name, rows in expected.items():
+    for release in "95ef8f9", "d233862", "4e7f83e":
+        node = open_cluster("wildcard-views", release, create_views).nodes[0]
+        for name, rows in EXPECTED_ROWS.items():
             try:
                 actual = node.query(f"SELECT * FROM d.{name}")
             except pymysql.MySQLError as error:
                 actual = error.args[0]
             if actual != rows:
                 failures.append(f"{release}: view {name} gave {rows}, and now gives {actual}")
+        node.kill()
     expect(not failures, "\n".join(failures))
 
 

@@ -1,31 +1,30 @@
 """A migration that release d233862 started, without the source's events, passes `verify`, and can cut over and roll back."""
-import os
-import signal
 import time
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, run_scenario
+from fixtures import open_migration
+from harness import Cluster, MySQL, expect, run_scenario
+
+
+def follow_source(cluster: Cluster, source: MySQL) -> None:
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "CREATE EVENT d.e ON SCHEDULE EVERY 1 DAY DO DELETE FROM d.t")
+    cluster.follow(source)
+
+
+def cut_over(cluster: Cluster, source: MySQL) -> None:
+    follow_source(cluster, source)
+    cluster.run("migrate", "cutover")
 
 
 def scenario() -> None:
     failures = []
-    for command in "cutover", "rollback":
-        source, cluster = MySQL(), Cluster(1, binary=os.environ["TRANSLOAD_D233862"])
-        source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
-        if not IS_CONTROL:
-            source.query("CREATE EVENT d.e ON SCHEDULE EVERY 1 DAY DO DELETE FROM d.t")
-        cluster.follow(source)
-        if command == "rollback":
-            cluster.run("migrate", "cutover")
-        node = cluster.nodes[0]
-        node.kill(signal.SIGTERM)
-        node.command[0] = cluster.binary = TRANSLOAD
-        cluster.start()
+    for command, prepare in ("cutover", follow_source), ("rollback", cut_over):
+        cluster, source = open_migration(f"no-events-before-{command}", "d233862", prepare)
         time.sleep(3)
         cluster.run("migrate", "verify")
         result = cluster.run("migrate", command, check=False)
         if result.returncode:
             failures.append(f"{command} is refused: {result.stderr.strip()}")
-        node.kill()
+        cluster.nodes[0].kill()
         source.kill()
     expect(not failures, "\n".join(failures))
 

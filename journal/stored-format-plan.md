@@ -1,0 +1,65 @@
+# The stored-format plan
+
+**Problem.** About 30 checks in 21 files selected among entry versions 1 to 8. Four compared with the newest version, so a ninth would have turned them
+false in the next rolling upgrade. CI built four old releases. More formats are about to be added.
+
+## Rules
+
+1. Stored data of every release opens. Decoders and the apply rules of old entries stay.
+2. A rolling upgrade starts from `logentry.MinimumFormatVersion`: 8, release 637b8e9. An earlier cluster upgrades through it, or stops all nodes.
+3. Each release adds at most one version. Whatever an earlier member would misread, drop or apply differently is a named `logentry.Feature` of that version.
+   No condition compares with the newest version. A released version gains no feature.
+4. The leader asks `SupportsFeature`, and writes its decision into the entry. Apply never asks, because members learn of an upgrade at different times.
+5. An entry has the highest version that all members support. A node of an earlier release stops at it.
+6. An earlier leader drops a JSON field that it does not know when it rewrites a record or the configuration. So a field needs a feature unless its loss is harmless.
+   A new record under its own name survives, but that leader does not act on it.
+7. Each release adds a fixture to `test/formats`. A changed SQL function is [listed](expression-indexes-in-upgrades.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep every gate | Each new format multiplies the mixes to test |
+| Give each entry the oldest version that expresses it, as before | Needs a classifier that knows every field. It allowed no downgrade either, since version 6 followed each upgrade. |
+| Always write the newest version | Stops the 637b8e9 members during the upgrade |
+| Raise the peer protocol's version to reject old peers | Also rejects 637b8e9, which requires version 1 |
+
+The handshake of 637b8e9 has no release number; only its reports do. A peer without a number may therefore open the control link. Its Raft messages are
+dropped until a report or the configuration shows version 8. After a lower report, its other handshakes are rejected. `TestPeerIsRejectedUntilItReportsASupportedVersion` checks this.
+
+## Version 9
+
+`internal/store/logentry/feature.go` is the authoritative list of features.
+
+| Change | Beside a member of 637b8e9 |
+|---|---|
+| Record `functions_version` has the value 2 | Waits for `FeatureFunctionsVersion2`, because 637b8e9 compares it for equality |
+| Row IDs in the binlog events of updates and deletes | Waits for `FeatureAllRowIDs`, because all members must derive the same bytes |
+| `latin1_german2_ci` and the `mysql500` collations in the catalog | `FeatureOwnCollations` |
+| Ordered workers on a MySQL 5.7 old source | `FeatureOrderedMySQL57Workers` |
+| Records `migration/missing_gtids`, `migration/differing/`, `migration/named_lock_fence`, `binlog_early_change`; the setting `transload_mysql_version` | Kept and ignored |
+| New fields in the migration's records, such as `lost_gtid_set`, `cutover_settings` and `digest` | Dropped if it leads and rewrites the record. The manual excludes `migrate` commands during an upgrade. |
+| Witness record kinds 2 and 3 | Local to a machine. It reads them as no witness. |
+
+## Planned
+
+These are designs, and none is built. Each takes the next version that is unreleased when it lands.
+
+| Need | Format | Until every member supports it |
+|---|---|---|
+| Commit IDs | The next free flag of the transaction header, then the ID. Apply stores the outcome in the same batch as the rows, under a new first key byte, so snapshots and backups carry it. Records are unsuitable, because they are all in memory. The keys sort by time, and an entry of the leader prunes a range, so all members forget the same IDs. A request for an unknown ID needs a barrier entry in the new term before "not committed" is true. | No ID is written, and the error stays 1180 |
+| Zones | `zone` in `membership.Member`, and the preferred zones in the configuration. Each node repeats its zone in the handshake, so a dropped field returns. | Setting preferred zones is rejected |
+| Non-voters | `never_votes` in `membership.Member`, beside `learner` | Rejected: an earlier leader would drop the field and promote the member |
+| Equal binlog coordinates | The file name and offset after the applied index go into the replicated metadata, or the leader logs each rotation as an entry. The second keeps event sizes out of the state, and is preferred. A rebuilt node then fetches the start of its current file. | Files rotate by today's rule |
+| Archive setting | A record `archive/setting` (URL, schedule, retention; no credentials), and `archive/progress` (last shipped GTID, last backup). Binlog retention on every member reads the second. | `archive enable` is rejected: an earlier member would purge unshipped files |
+| Archive objects | A manifest with its own version and the cluster's ID. Object names contain the leader's term. An encrypted backup raises the version of the backup manifest. | Independent of the members |
+
+Reports grow only at their end, and earlier releases ignore the additions. Health measurements therefore need no feature.
+
+## Fixtures instead of old binaries
+
+The scripts that ran releases before 637b8e9 now open their data from `test/repro/testdata`. A migration's fixture has a dump of its source, with the GTIDs,
+persisted variables and replication channel. The ten fixtures take 150 KB. The witness script cannot have one, because a witness ends at a reboot.
+It removes the incarnations from directories of 637b8e9 instead, and loses its write if `numberUpgradedDirectory` is disabled.
+
+**Cost.** No rolling upgrade from before 637b8e9. The fixture scripts share three fixed ports, and so run one at a time.
