@@ -56,9 +56,3 @@ func newOutcomeUnknownError() *sqlerror.Error {
 func newLocksLostError() error {
 	return fatalError{sqlerror.New(sqlerror.AbortedConnection, "The leader changed or became unreachable, or a migration moved the writes or could not wait any longer, and this session's locks and temporary tables were lost; the connection is closed")}
 }
-
-// newUnavailableError fails a login as a MySQL server does that is shutting down. Clients retry after that, but some exit after 1290.
-func newUnavailableError(message string) error {
-	const serverShutdown = 1053
-	return &sqlerror.Error{Number: serverShutdown, SQLState: "08S01", Message: message}
-}

@@ -111,7 +111,7 @@ func (c *connection) logIn(login wire.Login) error {
 	if err != nil {
 		c.server.failedLoginCount.Add(1)
 		if !isCurrent && login.User != accounts.Root.User && sqlerror.HasNumber(err, sqlerror.AccessDenied) {
-			return newUnavailableError("This node is behind its leader or has no quorum, and its copy of the accounts does not accept the login")
+			return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, and its copy of the accounts does not accept the login")
 		}
 		return err
 	}
@@ -147,14 +147,9 @@ func (c *connection) logIn(login wire.Login) error {
 		return err
 	}
 	if c.credential != nil {
-		err = c.openProxiedSession(account)
-	} else {
-		err = c.acknowledge(c.selectLoginDatabase())
+		return c.openProxiedSession(account)
 	}
-	if err != nil && toSQLError(err).Number == sqlerror.OptionPrevents {
-		return newUnavailableError(toSQLError(err).Message)
-	}
-	return err
+	return c.acknowledge(c.selectLoginDatabase())
 }
 
 func (c *connection) selectLoginDatabase() (err error) {
