@@ -164,7 +164,7 @@ func (s session) agreesWithTimeIndex(statement string, actual outcome) bool {
 		outcomes[i], err = execute(s.mysql, step)
 		require.NoError(s, err)
 	}
-	return outcomes[1].errorNumber == 0 && slices.Equal(outcomes[1].rows, actual.rows)
+	return outcomes[1].errorNumber == 0 && slices.Equal(outcomes[1].types, actual.types) && slices.Equal(outcomes[1].rows, actual.rows)
 }
 
 // agreesRowByRow reports whether MySQL gives the rows of actual if it evaluates the expression for one row at a time.

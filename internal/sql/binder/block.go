@@ -18,6 +18,8 @@ type block struct {
 	rows  plan.Node
 	where []plan.Expression
 	items []*item
+	// innerJoinConditions has the conjuncts of the inner joins that are bound so far.
+	innerJoinConditions []plan.Expression
 
 	hasGroupBy, hasRollup bool
 	keys                  []plan.Definition

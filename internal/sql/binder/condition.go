@@ -4,6 +4,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // bindConditions returns the conjuncts of a WHERE, ON or HAVING clause. condition may be nil.
@@ -25,7 +26,9 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 		}
 	}
 	for i, conjunct := range conjuncts {
-		conjuncts[i] = must(expression.NewCondition(s.ctx, conjunct))
+		if conjuncts[i] = must(expression.NewCondition(s.ctx, conjunct)); !s.ctx.ComparesJSONConditions() {
+			conjuncts[i] = expression.Replace(conjuncts[i], s.convertJSONCondition)
+		}
 	}
 	if position == clauseOn {
 		return conjuncts
@@ -40,6 +43,14 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 		conjuncts = s.addStorableTextConditions(conjuncts, s.visible.tables)
 	}
 	return s.addLookupConditions(conjuncts, s.visible.tables)
+}
+
+// convertJSONCondition returns nil unless e is the truth value of a JSON value, and then that of its conversion to a number.
+func (b *binder) convertJSONCondition(e plan.Expression) plan.Expression {
+	if !isCallOf(e, "truth") || e.Operands()[0].Type().Class() != sqlvalue.ClassJSON {
+		return nil
+	}
+	return b.newCall("truth", b.newCall("+", e.Operands()[0], newInteger(0)))
 }
 
 func appendConjuncts(conjuncts []plan.Expression, e plan.Expression) []plan.Expression {

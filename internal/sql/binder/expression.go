@@ -111,6 +111,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	switch operands := s.bindExpressions(e.Operands); e.Name {
 	case ast.OperatorEqual, ast.OperatorNotEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater,
 		ast.OperatorGreaterOrEqual:
+		s.inlineFoldedSubquery(e, operands)
 		return must(expression.NewComparison(s.ctx, expression.Comparison(e.Name), operands[0], operands[1]))
 	case ast.OperatorIn:
 		return must(expression.NewInList(s.ctx, operands[0], operands[1:]))

@@ -101,6 +101,7 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 		innerTables = right.tables
 	}
 	if node.Kind == ast.InnerJoin {
+		s.block.innerJoinConditions = append(s.block.innerJoinConditions, join.Conditions...)
 		if s.roundFloatConditions(join.Conditions); s.block.isQuery {
 			s.roundLookupTimes(join.Conditions, s.visible.tables)
 		}

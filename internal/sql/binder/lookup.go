@@ -16,7 +16,7 @@ import (
 
 // lookupScope holds the conjuncts of a clause, and the tables in which they can cause an index lookup.
 type lookupScope struct {
-	*binder
+	*scope
 	tables     []*table
 	conditions []plan.Expression
 }
@@ -97,9 +97,43 @@ func (l lookupScope) isSearchable(key *column) bool {
 	})
 }
 
+// isReadByOtherUniqueKey reports whether the conditions give a whole unique key without key, so that MySQL searches no other index of its table.
+func (l lookupScope) isReadByOtherUniqueKey(key *column) bool {
+	indexes := key.listUsableIndexes()
+	first := slices.IndexFunc(indexes, func(index *catalog.Index) bool {
+		return index.Unique && l.countRestrictedParts(key, index.Parts, ast.OperatorEqual) == len(index.Parts)
+	})
+	return first >= 0 && !slices.ContainsFunc(indexes[first].Parts, key.isIndexPart)
+}
+
+// listEquatedColumns returns key and the columns of its kind that the conditions and inner joins equate with it, also indirectly.
+// MySQL compares each of them with a value that one of them equals.
+func (l lookupScope) listEquatedColumns(key *column) []*column {
+	equated, conditions := []*column{key}, slices.Concat(l.conditions, l.block.innerJoinConditions)
+	for i := 0; i < len(equated); i++ {
+		for _, condition := range conditions {
+			if side := slices.Index(condition.Operands(), equated[i].value); side >= 0 && isCallOf(condition, ast.OperatorEqual) {
+				if other := l.findColumn(condition.Operands()[1-side]); other != nil && other.Type.Kind == key.Type.Kind && !slices.Contains(equated, other) {
+					equated = append(equated, other)
+				}
+			}
+		}
+	}
+	return equated
+}
+
+// isSearchedBy reports whether MySQL uses restriction, which compares key with lookup values, to search an index.
+func (l lookupScope) isSearchedBy(key *column, restriction *expression.Call) bool {
+	columns := []*column{key}
+	if isCallOf(restriction, ast.OperatorEqual, ast.OperatorNullSafeEqual) {
+		columns = l.listEquatedColumns(key)
+	}
+	return slices.ContainsFunc(columns, func(c *column) bool { return l.isSearchable(c) && !l.isReadByOtherUniqueKey(c) })
+}
+
 // addLookupConditions adds an exact comparison for each of conditions that compares an indexed BIGINT column of tables as a DOUBLE.
-func (b *binder) addLookupConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
-	l := lookupScope{b, tables, conditions}
+func (s *scope) addLookupConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
+	l := lookupScope{s, tables, conditions}
 	for _, condition := range l.conditions {
 		if exact := l.deriveExactJoin(condition); exact != nil {
 			conditions = append(conditions, exact)
@@ -160,7 +194,7 @@ func (l lookupScope) deriveExactRange(condition plan.Expression) plan.Expression
 		return l.deriveExactJunction(call)
 	}
 	key, _ := l.matchRestriction(call)
-	if key == nil || !l.isSearchable(key) || expression.HasSubquery(call) {
+	if key == nil || !l.isSearchedBy(key, call) || expression.HasSubquery(call) {
 		return nil
 	}
 	if !l.comparesBigIntAsDouble(call) {
@@ -200,8 +234,8 @@ func (l lookupScope) deriveExactJunction(junction *expression.Call) plan.Express
 
 // addStorableTextConditions adds, for each equality on an indexed utf8mb3 column, the condition that the column can store the value. Otherwise
 // MySQL's UPDATE or DELETE finds an empty range and changes nothing, whichever index it would have read.
-func (b *binder) addStorableTextConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
-	l := lookupScope{b, tables, conditions}
+func (s *scope) addStorableTextConditions(conditions []plan.Expression, tables []*table) []plan.Expression {
+	l := lookupScope{s, tables, conditions}
 	for _, condition := range l.conditions {
 		key, keyIndex := l.matchRestriction(condition)
 		if key == nil || !isCallOf(condition, ast.OperatorEqual) || !key.Type.Kind.IsText() || key.Type.Collation.CharsetName() != "utf8mb3" {
@@ -223,8 +257,8 @@ var wellFormedTest = &expression.FunctionDefinition{Name: "is_well_formed", Maxi
 
 // roundLookupTimes makes each equality among conditions round its value to the fractional seconds of its column, if MySQL finds the rows in
 // an index and does not test them again.
-func (b *binder) roundLookupTimes(conditions []plan.Expression, tables []*table) {
-	l := lookupScope{b, tables, conditions}
+func (s *scope) roundLookupTimes(conditions []plan.Expression, tables []*table) {
+	l := lookupScope{s, tables, conditions}
 	for i, condition := range conditions {
 		if !isCallOf(condition, ast.OperatorEqual) {
 			continue
@@ -234,16 +268,18 @@ func (b *binder) roundLookupTimes(conditions []plan.Expression, tables []*table)
 			continue
 		}
 		operands := slices.Clone(condition.Operands())
-		if value := &operands[1-keyIndex]; min((*value).Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale && l.isReadByEqualityLookup(key) {
+		if value := &operands[1-keyIndex]; min((*value).Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale &&
+			!slices.ContainsFunc(l.listEquatedColumns(key), func(c *column) bool { return !l.isReadByEqualityLookup(c, *value) }) {
 			*value = expression.RoundToColumn(*value, key.Type)
-			conditions[i] = b.newCall(ast.OperatorEqual, operands...)
+			conditions[i] = s.newCall(ast.OperatorEqual, operands...)
 		}
 	}
 }
 
-// isReadByEqualityLookup reports whether MySQL has the access type "ref" on key. It tests the conditions again on the one row of a unique
-// key, and on the rows of a range.
-func (l lookupScope) isReadByEqualityLookup(key *column) (isFound bool) {
+// isReadByEqualityLookup reports whether MySQL has the access type "ref" on key, which must equal value. It tests the conditions again
+// on the one row of a unique key, and on the rows of a range.
+func (l lookupScope) isReadByEqualityLookup(key *column, value plan.Expression) (isFound bool) {
+	l.conditions = append(slices.Clip(l.conditions), l.newCall(ast.OperatorEqual, key.value, value))
 	for _, index := range key.listUsableIndexes() {
 		parts := slices.Concat(index.Parts, key.Origin.Table.Primary.Parts)
 		count := l.countRestrictedParts(key, parts, ast.OperatorEqual)

@@ -15,6 +15,9 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	refuseIf(hasLimit(e.Query), "LIMIT & IN/ALL/ANY/SOME subquery") // as MySQL does
 	result, test := s.bindNestedQuery(e.Query, queryUse{isPredicate: true}), memberTest{comparison: expression.Comparison(e.Operator)}
 	if value := findLoneValue(result.block); value != nil {
+		if comparesLoneValueExactly(left, value) {
+			value = must(expression.NewScalarSubquery(s.ctx, plan.NewSubquery(result.node)))
+		}
 		return must(expression.NewComparison(s.ctx, test.comparison, left, value))
 	}
 	// MySQL compares a number with the first or last of the strings in the order of their collation.
@@ -44,7 +47,7 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	if keepsMemberDigits && len(result.columns) == 1 && result.columns[0].Type.Kind.IsText() {
 		result.node = s.Allocator.NewProject(result.node, []plan.Expression{convertText(result.node.Columns()[0], exactNumberType, true)})
 	}
-	if test.isJoin && isScaledFloatColumn(result.columns[0].Type) && isFoldedOperand(left) {
+	if test.isJoin && s.ctx.FoldsComparedConstants() && isScaledFloatColumn(result.columns[0].Type) && isFoldedOperand(left) {
 		left = expression.RoundToColumn(left, result.columns[0].Type)
 	}
 	return s.compareWithMembers(left, result, test)
@@ -101,6 +104,12 @@ func findLoneValue(b *block) plan.Expression {
 		return nil
 	}
 	return b.items[0].value
+}
+
+// comparesLoneValueExactly reports whether left is a BIGINT column, and value is a constant for MySQL only as the result of its subquery.
+func comparesLoneValueExactly(left, value plan.Expression) bool {
+	return !expression.IsRow(left) && left.Type().IsColumn && left.Type().Kind == catalog.KindBigInt &&
+		isComparedAsDouble(value) && isLookupValue(value) && !expression.IsConstant(value)
 }
 
 func hasLimit(query ast.QueryExpression) bool {

@@ -29,7 +29,22 @@ func isFoldedOperand(e plan.Expression) bool {
 	return false
 }
 
+// inlineFoldedSubquery replaces (SELECT constant) by the constant among the two operands of comparison, if the other is a FLOAT(M,D) column.
+func (s *scope) inlineFoldedSubquery(comparison *ast.Operation, operands []plan.Expression) {
+	for i, operand := range comparison.Operands {
+		if subquery, isSubquery := operand.(*ast.Subquery); isSubquery && !expression.IsRow(operands[1-i]) && isScaledFloatColumn(operands[1-i].Type()) {
+			switch value := findLoneItem(subquery.Query); value.(type) {
+			case *ast.Literal, *ast.Parameter:
+				operands[i] = s.bindScalar(value)
+			}
+		}
+	}
+}
+
 func (b *binder) roundFloatConditions(conditions []plan.Expression) {
+	if !b.ctx.FoldsComparedConstants() {
+		return
+	}
 	for i, condition := range conditions {
 		conditions[i] = b.roundFloatOperands(condition)
 	}

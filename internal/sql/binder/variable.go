@@ -46,14 +46,22 @@ func (s *scope) recordVariableAccess() {
 	s.block.accessesVariables = true
 }
 
-// findLoneVariableAccess returns value if query is SELECT value, and that uses an assigned variable. Otherwise it returns nil.
-func (s *scope) findLoneVariableAccess(query ast.QueryExpression) ast.Expression {
+// findLoneItem returns value if query is SELECT value, or else nil.
+func findLoneItem(query ast.QueryExpression) ast.Expression {
 	block, isBlock := query.(*ast.Select)
-	if s.assignedVariables == nil || !isBlock || len(block.Items) != 1 || block.Items[0].Value == nil ||
+	if !isBlock || len(block.Items) != 1 || block.Items[0].Value == nil ||
 		len(block.From)+len(block.GroupBy)+len(block.OrderBy) > 0 || block.With != nil || block.Where != nil || block.Having != nil || block.Limit != nil {
 		return nil
 	}
-	value := block.Items[0].Value
+	return block.Items[0].Value
+}
+
+// findLoneVariableAccess returns the result of findLoneItem if that uses an assigned variable, or else nil.
+func (s *scope) findLoneVariableAccess(query ast.QueryExpression) ast.Expression {
+	value := findLoneItem(query)
+	if s.assignedVariables == nil || value == nil {
+		return nil
+	}
 	if hasAggregateOrWindow(value) || !containsNode(value, func(*ast.VariableAssignment) bool { return true }) &&
 		!containsNode(value, func(read *ast.Variable) bool { return read.Scope == ast.ScopeUser && s.assignedVariables[read.Name] }) {
 		return nil

@@ -32,6 +32,9 @@ var arithmeticDefinitions = map[string]definition{
 	"stored integer /": defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient.Round(0) }),
 }
 
+// FractionalQuotientFeature is the subject of the error 1235 of defineIntegerQuotient.
+const FractionalQuotientFeature = "a fraction from ? / ? of integers beside a signed integer; use DIV, or CAST a parameter to DECIMAL"
+
 // defineIntegerQuotient defines a division of integers that fails unless truncating the quotient gives the result of adjust.
 func defineIntegerQuotient(adjust func(sqlvalue.Decimal) sqlvalue.Decimal) definition {
 	return definition{2, 2, func(b *binder) *Function {
@@ -42,7 +45,7 @@ func defineIntegerQuotient(adjust func(sqlvalue.Decimal) sqlvalue.Decimal) defin
 				return nil
 			}
 			if !adjust(quotient).Equal(quotient.Truncate(0)) {
-				return c.Refuse("a fraction from ? / ? of integers beside a signed integer; use DIV, or CAST a parameter to DECIMAL")
+				return c.Refuse(FractionalQuotientFeature)
 			}
 			return truncated.evaluate(c)
 		})

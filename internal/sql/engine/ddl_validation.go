@@ -160,6 +160,10 @@ func (e programEnvironment) checkNode(node ast.Node) (err error) {
 			_, err = findSystemVariable(node)
 		}
 		return err
+	case *ast.Select:
+		return binder.ValidateAliases(node.From)
+	case *ast.Operation:
+		return binder.ValidateTargetType(e.ctx, node)
 	case *ast.Table:
 		if strings.EqualFold(node.Name.Database, binder.InformationSchema) {
 			_, err = systemtable.Find(binder.InformationSchema, node.Name.Name, catalog.NameCaseSensitive)

@@ -34,6 +34,8 @@ type Config struct {
 	PurgedGTIDSet func() gtid.Set
 	// CheckReadOnlyChange refuses a change of read_only in a state, or returns the conditions of its commit. It may be nil.
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
+	// HasMySQL57Source selects the default of transload_mysql_version in a state. It may be nil.
+	HasMySQL57Source func(*statemachine.State) bool
 	// CheckSourceSyntax refuses a view or stored program that the old source cannot parse. It may be nil.
 	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
 	BinlogRetention   time.Duration

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
@@ -54,4 +55,39 @@ func TestConversionsFollowMySQLVersion(t *testing.T) {
 	client.MustExecute(setup + "; EXECUTE store_text USING @city; EXECUTE store_quotient USING @five, @three; UPDATE t SET code = x'41FF'")
 	require.Equal(t, "2,??,41FF", client.MustExecute("SELECT n, latin, HEX(code) FROM t").String())
 	require.Equal(t, "11.6667", client.MustExecute("EXECUTE multiply USING @five, @three").String())
+}
+
+// The expected values are those of MySQL 5.7.20.
+func TestConditionsFollowMySQL57(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 50720")
+	client := engine.Connect(t)
+	client.MustExecute(`CREATE TABLE t (id INT, price FLOAT(8,2), y YEAR, flag JSON); INSERT INTO t VALUES (1, 19.99, 2024, 'true'), (2, 1, NULL, 'false')`)
+	for condition, expected := range map[string]string{"flag": "1", "NOT flag": "2", "flag OR id = 3": "1", "price = '19.99'": "", "price = 19.99": "1"} {
+		require.Equal(t, expected, client.MustExecute("SELECT id FROM t WHERE "+condition).String(), condition)
+	}
+	fraction := wire.NewValue(wire.TypeVarChar, []byte("2.5"))
+	for item, expected := range map[string]string{"LEFT('abc', ?)": "ab", "CAST(? AS SIGNED)": "2", "y - ?": "2021.5"} {
+		require.Equal(t, expected, client.MustExecute("SELECT "+item+" FROM t WHERE id = 1", fraction).String(), item)
+	}
+}
+
+func TestMalformedParameterFailsOnlyIfStored(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, city VARCHAR(9) CHARSET latin1)")
+	const upsert = "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE city = ?"
+	malformed := wire.NewValue(wire.TypeVarChar, []byte("\xff\xfe"))
+	client.MustExecute(upsert, malformed)
+	_, err := client.Run(t.Context(), upsert, malformed)
+	require.True(t, sqlerror.HasNumber(err, sqlerror.IncorrectColumnValue), err)
+}
+
+func TestStatementCheckReportsIntegerQuotient(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	err := engine.CheckStatement(t.Context(), catalog.New(), "", "", "SELECT 100 * (? / ?)")
+	require.True(t, sqlerror.HasNumber(err, sqlerror.NotSupportedYet), err)
+	require.NoError(t, engine.CheckStatement(t.Context(), catalog.New(), "", "", "SELECT 100 * ? / ?, 1.5 * (? / ?)"))
 }

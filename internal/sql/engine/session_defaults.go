@@ -23,6 +23,7 @@ func (s *Session) resetVariables() {
 	s.variables = readSettings(s.engine.config.Pipeline.Machine().State())
 	delete(s.variables, ClientHandshakeVariable) // A leader of a release without it could not import the session.
 	delete(s.variables, mysqlVersionVariable)
+	s.values.MySQLVersion = int(s.engine.getDefault(sysvar.Lookup(mysqlVersionVariable)).(int64))
 	s.resetDatabaseVariables()
 	capabilities := wire.Capabilities(s.options.Client.Capabilities)
 	if capabilities.Has(mysql.CLIENT_INTERACTIVE) {

@@ -76,9 +76,12 @@ func (c *commandChecker) checkQueries(queries ...*ast.Query) {
 	for _, query := range queries {
 		if query != nil {
 			c.runCheck(func() error {
-				_, err := c.session.getPlan(c.ctx, &c.frame, query)
+				planned, err := c.session.getPlan(c.ctx, &c.frame, query)
 				if err != nil {
 					return cmp.Or(findUnsupportedExpression(query), err)
+				}
+				if c.ctx.DerivesParameterTypes() {
+					err = planned.facts.Contexts.ValidateQuotients()
 				}
 				for index, target := range query.Into {
 					if target.Scope != ast.ScopeUser && c.frame.program.FindVariable(target) != nil {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -31,9 +32,30 @@ func (s *Session) checkDDLTableLocks(statement *ddl.Classification) error {
 	case statement.Action == ddl.ActionRename:
 		return s.requireTableLocks(listRenameSources(targets), true)
 	case statement.Action == ddl.ActionAlter && !statement.IsExchange:
-		return s.requireTableLocks(targets[:1], true)
+		return cmp.Or(s.requireTableLocks(targets[:1], true), s.requireParentLocks(statement.References))
 	}
 	return s.requireTableLocks(targets, true)
+}
+
+// requireParentLocks checks the parents of new foreign keys. MySQL 8 needs their locks, which LOCK TABLES also takes
+// for the tables that share a foreign key with a table that it locks for writing.
+func (s *Session) requireParentLocks(parents []ddl.Name) error {
+	if ddl.IsMySQL57(s.values.MySQLVersion) {
+		return nil
+	}
+	schema := s.engine.config.Pipeline.Machine().State().Catalog
+	references := func(child, parent ddl.Name) bool {
+		table := schema.Table(child.Database, child.Name)
+		return table != nil && slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.ReferencedDatabase == parent.Database && key.ReferencedTable == parent.Name
+		})
+	}
+	return s.requireTableLocks(slices.DeleteFunc(slices.Clone(parents), func(parent ddl.Name) bool {
+		return slices.ContainsFunc(s.lockedTables, func(lock txn.TableLock) bool {
+			locked := ddl.Name{Database: lock.Database, Name: lock.Name}
+			return lock.Exclusive && (references(locked, parent) || references(parent, locked))
+		})
+	}), false)
 }
 
 // listRenameSources returns the old names in pairs, except those that an earlier pair has introduced.

@@ -73,6 +73,11 @@ func (s *Session) executeTemporaryDDL(ctx *expression.Context, f *frame, session
 			return Result{}, err
 		}
 	}
+	if statement.IsLike && s.lockedTables != nil {
+		if err := s.requireTableLocks(statement.References, false); err != nil {
+			return Result{}, err
+		}
+	}
 	session.IsTemporary = true
 	switch {
 	case statement.Object == ddl.ObjectTable && statement.Action == ddl.ActionDrop:

@@ -44,6 +44,9 @@ func (e *Engine) getDefault(definition *sysvar.Definition) any {
 	if definition.Name == "long_query_time" && e.config.SlowQueryThreshold > 0 {
 		return e.config.SlowQueryThreshold.Seconds()
 	}
+	if hasSource := e.config.HasMySQL57Source; definition.Name == mysqlVersionVariable && hasSource != nil && hasSource(e.config.Pipeline.Machine().State()) {
+		return int64(50700)
+	}
 	return definition.Default
 }
 

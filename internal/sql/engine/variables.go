@@ -97,7 +97,9 @@ func (s *Session) refreshSettings() {
 	}
 	s.values.BlockEncryptionMode = s.getText("block_encryption_mode")
 	s.values.Mode = sqlvalue.ParseMode(sqlMode)
-	s.values.MySQLVersion = s.engine.GetGlobalNumber(mysqlVersionVariable)
+	if s.engine.config.Pipeline.Machine().State().Record(SettingRecordPrefix+mysqlVersionVariable) != nil { // resetVariables derives the default.
+		s.values.MySQLVersion = s.engine.GetGlobalNumber(mysqlVersionVariable)
+	}
 	s.values.TimeZone, _ = sqlvalue.ParseTimeZone(s.getText("time_zone"))
 	s.values.HasLocalGlobalTimeZone = !sqlvalue.IsUTC(s.engine.getGlobalTimeZone())
 	s.values.LegacyTimestampDefaults = s.getNumber("explicit_defaults_for_timestamp") == 0

@@ -29,13 +29,15 @@ const (
 	contextComparedInteger
 	contextComparedDecimal
 	contextComparedDate
-	// contextComparedTime converts only a DATETIME.
+	// contextComparedTime converts only a DATETIME, and a string that is not wholly a time.
 	contextComparedTime
 	// contextTruncatedInteger is that of a YEAR or BIT. A string without a sign ends at its decimal point, and the client is not told to send an integer.
 	contextTruncatedInteger
 	// contextIntegerOperand is contextComparedInteger that also holds an unsigned integer, for integerOperandIndexes.
 	contextIntegerOperand
-	// contextSeconds converts only an integer, to a DECIMAL with microseconds.
+	// contextSignedOperand is contextComparedInteger for CAST to SIGNED.
+	contextSignedOperand
+	// contextSeconds converts only an integer or a DECIMAL, to a DECIMAL with microseconds.
 	contextSeconds
 	// These are contextInteger for the operands of a quotient; see markQuotients.
 	contextQuotient
@@ -205,7 +207,7 @@ func (f *Facts) recordParameterContexts(c *Call) {
 	case "char":
 		f.setContext(contextIntegerOperand, c.operandList)
 	case "cast as signed":
-		f.setContext(contextComparedInteger, c.operandList)
+		f.setContext(contextSignedOperand, c.operandList)
 		f.markQuotients(contextStoredQuotient, c.operandList)
 	case "case of":
 		compared := []Expression{c.operandList[0]}

@@ -64,10 +64,14 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 	return converted, isChanged
 }
 
+// versionDependentContexts change the value or its text, and so convert nothing unless sqlvalue.Settings.DerivesParameterTypes.
+var versionDependentContexts = []parameterContext{contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextSeconds}
+
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
+	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
 	case c == contextSeconds:
-		if v.Type.Class() == sqlvalue.ClassInteger && !v.IsNull() && state.DerivesParameterTypes() {
+		if class := v.Type.Class(); !v.IsNull() && (class == sqlvalue.ClassInteger || class == sqlvalue.ClassDecimal && v.Type.Scale < sqlvalue.MaxTemporalScale) {
 			v = sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxTemporalScale], Datum: state.ToDecimal(v)}
 		}
 	case c == contextQuotient, c == contextStoredQuotient:
@@ -77,7 +81,7 @@ func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlval
 			}
 		}
 		return v, isValid
-	case v.Type.Class() == sqlvalue.ClassString && c != contextComparedTime:
+	case v.Type.Class() == sqlvalue.ClassString:
 		return c.convertString(state, v)
 	case v.Type.Kind == catalog.KindDateTime && (c == contextTime || c == contextComparedTime):
 		converted := sqlvalue.Value{Type: timeParameterTypes[1]}
@@ -91,6 +95,8 @@ func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlval
 
 func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch _, isString := v.Datum.(string); {
+	case c == contextComparedTime:
+		return convertComparedTime(state, v)
 	case v.IsNull(): // It has the type of an earlier execution's string.
 		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
 	case !isString:
@@ -103,7 +109,7 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return truncateToInteger(state, v)
 	case c == contextIntegerOperand:
 		return contextUnsigned.convertComparedNumber(state, v)
-	case c == contextComparedInteger:
+	case c == contextComparedInteger, c == contextSignedOperand:
 		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v)
@@ -180,6 +186,16 @@ func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, is
 		isValid = isWhole
 	}
 	return converted, isValid
+}
+
+// convertComparedTime keeps a valid string, which builtin.Comparator converts to the type of the TIME column.
+func convertComparedTime(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	if !v.IsNull() && state.DerivesParameterTypes() {
+		if converted, isValid := convertToTime(state, v); !isValid {
+			return converted, false
+		}
+	}
+	return v, true
 }
 
 func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {

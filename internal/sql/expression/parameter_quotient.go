@@ -3,6 +3,8 @@ package expression
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -23,6 +25,16 @@ func (f *Facts) markQuotients(context parameterContext, operands []Expression) {
 			f.markQuotients(contextQuotient, listPeerOperands(call.Name, call.operandList))
 		}
 	}
+}
+
+// ValidateQuotients returns the error that a quotient of the statement gives for some integer parameters, or nil.
+func (p ParameterContexts) ValidateQuotients() error {
+	for _, context := range p {
+		if context == contextQuotient || context == contextStoredQuotient {
+			return sqlerror.NewUnsupported(builtin.FractionalQuotientFeature)
+		}
+	}
+	return nil
 }
 
 // selectDivision returns the function of package builtin that divides operands.

@@ -73,6 +73,12 @@ func (s *Settings) DerivesParameterTypes() bool { return s.MySQLVersion >= 80022
 // DeprecatesLogicalSymbols reports whether MySQLVersion warns of &&, || and !.
 func (s *Settings) DeprecatesLogicalSymbols() bool { return s.MySQLVersion >= 80017 }
 
+// FoldsComparedConstants reports whether MySQLVersion converts a constant in a condition to the type of the FLOAT(M,D) beside it.
+func (s *Settings) FoldsComparedConstants() bool { return s.MySQLVersion >= 80016 }
+
+// ComparesJSONConditions reports whether MySQLVersion compares a JSON condition with the JSON number 0, instead of converting it to a number.
+func (s *Settings) ComparesJSONConditions() bool { return s.MySQLVersion >= 80017 }
+
 // validatesASCII reports whether MySQLVersion rejects a byte above 127 in a binary string for an ascii column.
 func (s *Settings) validatesASCII() bool { return s.MySQLVersion >= 80022 }
 
