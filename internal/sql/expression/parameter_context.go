@@ -42,6 +42,11 @@ const (
 	// These are contextInteger for the operands of a quotient; see markQuotients.
 	contextQuotient
 	contextStoredQuotient
+	// These are contextDecimal and contextDouble for the operands of a quotient. They also convert an integer or a DECIMAL.
+	contextDecimalQuotient
+	contextDoubleQuotient
+	// contextUnconverted keeps the operands of a quotient in the types that the client sent.
+	contextUnconverted
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -206,6 +211,8 @@ func (f *Facts) recordParameterContexts(c *Call) {
 		f.recordComparedTimes(c.operandList)
 	case "char":
 		f.setContext(contextIntegerOperand, c.operandList)
+	case "cast as year":
+		f.setContext(contextTruncatedInteger, c.operandList)
 	case "cast as signed":
 		f.setContext(contextSignedOperand, c.operandList)
 		f.markQuotients(contextStoredQuotient, c.operandList)
@@ -237,6 +244,7 @@ func (f *Facts) recordParameterContexts(c *Call) {
 	if f.setContext(context, peers); context == contextInteger && c.Name != "div" && !hasUnsignedOperand(peers) {
 		f.markQuotients(contextQuotient, peers)
 	}
+	f.recordQuotientContexts(c)
 }
 
 // RecordWindowFunction notes the contexts of the value and the default of LAG and LEAD, which share one type.
@@ -282,6 +290,8 @@ func (f *Facts) RecordAssignment(value Expression, t *catalog.Type) {
 		}
 	} else if isCall && t.Kind == catalog.KindDecimal {
 		f.setContext(contextComparedDecimal, []Expression{value})
+	} else if t.Kind != catalog.KindDouble && t.Kind != catalog.KindFloat && isUntypedQuotient(value) {
+		f.setContext(contextUnconverted, []Expression{value})
 	}
 }
 

@@ -65,11 +65,16 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 }
 
 // versionDependentContexts change the value or its text, and so convert nothing unless sqlvalue.Settings.DerivesParameterTypes.
-var versionDependentContexts = []parameterContext{contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextSeconds}
+var versionDependentContexts = []parameterContext{
+	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextSeconds,
+	contextQuotient, contextStoredQuotient, contextDecimalQuotient, contextDoubleQuotient,
+}
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
-	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
+	case c == contextUnconverted, !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
+	case c == contextDecimalQuotient, c == contextDoubleQuotient:
+		return c.convertQuotientOperand(state, v)
 	case c == contextSeconds:
 		if class := v.Type.Class(); !v.IsNull() && (class == sqlvalue.ClassInteger || class == sqlvalue.ClassDecimal && v.Type.Scale < sqlvalue.MaxTemporalScale) {
 			v = sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxTemporalScale], Datum: state.ToDecimal(v)}

@@ -27,6 +27,52 @@ func (f *Facts) markQuotients(context parameterContext, operands []Expression) {
 	}
 }
 
+// isUntypedQuotient reports whether only placeholders decide the type of e, and e has a division.
+func isUntypedQuotient(e Expression) bool {
+	_, isCall := e.(*Call)
+	return isCall && listUntypedPlaceholders(e) != nil && Contains(e, func(e Expression) bool {
+		call, isCall := e.(*Call)
+		return isCall && call.Name == "/"
+	})
+}
+
+// recordQuotientContexts runs after the other contexts of c and of its operands are set. A quotient of placeholders is a DOUBLE, unless
+// it is an operand of a function with another result.
+func (f *Facts) recordQuotientContexts(c *Call) {
+	if placeholders := listUntypedPlaceholders(c); placeholders != nil {
+		if c.Name == "/" && f.Contexts[placeholders[0].Index] == contextNone {
+			f.setContext(contextDoubleQuotient, c.operandList)
+		}
+		return
+	}
+	for i, operand := range c.operandList {
+		if !isUntypedQuotient(operand) {
+			continue
+		}
+		switch context := f.Contexts[listUntypedPlaceholders(operand)[0].Index]; {
+		case context == contextDecimal:
+			f.setContext(contextDecimalQuotient, c.operandList[i:i+1])
+		case context == contextDouble:
+			f.setContext(contextDoubleQuotient, c.operandList[i:i+1])
+		case (context == contextNone || context == contextDoubleQuotient) && c.Type().Class() != sqlvalue.ClassDouble:
+			f.setContext(contextUnconverted, c.operandList[i:i+1])
+		}
+	}
+}
+
+// convertQuotientOperand is convertValue for contextDecimalQuotient and contextDoubleQuotient.
+func (c parameterContext) convertQuotientOperand(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	v, isValid = contextDecimal.convertValue(state, v)
+	switch class := v.Type.Class(); {
+	case v.IsNull() || class != sqlvalue.ClassInteger && class != sqlvalue.ClassDecimal:
+		return v, isValid
+	case c == contextDoubleQuotient:
+		return sqlvalue.Value{Type: sqlvalue.TypeDouble, Datum: state.ToDouble(v)}, isValid
+	default:
+		return sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale], Datum: state.ToDecimal(v)}, isValid
+	}
+}
+
 // ValidateQuotients returns the error that a quotient of the statement gives for some integer parameters, or nil.
 func (p ParameterContexts) ValidateQuotients() error {
 	for _, context := range p {
