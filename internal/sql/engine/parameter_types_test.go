@@ -84,10 +84,12 @@ func TestMalformedParameterFailsOnlyIfStored(t *testing.T) {
 	require.True(t, sqlerror.HasNumber(err, sqlerror.IncorrectColumnValue), err)
 }
 
-func TestStatementCheckReportsIntegerQuotient(t *testing.T) {
+func TestStatementCheckReportsValueDependentRejections(t *testing.T) {
 	t.Parallel()
 	engine := enginetest.Start(t)
-	err := engine.CheckStatement(t.Context(), catalog.New(), "", "", "SELECT 100 * (? / ?)")
-	require.True(t, sqlerror.HasNumber(err, sqlerror.NotSupportedYet), err)
+	for _, text := range []string{"SELECT 100 * (? / ?)", "SELECT opens BETWEEN 1 AND 99 FROM (SELECT TIME '10:00' AS opens LIMIT 1) t"} {
+		err := engine.CheckStatement(t.Context(), catalog.New(), "", "", text)
+		require.True(t, sqlerror.HasNumber(err, sqlerror.NotSupportedYet), "%s: %v", text, err)
+	}
 	require.NoError(t, engine.CheckStatement(t.Context(), catalog.New(), "", "", "SELECT 100 * ? / ?, 1.5 * (? / ?)"))
 }

@@ -80,6 +80,9 @@ func (c *commandChecker) checkQueries(queries ...*ast.Query) {
 				if err != nil {
 					return cmp.Or(findUnsupportedExpression(query), err)
 				}
+				if err := planned.facts.CheckConstants(c.ctx); sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
+					return err
+				}
 				if c.ctx.DerivesParameterTypes() {
 					err = planned.facts.Contexts.ValidateQuotients()
 				}
