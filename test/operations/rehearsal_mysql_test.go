@@ -62,6 +62,13 @@ func TestRehearsalFindsPlantedProblemsAndNoOthers(t *testing.T) {
 		"CREATE TABLE large (id INT PRIMARY KEY, code INT)", "INSERT INTO large "+numbers+"SELECT a.n * 500 + b.n, a.n * 500 + b.n FROM numbers a, numbers b ORDER BY 1")
 	require.NotContains(t, cluster.RunCLI("migrate", "start", "--source", server.FormatURL()), "PROCEDURE")
 	cluster.RunCLI("migrate", "wait")
+	// A pending comparison would find the planted differences, and make those tables unreadable.
+	clustertest.WaitUntil(t, func() error {
+		if unchecked := cluster.Status().Migration.UncheckedTables; len(unchecked) > 0 {
+			return fmt.Errorf("unchecked tables: %v", unchecked)
+		}
+		return nil
+	})
 	clustertest.Execute(t, source, "SET sql_log_bin = 0", "UPDATE changed SET note = 'only on the source'", "CREATE INDEX by_code ON large (code)")
 	cluster.RunCLI("migrate", "proxy", "--enable")
 

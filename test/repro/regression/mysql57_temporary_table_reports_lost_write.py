@@ -9,9 +9,9 @@ def scenario() -> None:
     cluster = Cluster(1)
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     cluster.follow(source)
+    cluster.run("migrate", "cutover", "--source-restarts-read-only")
     with source.connect() as connection:
         query(connection, "CREATE TEMPORARY TABLE d.staging (id INT)")
-        cluster.run("migrate", "cutover", "--source-restarts-read-only")
         query(connection, "DO 0" if IS_CONTROL else "DROP TEMPORARY TABLE IF EXISTS d.staging")
     time.sleep(5)
     source_only = cluster.get_status()["migration"].get("source_only_gtid_set")
