@@ -79,6 +79,12 @@ func (c Collation) CharsetName() string {
 	return name
 }
 
+// IsSwe7 reports whether c belongs to swe7, the only character set that has letters at the bytes of ASCII punctuation.
+func (c Collation) IsSwe7() bool {
+	const swe7SwedishCI, swe7Bin = 10, 82
+	return c == swe7SwedishCI || c == swe7Bin
+}
+
 // IsDefault reports whether c is the default collation of its character set.
 func (c Collation) IsDefault() bool {
 	defaultCollation, _ := LookupDefaultCollation(c.CharsetName())

@@ -59,12 +59,25 @@ func (d textDecoder) decodeName(text string) string {
 	return text
 }
 
+// decodeSyntax converts SQL text between literals. There the letters of swe7 stay ASCII punctuation, such as @.
+func (d textDecoder) decodeSyntax(text string) string {
+	if d.client.IsSwe7() {
+		return text
+	}
+	return d.decodeName(text)
+}
+
+// isUnchanged reports whether text certainly has the same bytes in UTF-8.
+func (d textDecoder) isUnchanged(text string) bool {
+	return d.client == 0 || sqlvalue.IsASCII(text) && !d.client.IsSwe7()
+}
+
 // operandPrefixes are the tokens after which a literal is an expression, and so may have an introducer.
 var operandPrefixes = strings.Fields("( , = := < > <= >= <> != <=> || SELECT DO WHERE AND OR NOT LIKE BETWEEN CASE WHEN THEN ELSE BINARY")
 
 // decodeStatements converts SQL text. The result has the same tokens, except for added introducers.
 func (d textDecoder) decodeStatements(text string) string {
-	if d.client == 0 || sqlvalue.IsASCII(text) {
+	if d.isUnchanged(text) {
 		return text
 	}
 	var decoded strings.Builder
@@ -79,14 +92,16 @@ func (d textDecoder) decodeStatements(text string) string {
 		if token.Kind == lexer.String && previous.Kind != lexer.String { // An introducer also covers the adjacent strings.
 			isIntroduced = isIntroducer(previous, token)
 		}
-		if token.Kind != lexer.String || sqlvalue.IsASCII(token.Text) {
+		isSwe7Name := token.Kind == lexer.QuotedIdentifier && d.client.IsSwe7()
+		if token.Kind != lexer.String && !isSwe7Name || d.isUnchanged(token.Text) {
 			continue
 		}
-		decoded.WriteString(d.decodeName(text[copiedOffset:token.Offset]))
+		decoded.WriteString(d.decodeSyntax(text[copiedOffset:token.Offset]))
 		copiedOffset = token.EndOffset()
 		value := token.Unquote(d.mode)
-		// The delimiters of LOAD DATA are bytes of its file.
-		if !isIntroduced && (!keyword.Is("LOAD") || !previous.Is("BY")) {
+		if isSwe7Name {
+			value = d.decodeName(value)
+		} else if !isIntroduced && (!keyword.Is("LOAD") || !previous.Is("BY")) { // The delimiters of LOAD DATA are bytes of its file.
 			needsPlainLiteral := keyword.Is("CREATE") || keyword.Is("ALTER") || keyword.Is("SHOW") || !slices.ContainsFunc(operandPrefixes, previous.Is)
 			if converted, isValid, isExact := d.convert(value); isExact || isValid && needsPlainLiteral {
 				value = converted
@@ -100,7 +115,7 @@ func (d textDecoder) decodeStatements(text string) string {
 		quote := token.Text[:1]
 		decoded.WriteString(quote + strings.ReplaceAll(value, quote, quote+quote) + quote)
 	}
-	return decoded.String() + d.decodeName(text[copiedOffset:])
+	return decoded.String() + d.decodeSyntax(text[copiedOffset:])
 }
 
 // getCollationOfBytes labels a value that cannot pass through UTF-8. An invalid one that must be converted then gets error 1300.
@@ -141,7 +156,7 @@ func (d textDecoder) skipStatements(encoded, executed string) string {
 
 func (d textDecoder) decodeParameter(value wire.Value) (wire.Value, error) {
 	text := sqlvalue.ViewString(value.Text)
-	if d.client == 0 || sqlvalue.IsASCII(text) {
+	if d.isUnchanged(text) {
 		return value, nil
 	}
 	switch converted, _, isExact := d.convert(text); {

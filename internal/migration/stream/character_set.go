@@ -117,7 +117,7 @@ func (f *Follower) convertMixedText(ctx context.Context, statement *binlog.State
 // convertCharacterSets returns statement as a utf8mb4 session would have sent it, if the cluster lacks a collation of its session.
 // If only the names in the result are exact, it returns the result and an error.
 func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.Statement) (*binlog.Statement, error) {
-	if client := catalog.Collation(statement.ClientCollation); client.IsSupported() && client.CharsetName() == "swe7" {
+	if catalog.Collation(statement.ClientCollation).IsSwe7() {
 		return convertSwe7(statement)
 	}
 	statement, err := f.convertMixedText(ctx, statement)

@@ -22,8 +22,7 @@ func Transcode(dst []byte, to, from catalog.Collation, text []byte) (result []by
 	if from == catalog.CollationBinary {
 		return append(dst, text...), charset.Validate(target, text)
 	}
-	if target.Name() == source.Name() || (GetMinCharacterSize(to) == 1 && GetMinCharacterSize(from) == 1 &&
-		target.Name() != "swe7" && source.Name() != "swe7" && isASCII(text)) {
+	if target.Name() == source.Name() || (IsASCIICompatible(to) && IsASCIICompatible(from) && isASCII(text)) {
 		return append(dst, text...), true
 	}
 	isExact = true
@@ -43,6 +42,11 @@ func Transcode(dst []byte, to, from catalog.Collation, text []byte) (result []by
 		dst = dst[:len(dst)+size]
 	}
 	return dst, isExact
+}
+
+// IsASCIICompatible reports whether text of bytes below 0x80 has the same characters in the collation's character set as in ASCII.
+func IsASCIICompatible(collation catalog.Collation) bool {
+	return GetMinCharacterSize(collation) == 1 && !collation.IsSwe7()
 }
 
 // TruncateCharacters returns the first characterCount characters of text.

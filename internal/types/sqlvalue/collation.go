@@ -43,7 +43,7 @@ func IsWide(collation catalog.Collation) bool { return rowcodec.GetMinCharacterS
 // equivalent becomes '?', and isExact is then false. Binary strings keep their bytes.
 func Transcode(text string, to, from catalog.Collation) (converted string, isExact bool) {
 	if to == from || to == catalog.CollationBinary || from == catalog.CollationBinary ||
-		IsASCII(text) && !IsWide(to) && !IsWide(from) || to.Charset().Name() == from.Charset().Name() {
+		IsASCII(text) && rowcodec.IsASCIICompatible(to) && rowcodec.IsASCIICompatible(from) || to.Charset().Name() == from.Charset().Name() {
 		return text, true
 	}
 	result, isExact := rowcodec.Transcode(nil, to, from, ViewBytes(text))
