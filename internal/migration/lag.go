@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -45,6 +46,8 @@ type lagMonitor struct {
 	retention time.Duration
 	// completeTime is the latest source time known up to which every transaction is applied.
 	completeTime time.Time
+	// hasLostAccess is set if the source has rejected a login after the last sample, while the stream was not connected.
+	hasLostAccess atomic.Bool
 }
 
 func (t *term) monitorLag(ctx context.Context, current record) error {
@@ -54,6 +57,7 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 	defer t.startRecordingMissingGTIDs(ctx)()
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
+		t.recordLoginFailure(err)
 		return err
 	}
 	defer conn.Close()
@@ -114,6 +118,12 @@ func (m *lagMonitor) hasCompleteTime() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return !m.completeTime.IsZero()
+}
+
+func (m *lagMonitor) getLastSampleTime() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.samples[len(m.samples)-1].localTime
 }
 
 func (m *lagMonitor) setCompleteTime(completeTime time.Time) {

@@ -2,11 +2,13 @@ package migration
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -52,15 +54,47 @@ func (t *term) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
 	}
 }
 
-// validateNoKnownLoss fails if a promotion would drop missing, or transactions that the leader could not have seen.
+// recordLoginFailure notes whether err shows that the source was running while the leader could not see its transactions.
+func (t *term) recordLoginFailure(err error) {
+	const serverShutdown = 1053
+	number, monitor := source.GetErrorNumber(err), t.lagMonitor.Load()
+	if monitor != nil && number != 0 && number != serverShutdown && !t.streamProgress.Measure().IsConnected {
+		monitor.hasLostAccess.Store(true)
+	}
+}
+
+// validateNoKnownLoss fails if a promotion would drop missing, a prepared XA transaction, or transactions that the leader could not have seen.
 func (t *term) validateNoKnownLoss(current *record, missing gtid.Set) error {
 	const hint = "If a replica of the source has them, run `transload migrate resume --source URL` with its address; otherwise pass --accept-data-loss"
-	switch {
-	case !missing.IsEmpty():
-		return fmt.Errorf("cannot promote: the cluster lacks at least %d transactions of the source: %.*s. %s", missing.Count(), maxDifferenceLength, missing, hint)
-	case t.machine.State().Gate.Mode.AcceptsUpstream() && (t.lagMonitor.Load() == nil || !current.isMigrating()):
-		return errors.New("cannot promote: this leader was not following the source when it was lost, so the cluster may lack any number of its transactions. " + hint)
-	default:
+	state := t.machine.State()
+	var findings []string
+	if !missing.IsEmpty() {
+		findings = append(findings, fmt.Sprintf("the cluster lacks at least %d transactions of the source: %.*s", missing.Count(), maxDifferenceLength, missing))
+	}
+	if xids := stream.ListPreparedXIDs(state); len(xids) > 0 {
+		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))
+	}
+	if monitor := t.lagMonitor.Load(); state.Gate.Mode.AcceptsUpstream() && (monitor == nil || monitor.hasLostAccess.Load() || !current.isMigrating()) {
+		findings = append(findings, "this leader was not following the source when it was lost, so the cluster may lack any number of its transactions")
+	}
+	if len(findings) == 0 {
 		return nil
 	}
+	return fmt.Errorf("cannot promote: %s. %s", strings.Join(findings, "; "), hint)
+}
+
+// listPromotionNotes describes what a cluster that is promoted in state may lack.
+func (t *term) listPromotionNotes(state *statemachine.State) []string {
+	notes := []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."}
+	if monitor := t.lagMonitor.Load(); monitor == nil {
+		notes = append(notes, "This leader has never read the source's GTID set. Every transaction beyond the applied GTID set is missing, and their number is unknown.")
+	} else {
+		sampleTime := monitor.getLastSampleTime()
+		notes = append(notes, fmt.Sprintf("The leader last read the source's GTID set at %s, %s before the promotion. Any later write may be missing.",
+			sampleTime.UTC().Format(time.RFC3339), time.Since(sampleTime).Round(sampleInterval)))
+	}
+	if xids := stream.ListPreparedXIDs(state); len(xids) > 0 {
+		notes = append(notes, "The cluster lacks these prepared XA transactions: "+strings.Join(xids, " and ")+".")
+	}
+	return notes
 }

@@ -194,7 +194,7 @@ func (t *term) promoteCluster(current *record, transaction *logentry.Transaction
 	current.Reverse, current.Cutover = nil, &CutoverResult{
 		FinalGTIDSet: applied.String(),
 		LostGTIDSet:  missing.String(),
-		Notes:        []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."},
+		Notes:        t.listPromotionNotes(state),
 	}
 	return changeAccounts(transaction, state, formatDropUser(reverseUser))
 }

@@ -3,6 +3,9 @@
 package migration_test
 
 import (
+	"database/sql"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
@@ -168,4 +172,34 @@ func TestRestoredSourceThatHasPurgedReusedGTIDsIsCompared(t *testing.T) {
 	s.execute("INSERT INTO entries (note) VALUES ('new')", "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
 	s.RunCLI("migrate", "resume")
 	s.requireRefusal("entries", "migrate", "cutover")
+}
+
+func TestPromotionRequiresConsentAfterXAPrepareOrARejectedLogin(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1)
+	k.follow()
+	clustertest.Execute(t, k.openSession(k.source), "XA START 'a'", "INSERT INTO entries (note) VALUES ('prepared')", "XA END 'a'", "XA PREPARE 'a'")
+	k.waitUntilApplied()
+	session := k.openSession(k.source)
+	clustertest.Execute(t, session, "SET sql_log_bin = 0", "ALTER USER CURRENT_USER() ACCOUNT LOCK")
+	clustertest.WaitUntil(t, func() error {
+		var connectionID int
+		err := session.QueryRowContext(t.Context(),
+			"SELECT ID FROM information_schema.PROCESSLIST WHERE DB IS NULL AND USER = SUBSTRING_INDEX(USER(), '@', 1)").Scan(&connectionID)
+		if errors.Is(err, sql.ErrNoRows) {
+			return nil
+		}
+		_, killErr := session.ExecContext(t.Context(), fmt.Sprint("KILL ", connectionID))
+		return errors.Join(fmt.Errorf("connection %d was open", connectionID), err, killErr)
+	})
+	clustertest.WaitUntil(t, func() error {
+		return session.QueryRowContext(t.Context(),
+			"SELECT 1 FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Locked_connects' AND VARIABLE_VALUE > 8").Scan(new(int))
+	})
+	server.Kill()
+	for _, expected := range []string{"X'61'", "was not following the source"} {
+		k.requireRefusal(expected, "migrate", "promote", "--external-fence", "--accept-differences")
+	}
+	output := k.RunCLI("migrate", "promote", "--external-fence", "--accept-differences", "--accept-data-loss")
+	require.Contains(t, output, "X'61'")
+	require.Contains(t, output, "last read the source's GTID set at")
 }

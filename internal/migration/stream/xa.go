@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -13,9 +14,9 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// PreparedRecordPrefix starts the name of each record that holds a prepared XA transaction's rows.
+// preparedRecordPrefix starts the name of each record that holds a prepared XA transaction's rows.
 // The source logs them at XA PREPARE, and they take effect under the GTID of XA COMMIT.
-const PreparedRecordPrefix = "migration/xa/"
+const preparedRecordPrefix = "migration/xa/"
 
 // maxPreparedSize bounds the rows in such a record, which every member keeps in memory. The record of
 // a larger transaction is referencePrefix and the GTID of its XA PREPARE, which is read again at XA COMMIT.
@@ -29,10 +30,18 @@ type preparedTransactions map[string][]byte
 
 func loadPreparedTransactions(state *statemachine.State) preparedTransactions {
 	prepared := preparedTransactions{}
-	for name, value := range state.ScanRecords(PreparedRecordPrefix) {
+	for name, value := range state.ScanRecords(preparedRecordPrefix) {
 		prepared[name] = value
 	}
 	return prepared
+}
+
+// ListPreparedXIDs returns the XA transactions that are prepared at the position of state.
+func ListPreparedXIDs(state *statemachine.State) (xids []string) {
+	for name := range state.ScanRecords(preparedRecordPrefix) {
+		xids = append(xids, strings.TrimPrefix(name, preparedRecordPrefix))
+	}
+	return xids
 }
 
 func (r *resolver) selectMigratedEvents(events []binlog.RowsEvent) []binlog.RowsEvent {
@@ -43,7 +52,7 @@ func (r *resolver) selectMigratedEvents(events []binlog.RowsEvent) []binlog.Rows
 }
 
 func (r *resolver) resolveXAPrepare(transaction *binlog.Transaction, events []binlog.RowsEvent) error {
-	record := logentry.RecordWrite{Name: PreparedRecordPrefix + transaction.XID, Value: binlog.AppendRowsEvents(nil, r.selectMigratedEvents(events))}
+	record := logentry.RecordWrite{Name: preparedRecordPrefix + transaction.XID, Value: binlog.AppendRowsEvents(nil, r.selectMigratedEvents(events))}
 	// A write in statement format invalidates its tables again at XA COMMIT, because a snapshot before that lacks it.
 	if len(record.Value) > maxPreparedSize || r.hasStatementWrite || slices.ContainsFunc(events, r.needsStatementTables) {
 		record.Value = []byte(referencePrefix + transaction.GTID.String())
@@ -60,7 +69,7 @@ func (r *resolver) needsStatementTables(event binlog.RowsEvent) bool {
 }
 
 func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transaction) (err error) {
-	name := PreparedRecordPrefix + transaction.XID
+	name := preparedRecordPrefix + transaction.XID
 	encoded, found := r.prepared[name]
 	defer func() {
 		if err == nil {
