@@ -84,6 +84,9 @@ func (s *BinlogStream) Next() (*binlog.Transaction, error) {
 	return transaction, nil
 }
 
+// FileDigest is binlog.Reader.FileDigest.
+func (s *BinlogStream) FileDigest() uint64 { return s.reader.FileDigest() }
+
 // ServerVersion returns the source's version as versioned comments write it, such as 80402.
 func (s *BinlogStream) ServerVersion() int { return s.conn.VersionNumber() }
 

@@ -33,6 +33,9 @@ type binlogEnd struct {
 	// GTID has one member if Description is not empty.
 	GTID gtid.Set `json:"gtid"`
 	transactionIdentity
+	// FileDigest is the result of readFileDigest if Description is empty. A resumed memory image that has purged other
+	// transactions under the same GTIDs has the same start time, but has created its files at other times.
+	FileDigest uint64 `json:"file_digest,omitempty"`
 }
 
 func (s serverProcess) newBinlogEnd(event binlog.GTIDEvent, digest uint64) binlogEnd {
@@ -99,17 +102,36 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 	if err := recorded.validateAgainst(current); err != nil {
 		return err
 	}
-	if isRecorded && current.transactionIdentity == recorded.transactionIdentity && current.ServerStartTime == recorded.ServerStartTime {
+	if current.Description == "" && server.isMySQL {
+		if current.FileDigest, err = readFileDigest(ctx, f.options.Source, position); err != nil {
+			return err
+		}
+	}
+	if isRecorded && current.transactionIdentity == recorded.transactionIdentity && current.ServerStartTime == recorded.ServerStartTime &&
+		current.FileDigest == recorded.FileDigest {
 		return nil
 	}
 	transaction := &logentry.Transaction{Records: []logentry.RecordWrite{current.encode()}}
 	transaction.Conditions.Records = []logentry.RecordWrite{{Name: binlogEndRecordName, Value: state.Record(binlogEndRecordName)}}
-	if isRecorded && current.Description == "" {
+	if isRecorded && (current.Description == "" || recorded.Description == "") {
 		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", "the source has purged the last applied transaction", "gtid", recorded.GTID.String())
 		revision := fmt.Sprint(recorded.GTID, " index:", state.AppliedIndex)
 		transaction.Records = append(transaction.Records, NewComparisonRequests(state.Catalog, f.options.Selection, revision)...)
 	}
 	return f.epoch.Commit(ctx, transaction)
+}
+
+// readFileDigest identifies the binlog file in which the source continues after position. It returns 0 if the source cannot send that.
+func readFileDigest(ctx context.Context, config source.Config, position gtid.Set) (uint64, error) {
+	stream, err := source.OpenBinlogStream(ctx, config, position)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	if _, err := stream.Next(); source.IsTransient(err) {
+		return 0, err
+	}
+	return stream.FileDigest(), context.Cause(ctx)
 }
 
 // selectLastGTIDs returns the largest GTID of serverUUID in position, for each tag.

@@ -77,7 +77,9 @@ const maxTableMapCount = 4096
 type Reader struct {
 	events   eventReader
 	partSize int
-	err      error
+	// fileDigest is the result of FileDigest.
+	fileDigest uint64
+	err        error
 
 	fileName  string
 	tableMaps map[uint64]*TableMap
@@ -121,6 +123,9 @@ func (r *Reader) Next() (*Transaction, error) {
 	return nil, r.err
 }
 
+// FileDigest covers the name and the creation time of the file of the last result of Next.
+func (r *Reader) FileDigest() uint64 { return r.fileDigest }
+
 // processEvent reads one event and returns what it completes, if anything.
 func (r *Reader) processEvent() (*Transaction, error) {
 	header, body, err := r.events.readEvent()
@@ -150,7 +155,10 @@ func (r *Reader) processEvent() (*Transaction, error) {
 		const positionSize = 8
 		r.fileName = string(body[min(positionSize, len(body)):])
 		return nil, nil
-	case EventFormatDescription, EventPreviousGTIDs, EventStop, EventRowsQuery:
+	case EventFormatDescription:
+		r.fileDigest = xxhash.Sum64String(r.fileName) + uint64(header.Timestamp)
+		return nil, nil
+	case EventPreviousGTIDs, EventStop, EventRowsQuery:
 		return nil, nil
 	case EventAnonymousGTID:
 		return nil, newUnsupportedError("transaction has no GTID; set gtid_mode=ON on the source")
