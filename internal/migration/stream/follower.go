@@ -144,6 +144,8 @@ type serverProcess struct {
 	uuid      string
 	startTime int64
 	isMySQL   bool
+	// zoneChangeTime is systemZone.ChangeTime. Only inspectServer sets it.
+	zoneChangeTime int64
 }
 
 func readServerProcess(ctx context.Context, conn *source.Conn) (server serverProcess, err error) {
@@ -169,6 +171,9 @@ func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server
 	if server, err = readServerProcess(ctx, conn); err != nil || !server.isMySQL {
 		return server, err
 	}
+	if server.zoneChangeTime, err = f.recordSystemZone(ctx, conn, server.startTime); err != nil {
+		return server, err
+	}
 	return server, f.checkBinlogReset(ctx, conn, server.uuid, position)
 }
 
@@ -187,6 +192,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 		return err
 	}
 	f.options.Progress.streamUUID.Store(&server.uuid)
+	clear(f.timeZones) // Another process may have other zones.
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := f.openStream(streamContext, server, position)

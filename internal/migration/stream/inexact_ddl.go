@@ -35,6 +35,8 @@ func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
 			return sqlerror.NewUnsupported("the syntax of this view")
 		}
 		return nil
+	case statement.IsGenerated && statement.HasANSIMode():
+		return sqlerror.NewUnsupported("CREATE TABLE ... SELECT in the mode ANSI, whose table options the source does not log")
 	case statement.IsSessionSpecific && classification.NamesTables():
 		return sqlerror.NewUnsupported("DDL that may name a temporary table")
 	default:
@@ -49,6 +51,9 @@ func (r *resolver) refuseInexactPlan(statement *classifiedStatement, plan *ddl.R
 	}
 	if plan.Work != nil && plan.Work.NumbersRows && plan.Work.Old.HasRowID() {
 		return sqlerror.NewUnsupported("numbering the rows of a table without a key, whose order of insertion the binlog does not show")
+	}
+	if statement.TimeZone == "SYSTEM" && statement.commitTime.Unix() < r.server.zoneChangeTime && len(plan.Change.PutTables) > 0 {
+		return sqlerror.NewUnsupported("DDL in a system time zone that the source no longer has")
 	}
 	for _, table := range plan.Change.PutTables {
 		// The binlog has the time zone only if the statement has used it, and does not show whether the source copied the table.

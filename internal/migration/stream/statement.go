@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
@@ -54,6 +55,8 @@ type classifiedStatement struct {
 	classification ddl.Classification
 	// parseError is set if the statement starts as DDL and is not valid.
 	parseError error
+	// commitTime is that of the statement's transaction.
+	commitTime time.Time
 }
 
 func (r *resolver) getNameCase() catalog.NameCase { return r.epoch.State().Catalog.NameCase }
@@ -71,7 +74,7 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	}
 	transaction.Transaction = new(*transaction.Transaction)
 	transaction.Statement = nil
-	classified := &classifiedStatement{Statement: statement, session: source.NewDDLSession(statement, r.serverVersion, r.getNameCase())}
+	classified := &classifiedStatement{Statement: statement, session: source.NewDDLSession(statement, r.serverVersion, r.getNameCase()), commitTime: transaction.CommitTime}
 	if classified.session.IsFromCluster = r.options.replay != nil; classified.session.IsFromCluster {
 		statement = new(*statement)
 		classified.Statement, statement.SQL = statement, classified.session.CutSettingsComment(statement.SQL)

@@ -16,6 +16,34 @@ import (
 
 const secondsPerDay = 24 * 60 * 60
 
+// systemZoneRecordName has a systemZone.
+const systemZoneRecordName = "migration/system_time_zone"
+
+// systemZone describes the zone that the source's binlog calls SYSTEM.
+type systemZone struct {
+	// Name is system_time_zone of the process with ServerStartTime.
+	Name            string `json:"name"`
+	ServerStartTime int64  `json:"server_start_time"`
+	// ChangeTime is the start time of the last process whose Name differed from that of the previous one, or 0.
+	ChangeTime int64 `json:"change_time,omitempty"`
+}
+
+// recordSystemZone updates the record for the process of conn, and returns its ChangeTime.
+func (f *Follower) recordSystemZone(ctx context.Context, conn *source.Conn, startTime int64) (changeTime int64, err error) {
+	var recorded systemZone
+	if err := decodeRecord(f.epoch.State(), systemZoneRecordName, &recorded); err != nil || recorded.ServerStartTime == startTime {
+		return recorded.ChangeTime, err
+	}
+	current := systemZone{ServerStartTime: startTime, ChangeTime: recorded.ChangeTime}
+	if current.Name, err = conn.ReadVariable(ctx, "system_time_zone"); err != nil {
+		return 0, err
+	}
+	if recorded.Name != "" && recorded.Name != current.Name {
+		current.ChangeTime = startTime
+	}
+	return current.ChangeTime, f.updateRecord(ctx, systemZoneRecordName, current)
+}
+
 // getTimeZone returns the zone of a statement, which decides the values that its DDL writes.
 func (f *Follower) getTimeZone(ctx context.Context, name string) (*time.Location, error) {
 	if name == "" {

@@ -163,6 +163,12 @@ func (s *Statement) IsTemporaryTableDrop() bool {
 	return strings.HasPrefix(s.SQL, "DROP TEMPORARY TABLE ") || strings.HasPrefix(s.SQL, "DROP /*!40005 TEMPORARY */ TABLE ")
 }
 
+// HasANSIMode reports whether SQLMode includes ANSI, in which MySQL prints a table's definition without its options.
+func (s *Statement) HasANSIMode() bool {
+	const ansiMode = 1 << 18
+	return s.SQLMode&ansiMode != 0
+}
+
 // GetLexerMode returns the mode in which a server of serverVersion has read SQL.
 func (s *Statement) GetLexerMode(serverVersion int) lexer.Mode {
 	mode := lexer.ParseMode(FormatSQLMode(s.SQLMode))
