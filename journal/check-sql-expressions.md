@@ -11,8 +11,9 @@ MySQL (8.4.2 and 5.7.20), to release 637b8e9, and to a follower of a three-node 
 | Parameters | 1,708, on both versions | Functions and assignments; each wire type; a quarter are sequences of three types on one statement |
 | Written | 128, on both versions | JSON conditions, `TIME` bounds, CHECK, generated columns, partitions, triggers, invalid statements |
 | Quotients and casts | 70 | `? / ?` in 18 contexts |
+| Program variables | 3,000 | The first generator, in procedures |
 
-Program variables were not generated. The values are hostile on purpose, so the counts say nothing about real traffic.
+The values are hostile on purpose, so the counts say nothing about real traffic.
 
 ## Regressions
 
@@ -68,5 +69,6 @@ So do 91 of the 1,708 parameter cases. Samples were classified, not every case.
 - Most are contradictions of MySQL that docs/compatibility.md lists. For example, MySQL 8.4 does not find 1.14 in a `DOUBLE(10,2)` that stores it.
 - Sixteen are regressions. Three are scans that MySQL's statistics select. Seven have an invalid `TIME` parameter. Six have the text `'2.5'` for an integer, or follow a change of a parameter's type.
 - A `DECIMAL` parameter beside a `FLOAT(M,D)` in a select list, and the `ON` clause of an outer join whose first table has one row, still differ.
+- Program variables showed no regression, and 69 older differences. The sampled ones have a `VARCHAR` variable beside a `BIGINT`, `TIME` or `DATETIME`, or that outer join.
 - `migrate check` uses the cluster's version, so it also warns of `? / ?` for a source of 8.0.21.
 - Seven attempts did not reproduce the accepted aliases that docs/compatibility.md mentions. Warnings, error numbers, column lengths, name case and `user_variables_by_thread` were not changed.
