@@ -3,13 +3,16 @@ package scan
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/scalar"
 )
 
 func formatColumn(column *catalog.Column) string { return "t." + catalog.QuoteIdentifier(column.Name) }
@@ -45,12 +48,14 @@ func formatCondition(column *catalog.Column, operator string, value rowcodec.Val
 		return name + " <=> NULL", nil
 	}
 	literal, err := formatLiteral(&column.Type, value)
-	if kind := column.Type.Kind; err == nil && kind.IsTemporal() && kind != catalog.KindTime {
-		if date := rowcodec.DecodeDateTime(&column.Type, value); !date.IsValidDate() {
-			return formatInvalidDateCondition(name, operator, date, kind), nil
-		}
+	if err == nil && isInvalidDate(&column.Type, value) {
+		return formatInvalidDateCondition(name, operator, rowcodec.DecodeDateTime(&column.Type, value), column.Type.Kind), nil
 	}
 	return name + " " + operator + " " + literal, err
+}
+
+func isInvalidDate(t *catalog.Type, value rowcodec.Value) bool {
+	return t.Kind.IsTemporal() && t.Kind != catalog.KindTime && !rowcodec.DecodeDateTime(t, value).IsValidDate()
 }
 
 // formatInvalidDateCondition writes a zero or invalid date as a number, which MySQL accepts in every sql_mode.
@@ -79,19 +84,89 @@ func formatInvalidDateCondition(name, operator string, date rowcodec.DateTime, k
 }
 
 // FormatEqualities returns a condition for the rows of table, with the alias t, that have the values of row at columnIndexes.
-// zone is the session's, and has a fixed offset.
-func FormatEqualities(table *catalog.Table, columnIndexes []int, row rowcodec.Row, zone *time.Location) (_ string, err error) {
+func FormatEqualities(table *catalog.Table, columnIndexes []int, row rowcodec.Row) (_ string, err error) {
 	equalities := make([]string, len(columnIndexes))
 	for i, columnIndex := range columnIndexes {
-		column, value := &table.Columns[columnIndex], row[columnIndex]
-		if equalities[i], err = formatCondition(column, "=", value); err != nil {
+		if equalities[i], err = formatCondition(&table.Columns[columnIndex], "=", row[columnIndex]); err != nil {
 			return "", err
-		}
-		if column.Type.Kind == catalog.KindTimestamp && value != nil && zone != time.UTC {
-			if instant := rowcodec.DecodeDateTime(&column.Type, value); !instant.IsZero() {
-				equalities[i] = formatColumn(column) + instant.ToTime(time.UTC).In(zone).Format(" = '2006-01-02 15:04:05.999999'")
-			}
 		}
 	}
 	return strings.Join(equalities, " AND "), nil
+}
+
+// formatValueConditions returns conditions that together select what FormatEqualities does for each of rows.
+func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []rowcodec.Row, dialect source.Dialect) (conditions []string, err error) {
+	listLength := 512 // This is far within the default range_optimizer_max_mem_size.
+	if dialect == source.MySQL57 && len(columnIndexes) > 1 {
+		listLength = 32 // It compares each entry with every tuple.
+	}
+	var tuples, equalities []string
+	elements := make([]string, len(columnIndexes))
+	for _, row := range rows {
+		if slices.ContainsFunc(columnIndexes, func(columnIndex int) bool {
+			// In a list of tuples, no number equals an ENUM or SET.
+			t := &table.Columns[columnIndex].Type
+			return row[columnIndex] == nil || t.Kind.HasLabels() || isInvalidDate(t, row[columnIndex])
+		}) {
+			equality, err := FormatEqualities(table, columnIndexes, row)
+			if err != nil {
+				return nil, err
+			}
+			equalities = append(equalities, equality)
+			continue
+		}
+		for i, columnIndex := range columnIndexes {
+			if elements[i], err = formatLiteral(&table.Columns[columnIndex].Type, row[columnIndex]); err != nil {
+				return nil, err
+			}
+		}
+		tuples = append(tuples, "("+strings.Join(elements, ", ")+")")
+	}
+	slices.Sort(tuples)
+	for batch := range slices.Chunk(slices.Compact(tuples), listLength) {
+		conditions = append(conditions, "("+formatColumns(table, columnIndexes)+") IN ("+strings.Join(batch, ", ")+")")
+	}
+	slices.Sort(equalities)
+	for batch := range slices.Chunk(slices.Compact(equalities), lookupBatchSize) {
+		conditions = append(conditions, strings.Join(batch, " OR "))
+	}
+	return conditions, nil
+}
+
+func formatColumns(table *catalog.Table, columnIndexes []int) string {
+	names := make([]string, len(columnIndexes))
+	for i, columnIndex := range columnIndexes {
+		names[i] = formatColumn(&table.Columns[columnIndex])
+	}
+	return strings.Join(names, ", ")
+}
+
+// newLocalTable returns a copy of table with DATETIME for each TIMESTAMP, for the results of localizeRows.
+func newLocalTable(table *catalog.Table) *catalog.Table {
+	local := *table
+	local.Columns = slices.Clone(table.Columns)
+	for columnIndex := range local.Columns {
+		if t := &local.Columns[columnIndex].Type; t.Kind == catalog.KindTimestamp {
+			t.Kind = catalog.KindDateTime
+		}
+	}
+	return &local
+}
+
+// localizeRows returns copies of rows that have the DATETIME which a session in zone sees for each TIMESTAMP.
+func localizeRows(table *catalog.Table, rows []rowcodec.Row, zone *time.Location) []rowcodec.Row {
+	localRows := make([]rowcodec.Row, len(rows))
+	for rowIndex, row := range rows {
+		localRows[rowIndex] = slices.Clone(row)
+		for columnIndex, value := range row {
+			if t := &table.Columns[columnIndex].Type; t.Kind == catalog.KindTimestamp && value != nil {
+				dateTime := rowcodec.DecodeDateTime(t, value)
+				if !dateTime.IsZero() {
+					dateTime = scalar.NewDateTime(dateTime.ToTime(time.UTC).In(zone))
+				}
+				localRows[rowIndex][columnIndex] = rowcodec.AppendDateTime(nil, &catalog.Type{Kind: catalog.KindDateTime, Scale: t.Scale}, dateTime)
+			}
+		}
+	}
+	return localRows
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// lookupBatchSize is the number of rows in one query of findRows, whose cost on the source is quadratic in it.
+// lookupBatchSize is the number of conditions in one OR, whose cost on the source is quadratic in it.
 const lookupBatchSize = 128
 
 // indexLookup searches one secondary index of the source.
@@ -26,6 +26,8 @@ type indexLookup struct {
 	// conn belongs to the snapshot if the table IsOrdered.
 	conn  *source.Conn
 	index *catalog.Index
+	// batchEnds are the first and the last of the rows that are being resolved.
+	batchEnds [2]rowcodec.Row
 	// hasEntryByCondition caches hasEntry.
 	hasEntryByCondition map[string]bool
 }
@@ -55,17 +57,25 @@ func (l *indexLookup) listEntryColumns() (columnIndexes []int) {
 
 // findRows calls visit with the index of each of rows that has an entry with its values. The session has the fixed offset zone meanwhile.
 func (l *indexLookup) findRows(ctx context.Context, zone *time.Location, rows []rowcodec.Row, visit func(rowIndex int)) (err error) {
-	if len(rows) > 0 && zone != time.UTC {
+	if len(rows) == 0 {
+		return nil
+	}
+	table, batchEnds := l.rangeQuery.Table, l.batchEnds[:]
+	if zone != time.UTC {
 		if err := l.conn.Execute(ctx, "SET time_zone = '"+ddl.FormatZoneOffset(time.Unix(0, 0).In(zone))+"'"); err != nil {
 			return err
 		}
 		defer func() { err = cmp.Or(err, l.conn.Execute(ctx, "SET time_zone = '+00:00'")) }()
+		table, rows, batchEnds = newLocalTable(table), localizeRows(table, rows, zone), localizeRows(table, batchEnds, zone)
+	}
+	if isCovering(table, l.index) {
+		return l.findCoveredRows(ctx, table, [2]rowcodec.Row(batchEnds), rows, visit)
 	}
 	columnIndexes := l.listEntryColumns()
 	for start := 0; start < len(rows) && err == nil; start += lookupBatchSize {
 		var conditions, branches []string
 		for offset, row := range rows[start:min(start+lookupBatchSize, len(rows))] {
-			condition, err := FormatEqualities(l.rangeQuery.Table, columnIndexes, row, zone)
+			condition, err := FormatEqualities(table, columnIndexes, row)
 			if err != nil {
 				return err
 			}
@@ -82,13 +92,45 @@ func (l *indexLookup) findRows(ctx context.Context, zone *time.Location, rows []
 	return err
 }
 
-// hasEntry reports whether any row has an entry with the values of row.
-func (l *indexLookup) hasEntry(ctx context.Context, row rowcodec.Row) (bool, error) {
-	var columnIndexes []int
-	for _, part := range l.index.Parts {
+// findCoveredRows is findRows for an index that isCovering. It searches each distinct value once, within the keys of the batch.
+// With an equality for each key, MySQL would scan the whole index while its statistics are stale.
+func (l *indexLookup) findCoveredRows(ctx context.Context, table *catalog.Table, batchEnds [2]rowcodec.Row, rows []rowcodec.Row, visit func(rowIndex int)) error {
+	keyCondition, keyError := formatInclusiveRange(table, batchEnds[0], batchEnds[1])
+	valueConditions, valueError := formatValueConditions(table, listIndexColumns(l.index), rows, l.conn.Dialect())
+	if err := cmp.Or(keyError, valueError); err != nil {
+		return err
+	}
+	rowIndexByEntry := make(map[string]int, len(rows))
+	var buffer []byte
+	for rowIndex, row := range rows {
+		buffer = rowcodec.AppendRowPrefix(rowcodec.AppendPrimaryKey(buffer[:0], table, row), table, l.index, row)
+		rowIndexByEntry[string(buffer)] = rowIndex
+	}
+	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Dialect(), nil, formatAllJSONTypes)
+	visitEntry := decoder.newCellVisitor(func(key []byte, entry rowcodec.Row) error {
+		if rowIndex, isFound := rowIndexByEntry[string(rowcodec.AppendRowPrefix(key, table, l.index, entry))]; isFound {
+			visit(rowIndex)
+		}
+		return nil
+	})
+	for _, valueCondition := range valueConditions {
+		if err := l.visitEntries(ctx, decoder.selectList, "("+valueCondition+") AND "+keyCondition, visitEntry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listIndexColumns(index *catalog.Index) (columnIndexes []int) {
+	for _, part := range index.Parts {
 		columnIndexes = append(columnIndexes, part.Column)
 	}
-	condition, err := FormatEqualities(l.rangeQuery.Table, columnIndexes, row, time.UTC)
+	return columnIndexes
+}
+
+// hasEntry reports whether any row has an entry with the values of row.
+func (l *indexLookup) hasEntry(ctx context.Context, row rowcodec.Row) (bool, error) {
+	condition, err := FormatEqualities(l.rangeQuery.Table, listIndexColumns(l.index), row)
 	hasEntry, isCached := l.hasEntryByCondition[condition]
 	if isCached || err != nil {
 		return hasEntry, err
@@ -103,10 +145,10 @@ func (l *indexLookup) hasEntry(ctx context.Context, row rowcodec.Row) (bool, err
 	return hasEntry, err
 }
 
-// scanEntries reads the whole index, which isCovering, and visits the entries of the rows from lower to the end of the range query.
-func (l *indexLookup) scanEntries(ctx context.Context, lower Bound, visit rowVisitor) error {
+// scanEntries reads the whole index, which isCovering, and visits the entries between l.batchEnds.
+func (l *indexLookup) scanEntries(ctx context.Context, visit rowVisitor) error {
 	table := l.rangeQuery.Table
-	condition, err := formatRangeCondition(table, Range{Lower: lower, Upper: l.rangeQuery.Range.Upper})
+	condition, err := formatInclusiveRange(table, l.batchEnds[0], l.batchEnds[1])
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -108,6 +109,13 @@ func formatRangeCondition(table *catalog.Table, r Range) (string, error) {
 		conditions = append(conditions, condition)
 	}
 	return strings.Join(conditions, " AND "), nil
+}
+
+// formatInclusiveRange returns the condition for the keys from that of first up to, and with, that of last.
+func formatInclusiveRange(table *catalog.Table, first, last rowcodec.Row) (string, error) {
+	precedingKeys, rangeError := formatRangeCondition(table, Range{Lower: NewBound(table, first), Upper: NewBound(table, last)})
+	lastKey, keyError := FormatEqualities(table, listIndexColumns(table.Primary), last)
+	return "(" + precedingKeys + " OR " + lastKey + ")", cmp.Or(rangeError, keyError)
 }
 
 // formatClauses is formatRange in key order, or in reverse.

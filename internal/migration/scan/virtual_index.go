@@ -172,6 +172,10 @@ func (p *RangeQuery) newVirtualIndexes(conn *source.Conn, indexes []*catalog.Ind
 
 // resolveRows sets v.resolvedColumns in each of rows, which it reorders.
 func (v *virtualIndex) resolveRows(ctx context.Context, rows []*pendingRow) (err error) {
+	if len(rows) == 0 {
+		return nil
+	}
+	v.batchEnds = [2]rowcodec.Row{rows[0].row, rows[len(rows)-1].row}
 	for _, pending := range rows {
 		pending.triedValues = nil
 	}
@@ -182,7 +186,7 @@ func (v *virtualIndex) resolveRows(ctx context.Context, rows []*pendingRow) (err
 		return nil
 	}
 	// The writer had settings that listWriterSettings lacks, such as another lc_time_names.
-	return v.scanEntries(ctx, NewBound(v.rangeQuery.Table, rows[0].row), func(key []byte, entry rowcodec.Row) error {
+	return v.scanEntries(ctx, func(key []byte, entry rowcodec.Row) error {
 		if index, isFound := slices.BinarySearchFunc(rows, key, func(pending *pendingRow, key []byte) int { return bytes.Compare(pending.key, key) }); isFound {
 			v.copyValues(rows[index], entry.Clone())
 		}

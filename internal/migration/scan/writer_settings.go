@@ -20,6 +20,9 @@ import (
 // settingTokenPattern matches the words and operators whose result may depend on a session variable.
 var settingTokenPattern = regexp.MustCompile(`(?i)date|time|day|week|month|quarter|year|hour|minute|second|convert_tz|aes_|^/$|^div$`)
 
+// nullTestPattern matches a test of one column for NULL, which no setting affects.
+var nullTestPattern = regexp.MustCompile("\\(`[^`]+` is (not )?null\\)|isnull\\(`[^`]+`\\)")
+
 // dependsOnSettings reports whether the column at columnIndex is virtual, and two sessions may compute different values for it.
 func dependsOnSettings(table *catalog.Table, columnIndex int) bool {
 	return table.Columns[columnIndex].IsVirtual() && slices.ContainsFunc(table.AddVirtualInputs([]int{columnIndex}), func(virtualIndex int) bool {
@@ -30,7 +33,7 @@ func dependsOnSettings(table *catalog.Table, columnIndex int) bool {
 			}
 		}
 		return column.Type.Kind.IsTemporal() || slices.ContainsFunc(table.Columns, func(input catalog.Column) bool {
-			return input.Type.Kind.IsTemporal() && input.MayBeReadBy(column.Generated.Expression)
+			return input.Type.Kind.IsTemporal() && input.MayBeReadBy(nullTestPattern.ReplaceAllString(column.Generated.Expression, ""))
 		})
 	})
 }
