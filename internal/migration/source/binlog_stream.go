@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	heartbeatPeriod = 500 * time.Millisecond
 	// streamReadTimeout is long because a source sends nothing while it searches its binlog files.
 	streamReadTimeout = 30 * time.Second
 	// StreamPartSize is the size of rows above which a transaction is read in parts.
@@ -52,7 +51,7 @@ func openBinlogStream(ctx context.Context, config Config, position gtid.Set, isC
 	// The checksum variables declare that checksums are understood. NONE affects only the first,
 	// artificial event, which precedes the format description.
 	err = conn.Execute(ctx, fmt.Sprintf("SET @master_binlog_checksum = 'NONE', @source_binlog_checksum = 'NONE', "+
-		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", heartbeatPeriod.Nanoseconds()))
+		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.getHeartbeatPeriod().Nanoseconds()))
 	if err == nil {
 		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
 		request := binlog.DumpRequest{ServerID: 1<<31 | rand.Uint32(), GTIDSet: &position}
@@ -66,6 +65,15 @@ func openBinlogStream(ctx context.Context, config Config, position gtid.Set, isC
 	stream := &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}
 	stream.reader = binlog.NewReader(binlog.NewPacketReader(streamSocket{stream, conn.client.Conn.Conn}), StreamPartSize)
 	return stream, nil
+}
+
+// getHeartbeatPeriod returns a whole second for older servers. MySQL 5.7 rounds the period down to seconds while it skips
+// the transactions of a GTID set, and with 0 sends a heartbeat for each skipped event.
+func (c *Conn) getHeartbeatPeriod() time.Duration {
+	if c.VersionNumber() < 80400 {
+		return time.Second
+	}
+	return 500 * time.Millisecond
 }
 
 // SetBeforeWait sets a function that Next calls each time that it has used up the received bytes.
