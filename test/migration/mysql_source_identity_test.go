@@ -156,9 +156,11 @@ func TestSourceThatReturnsFromACopyOfItsDiskStopsStream(t *testing.T) {
 			s := followRestorableSource(t, options...)
 			// On 5.7, only the rows of the two transactions differ.
 			const setTime = "SET timestamp = 1700000000"
-			s.execute(setTime, "INSERT INTO entries (note) VALUES ('old')")
+			// The source skips these when it searches for the last transaction.
+			earlier := slices.Repeat([]string{setTime, "INSERT INTO entries (note) VALUES ('earlier')"}, 100)
+			s.execute(append(earlier, "INSERT INTO entries (note) VALUES ('old')")...)
 			s.pauseAndRestore()
-			s.execute(setTime, "INSERT INTO entries (note) VALUES ('new')")
+			s.execute(append(earlier, "INSERT INTO entries (note) VALUES ('new')")...)
 			s.RunCLI("migrate", "resume")
 			s.waitForFailure("restarted without the end of its binlog")
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -162,16 +163,15 @@ func readBinlogEnd(ctx context.Context, config source.Config, server serverProce
 		return end, err
 	}
 	defer stream.Close()
-	// The source also sends heartbeats while it searches a file.
-	const maxHeartbeatCount = 240
-	for remainingCount, heartbeatCount := unread.Count(), 0; remainingCount > 0 && heartbeatCount < maxHeartbeatCount; {
+	// The source sends heartbeats while it searches a file. MySQL 5.7 sends one for each event that it skips.
+	const searchTimeout = 2 * time.Minute
+	for remainingCount, deadline := unread.Count(), time.Now().Add(searchTimeout); remainingCount > 0 && time.Now().Before(deadline); {
 		switch transaction, err := stream.Next(); {
 		case source.IsTransient(err):
 			return end, err
 		case err != nil:
 			return end, context.Cause(ctx)
 		case transaction.Kind == binlog.KindHeartbeat:
-			heartbeatCount++
 		case !unread.Contains(transaction.GTID):
 			return end, nil
 		case !transaction.IsContinuation:
