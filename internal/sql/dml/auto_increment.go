@@ -84,7 +84,8 @@ func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcode
 		}
 		s.limit, err = w.Transaction.UpdateAutoIncrement(ctx, s.table, func(last uint64) (uint64, error) {
 			generated = w.getNextValue(max(last, s.last))
-			return addSaturated(generated, (count-1)*w.AutoIncrementIncrement), nil
+			// InnoDB continues at the next value of this series, even under another increment.
+			return addSaturated(generated, count*w.AutoIncrementIncrement-1), nil
 		})
 		if err != nil {
 			return 0, err
@@ -100,6 +101,9 @@ func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcode
 		_, maximum := rowcodec.GetIntegerRange(columnType)
 		if generated > maximum && generated != s.first {
 			return 0, errSequenceExhausted
+		}
+		if generated > maximum && w.IsStrict && w.getNextValue(maximum-1) != maximum {
+			return 0, sqlerror.New(sqlerror.OutOfRange, "Out of range value for column '%s' at row %d", s.table.Columns[s.position].Name, w.rowNumber)
 		}
 		generated = min(generated, maximum)
 	}
