@@ -15,7 +15,7 @@ import (
 type functionChange struct {
 	// version is the first statemachine.FunctionsVersion with the new values.
 	version int
-	// names has values of expression.Call.Name.
+	// names has values of expression.Call.Name. nil stands for every function whose result is not a floating-point number.
 	names              []string
 	hasChangedOperands func(operands []expression.Expression) bool
 }
@@ -27,6 +27,10 @@ var functionChanges = []functionChange{
 	// These compare FLOAT(M,D) and DOUBLE(M,D) without a tolerance.
 	{2, []string{"in", "case of"}, matchAnyOperand(func(t *sqlvalue.Type) bool {
 		return (t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble) && t.Scale < sqlvalue.VariableScale
+	})},
+	// The text of a very small or very large value of a FLOAT or DOUBLE column has another notation.
+	{2, nil, matchAnyOperand(func(t *sqlvalue.Type) bool {
+		return t.IsColumn && t.Class() == sqlvalue.ClassDouble && t.Scale == sqlvalue.VariableScale
 	})},
 	// The result has another collation, on which an enclosing comparison may depend.
 	{2, []string{"nullif"}, func(operands []expression.Expression) bool {
@@ -55,7 +59,8 @@ func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, tex
 	isChangedCall := func(e expression.Expression) bool {
 		call, isCall := e.(*expression.Call)
 		return isCall && slices.ContainsFunc(functionChanges, func(change functionChange) bool {
-			return change.version > version && slices.Contains(change.names, call.Name) && change.hasChangedOperands(call.Operands())
+			isNamed := slices.Contains(change.names, call.Name) || change.names == nil && call.Type().Class() != sqlvalue.ClassDouble
+			return change.version > version && isNamed && change.hasChangedOperands(call.Operands())
 		})
 	}
 	// The values of an expression that does not bind were computed by the source.

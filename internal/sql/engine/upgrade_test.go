@@ -75,10 +75,11 @@ func TestOnlyIndexesOnChangedFunctionsAreAvoided(t *testing.T) {
 		"IF(j->'$.a', 1, 0)": true, "f IN (0.1, 2)": true, "f NOT IN (0.1, 2)": true,
 		"CASE f WHEN 0.1 THEN 1 END": true, "changed + 1": true,
 		"NULLIF(DATE(n), 0) = 'a'": true, "NULLIF(n, 0)": false,
+		"LENGTH(d)": true, "d * 2": false,
 		"IF(j->'$.a' = 1, 1, 0)": false, "IF(n IS NULL, j->'$.a', j)": false, "n IN (1, 2)": false, "f * 2": false,
 	} {
 		t.Run(definition, func(t *testing.T) {
-			u := startUpgrade(t, 1, "CREATE TABLE t (j JSON, f FLOAT(5,2), n INT, changed INT AS (IF(j, 1, 0)), v INT AS ("+definition+"), KEY by_value (v))")
+			u := startUpgrade(t, 1, "CREATE TABLE t (j JSON, f FLOAT(5,2), d DOUBLE, n INT, changed INT AS (IF(j, 1, 0)), v INT AS ("+definition+"), KEY by_value (v))")
 			require.Equal(t, !isChanged, u.usesIndex("SELECT n FROM t FORCE INDEX (by_value) WHERE v = 1", "by_value"))
 		})
 	}

@@ -82,6 +82,8 @@ func appendIndexedText(dst []byte, t *Type, number uint64) []byte {
 const (
 	maxFloatTextLength  = 11
 	maxDoubleTextLength = 22
+	// The text of a column may be longer.
+	maxFloatColumnTextLength, maxDoubleColumnTextLength = 12, 24
 )
 
 // fitFloatingPointText takes the text that is sent for v, and returns the text of v as an operand.
@@ -92,17 +94,25 @@ func (c *Context) fitFloatingPointText(v Value, text string) string {
 		if !v.Type.IsColumn && len(text) > maxFloatTextLength || v.Type.HasMixedSources && text != string(scalar.AppendDouble(nil, number)) {
 			c.Refuse("the computed FLOAT %s as a string", text)
 		}
+		if len(text) <= maxFloatColumnTextLength {
+			return text
+		}
+		rounded, _ := strconv.ParseFloat(text, 64)
+		return formatScientific(rounded)
+	}
+	if len(text) <= maxDoubleTextLength || v.Type.IsColumn && len(text) <= maxDoubleColumnTextLength {
 		return text
 	}
-	if len(text) <= maxDoubleTextLength {
-		return text
-	}
-	digits, exponent, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
-	power, _ := strconv.Atoi(exponent)
-	if text = digits + "e" + strconv.Itoa(power); len(text) > maxDoubleTextLength && !v.Type.IsColumn {
+	if text = formatScientific(number); len(text) > maxDoubleTextLength && !v.Type.IsColumn {
 		c.Refuse("the computed DOUBLE %s as a string", text)
 	}
 	return text
+}
+
+func formatScientific(number float64) string {
+	digits, exponent, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
+	power, _ := strconv.Atoi(exponent)
+	return digits + "e" + strconv.Itoa(power)
 }
 
 // GetText returns the text of v and its collation. The text of a number has the connection's collation.
@@ -119,7 +129,9 @@ func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 		if v.Type.Kind == catalog.KindDouble && v.Type.HasMixedSources {
 			c.Refuse("a string from a DOUBLE that may stand for a number of another type")
 		} else if v.Type.Class() == ClassDouble && v.Type.Scale == VariableScale && !v.IsNull() {
-			text = c.fitFloatingPointText(v, text)
+			if text = c.fitFloatingPointText(v, text); v.Type.ZeroFill {
+				text = strings.Repeat("0", max(v.Type.Length-len(text), 0)) + text
+			}
 		}
 	}
 	if v.Type.Collation != 0 {
