@@ -20,6 +20,8 @@ const (
 	maxLocalValueSize = 40
 	// offPageReferenceSize is what remains in the record of a value that InnoDB has moved off the page.
 	offPageReferenceSize = 20
+	// localPrefixSize is what also remains there in the row formats COMPACT and REDUNDANT.
+	localPrefixSize = 768
 
 	recordHeaderSize, transactionFieldsSize, rowIDSize = 5, 13, 6
 )

@@ -129,7 +129,7 @@ func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings,
 	switch {
 	case d.IsInsertOnly && before != nil:
 		return sqlerror.New(1031, "Table storage engine for '%s' doesn't have this option", d.table.Name)
-	case d.undo != nil && d.undo.measureRecord(pageSize, before, after) > pageSize:
+	case d.undo != nil && d.undo.exceedsPage(pageSize, before, after):
 		return errUndoRecordTooBig
 	case after == nil:
 		return nil
@@ -149,15 +149,19 @@ func getRecordSizeLimit(pageSize int) int {
 	return min((pageSize-pageOverhead)/2, 16<<10)
 }
 
+// getOffPageSize returns the bytes that an off-page value leaves in a record of table.
+func getOffPageSize(table *catalog.Table) int {
+	if format := getTableOption(table, "ROW_FORMAT"); format == "REDUNDANT" || format == "COMPACT" {
+		return localPrefixSize + offPageReferenceSize
+	}
+	return offPageReferenceSize
+}
+
 // measureRecord returns the size of the clustered index record of row after InnoDB has moved every value off the page that it can.
 // A nil row stands for the largest one.
 func measureRecord(table *catalog.Table, row rowcodec.Row) int {
-	const prefixSize, documentIDSize = 768, 8
-	format := getTableOption(table, "ROW_FORMAT")
-	isRedundant, externalSize := format == "REDUNDANT", offPageReferenceSize
-	if isRedundant || format == "COMPACT" {
-		externalSize += prefixSize
-	}
+	const documentIDSize = 8
+	isRedundant, externalSize := getTableOption(table, "ROW_FORMAT") == "REDUNDANT", getOffPageSize(table)
 	size, fieldCount, lengthsSize, nullableCount := recordHeaderSize+transactionFieldsSize, 2, 0, 0
 	if table.HasRowID() {
 		size, fieldCount = size+rowIDSize, fieldCount+1
@@ -175,7 +179,7 @@ func measureRecord(table *catalog.Table, row rowcodec.Row) int {
 			nullableCount++
 		}
 		length, isNull := t.MaxSize(), row != nil && row[position] == nil
-		if hasFixedRecordSize(t) || isRedundant && t.Kind == catalog.KindChar && length < prefixSize {
+		if hasFixedRecordSize(t) || isRedundant && t.Kind == catalog.KindChar && length < localPrefixSize {
 			if !isNull || isRedundant {
 				size += length
 			}

@@ -23,29 +23,69 @@ var errUndoRecordTooBig = sqlerror.New(1713, "Undo log record is too big. The ol
 
 // undoLayout estimates the undo records of one table.
 type undoLayout struct {
+	// table ends with one virtual column for each of expressionParts, as in MySQL.
 	table *catalog.Table
+	// expressionParts are the expressions of the functional indexes of definition that have entries.
+	expressionParts []*catalog.IndexPart
+	definition      *catalog.Table
+	// maxIndexedSize is the total capacity of the indexed columns. A value on the page is logged whole, even if only a prefix is indexed.
+	maxIndexedSize int
+	// offPageSize is the result of getOffPageSize.
+	offPageSize int
 	// indexedSizes has the size in bytes of the longest index part of each column, or 0.
 	indexedSizes []int
 }
 
 // newUndoLayout returns nil if every undo record of table fits in InnoDB's smallest page.
 func newUndoLayout(table *catalog.Table) *undoLayout {
-	layout := &undoLayout{table, make([]int, len(table.Columns))}
+	extended := *table
+	extended.Columns = slices.Clip(table.Columns)
+	layout := &undoLayout{table: &extended, definition: table, offPageSize: getOffPageSize(table), indexedSizes: make([]int, len(table.Columns))}
 	for _, index := range table.ListUserIndexes() {
-		for _, part := range index.Parts {
-			if part.Expression == "" && (index.Kind == catalog.IndexOrdered || index.Kind == catalog.IndexFunctional) {
-				layout.indexedSizes[part.Column] = max(layout.indexedSizes[part.Column], getPartSize(table, part))
+		for i := range index.Parts {
+			switch part := &index.Parts[i]; {
+			case part.Function != "" || part.Key != nil:
+				column := catalog.Column{Type: *table.GetPartType(part), Generated: &catalog.Generated{Expression: part.Expression}}
+				extended.Columns, layout.expressionParts = append(extended.Columns, column), append(layout.expressionParts, part)
+				layout.indexedSizes = append(layout.indexedSizes, min(column.Type.MaxSize(), maxKeySize))
+			case part.Expression == "" && (index.Kind == catalog.IndexOrdered || index.Kind == catalog.IndexFunctional):
+				layout.indexedSizes[part.Column] = max(layout.indexedSizes[part.Column], getPartSize(table, *part))
 			}
 		}
 	}
-	// The values on a row's page take at most half of a page, and a key is logged at most three times.
-	if !table.HasTransactionalEngine() || 3*sumSizes(layout.indexedSizes) < minPageSize/2 {
+	for i, size := range layout.indexedSizes {
+		if t := &extended.Columns[i].Type; size > 0 {
+			layout.maxIndexedSize += max(t.MaxSize(), t.Length)
+		}
+	}
+	if !table.HasTransactionalEngine() || layout.alwaysFits(minPageSize) {
 		return nil
 	}
 	return layout
 }
 
-// measureRecord returns an upper bound of the size of the undo record for a row change. An absent image is nil.
+// alwaysFits relies on two bounds: the values on a row's page take at most half of a page, and a key is logged at most three times.
+func (l *undoLayout) alwaysFits(pageSize int) bool { return 3*l.maxIndexedSize < pageSize/2 }
+
+// appendExpressionValues returns row, which may be nil, with the columns of l.table.
+func (l *undoLayout) appendExpressionValues(row rowcodec.Row) rowcodec.Row {
+	if row == nil {
+		return nil
+	}
+	extended := slices.Clip(row)
+	for _, part := range l.expressionParts {
+		value, _ := rowcodec.GetPartValue(l.definition, part, row)
+		extended = append(extended, value)
+	}
+	return extended
+}
+
+// exceedsPage reports whether the undo record for a row change may not fit in a page. An absent image is nil.
+func (l *undoLayout) exceedsPage(pageSize int, before, after rowcodec.Row) bool {
+	return !l.alwaysFits(pageSize) && l.measureRecord(pageSize, l.appendExpressionValues(before), l.appendExpressionValues(after)) > pageSize
+}
+
+// measureRecord returns an upper bound of the size of that record.
 func (l *undoLayout) measureRecord(pageSize int, before, after rowcodec.Row) int {
 	if before == nil {
 		return l.measureInsertion(after)
@@ -57,6 +97,9 @@ func (l *undoLayout) measureRecord(pageSize int, before, after rowcodec.Row) int
 		column, fieldSize := &l.table.Columns[i], undoFieldOverhead+len(value)
 		if isOffPage[i] || column.IsVirtual() {
 			fieldSize = undoFieldOverhead + undoReferenceOverhead + min(len(value), l.indexedSizes[i])
+		}
+		if isOffPage[i] {
+			fieldSize = max(fieldSize, undoFieldOverhead+undoReferenceOverhead+l.offPageSize-offPageReferenceSize)
 		}
 		if l.table.Primary.HasColumn(i) {
 			size += fieldSize
@@ -102,7 +145,7 @@ func (l *undoLayout) markOffPageValues(pageSize int, row rowcodec.Row) []bool {
 	slices.SortStableFunc(movable, func(a, b int) int { return len(row[b]) - len(row[a]) })
 	for _, i := range movable {
 		if size >= getRecordSizeLimit(pageSize) {
-			isOffPage[i], size = true, size-len(row[i])+offPageReferenceSize
+			isOffPage[i], size = true, size-len(row[i])+l.offPageSize
 		}
 	}
 	return isOffPage
