@@ -1,0 +1,52 @@
+"""MySQL gives some writes several results, depending on its plan or table cache; see docs/compatibility.md.
+
+The cluster runs each statement without a hint. The script has no control.
+"""
+
+from itertools import permutations
+
+from harness import Cluster, MySQL, Server, expect, run_scenario
+
+SCHEMA = [
+    "CREATE DATABASE d", "USE d", "CREATE TABLE customers (id INT PRIMARY KEY)", "INSERT customers VALUES (1), (2)",
+    "CREATE TABLE orders (id INT PRIMARY KEY, customer_id INT, FOREIGN KEY (customer_id) REFERENCES customers (id) ON DELETE CASCADE)",
+    "INSERT orders VALUES (1, 1), (2, 1), (3, 2)",
+    "CREATE TABLE notes (id INT PRIMARY KEY, order_id INT, at DATETIME DEFAULT NOW(), FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE SET NULL)",
+    "INSERT notes SELECT id, id, NULL FROM orders UNION ALL SELECT id + 3, id, NULL FROM orders",
+]
+
+
+def execute_write(server: Server, statement: str) -> tuple:
+    """Returns the affected row count, the remaining IDs of each table, and the number of notes with a time. The write is rolled back."""
+    ids = ", ".join(f"(SELECT GROUP_CONCAT(id ORDER BY id) FROM {table})" for table in ("customers", "orders", "notes"))
+    return server.query("BEGIN", statement, f"SELECT ROW_COUNT(), {ids}, COUNT(at) FROM notes", database="d")[0]
+
+
+def check_joined_write(mysql: Server, node: Server, statement: str, aliases: str, expected: tuple, is_result_of_mysql: bool) -> None:
+    results = {execute_write(mysql, statement.format(f"/*+ JOIN_ORDER({', '.join(order)}) */")) for order in permutations(aliases)}
+    expect(len({result[1:] for result in results}) > 1, f"{statement}: every plan of MySQL leaves the same rows: {results}")
+    expect((expected in results) == is_result_of_mysql, f"{statement}: the results of MySQL are {results}")
+    actual = execute_write(node, statement.format(""))
+    expect(actual == expected, f"{statement}: expected {expected}, actual {actual}")
+
+
+def get_next_id(server: Server, *statements: str) -> int:
+    """Returns the ID that follows statements, an explicit ID and a change of the increment."""
+    return server.query("DROP TABLE IF EXISTS ids", "CREATE TABLE ids (id SERIAL)", "SET auto_increment_increment = 10", "INSERT ids VALUES ()", *statements,
+                        "INSERT ids VALUES (25)", "SET auto_increment_increment = 1", "INSERT ids VALUES ()", "SELECT LAST_INSERT_ID()", database="d")[0][0]
+
+
+def check_scenario() -> None:
+    mysql, node = MySQL(), Cluster(1).nodes[0]
+    for server in mysql, node:
+        server.query(*SCHEMA)
+    check_joined_write(mysql, node, "DELETE {} o, n FROM orders o JOIN notes n ON order_id = o.id WHERE o.id < 3", "on", (6, "1,2", "3", "3,6", 0), True)
+    check_joined_write(mysql, node, "UPDATE {} orders o JOIN notes n ON order_id = o.id SET at = DEFAULT", "on", (6, "1,2", "1,2,3", "1,2,3,4,5,6", 6), True)
+    # Each plan of MySQL misses other rows of the join. The cluster deletes all of them.
+    check_joined_write(mysql, node, "DELETE {} o, n, c FROM orders o LEFT JOIN notes n ON order_id = o.id JOIN customers c ON c.id = customer_id", "onc",
+                       (11, None, None, None, 0), False)
+    actual = get_next_id(mysql), get_next_id(mysql, "FLUSH TABLES ids"), get_next_id(node)
+    expect(actual == (31, 26, 26), f"IDs of MySQL, of MySQL after FLUSH TABLES and of the cluster: expected (31, 26, 26), actual {actual}")
+
+
+run_scenario(check_scenario)
