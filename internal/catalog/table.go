@@ -83,6 +83,9 @@ type Column struct {
 	HasExplicitCollation bool `json:",omitempty"`
 	// HasHiddenWidth marks TINYINT(1) UNSIGNED, whose width MySQL shows only in result metadata.
 	HasHiddenWidth bool `json:",omitempty"`
+	// HasHiddenDefault marks a column without Default for which MySQL keeps CURRENT_TIMESTAMP, although SHOW CREATE TABLE omits it.
+	// Outside strict mode, an INSERT that omits the column stores the current time.
+	HasHiddenDefault bool `json:",omitempty"`
 	// Backfill is the rowcodec.Value of the column in rows stored before it was added.
 	Backfill []byte
 }

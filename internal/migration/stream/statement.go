@@ -299,6 +299,11 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classif
 	if session.TimeZone, err = r.getTimeZone(ctx, statement.TimeZone); err == nil {
 		result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
 	}
+	if err == nil && !session.LegacyTimestampDefaults {
+		if session.LegacyTimestampDefaults, err = r.hasSourcePromotedTimestamp(ctx, result); err == nil && session.LegacyTimestampDefaults {
+			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
+		}
+	}
 	if err == nil && result.UsesUnloggedSettings && session.DivisionScaleIncrement == nil {
 		if err = r.readExpressionSettings(ctx, &session); err == nil {
 			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)

@@ -30,8 +30,6 @@ type tableBuilder struct {
 	removesAllRows bool
 	// isRemovedPartition selects the old partitions that hold the rows with Work.DeleteCondition.
 	isRemovedPartition func(catalog.Partition) bool
-	// isCopied is the result of isCopiedByMySQL.
-	isCopied bool
 	// relabeledColumns names the ENUM and SET columns whose values keep their numbers under other labels.
 	relabeledColumns []string
 	// changedVirtualColumns are the positions without a stored value whose results may differ from those in old.

@@ -29,13 +29,13 @@ func (b *tableBuilder) assignsDefault(columnName string) bool {
 }
 
 // listReferencedDefaults returns the names of the columns whose default a generated column or check reads.
-func (b *tableBuilder) listReferencedDefaults() (columnNames []string) {
-	for _, column := range b.table.Columns {
+func listReferencedDefaults(table *catalog.Table) (columnNames []string) {
+	for _, column := range table.Columns {
 		if column.Generated != nil {
 			columnNames = append(columnNames, listDefaultReferences(column.Generated.Expression)...)
 		}
 	}
-	for _, check := range b.table.Checks {
+	for _, check := range table.Checks {
 		if check.Enforced {
 			columnNames = append(columnNames, listDefaultReferences(check.Expression)...)
 		}
@@ -45,13 +45,17 @@ func (b *tableBuilder) listReferencedDefaults() (columnNames []string) {
 
 // changesReferencedDefault reports whether the statement assigns such a default of an old column.
 func (b *tableBuilder) changesReferencedDefault() bool {
-	return slices.ContainsFunc(b.listReferencedDefaults(), func(name string) bool { return b.old.FindColumn(name) >= 0 && b.assignsDefault(name) })
+	return slices.ContainsFunc(listReferencedDefaults(b.table), func(name string) bool { return b.old.FindColumn(name) >= 0 && b.assignsDefault(name) })
 }
 
 func (b *tableBuilder) validateReferencedDefaults() {
-	for _, name := range b.listReferencedDefaults() {
-		if i := b.table.FindColumn(name); i >= 0 && b.table.Columns[i].Default == nil && b.session.isStrict() && !b.isCreate() && b.assignsDefault(name) {
+	for _, name := range listReferencedDefaults(b.table) {
+		switch i, oldIndex := b.table.FindColumn(name), b.old.FindColumn(name); {
+		case i < 0 || b.table.Columns[i].Default != nil || !b.session.isStrict() || b.isCreate():
+		case b.assignsDefault(name):
 			b.failForClient(1364, "Field '%s' doesn't have a default value", name)
+		case oldIndex < 0 || b.old.Columns[oldIndex].Default != nil || !containsName(listReferencedDefaults(b.old), name):
+			b.refuseIfReplayed("DEFAULT(%s) of a column without a default", name)
 		}
 	}
 }

@@ -191,8 +191,12 @@ func (p *planner) checkForeignKeys(old, table *catalog.Table) {
 }
 
 // validateSelfReference requires that a table had the referenced index before the ALTER TABLE that adds foreignKey, because InnoDB
-// looks for it in the old definition.
+// looks for it in the old definition. It does not look in a table copy without foreign_key_checks.
 func (p *planner) validateSelfReference(old *catalog.Table, foreignKey *catalog.ForeignKey) {
+	if p.isCopied && p.session.DisableForeignKeyChecks {
+		p.dependsOnAlgorithm = true
+		return
+	}
 	columnIndexes, isFound := old.FindColumns(foreignKey.ReferencedColumns)
 	if !isFound || old.FindIndexStartingWith(columnIndexes) == nil {
 		if p.session.DisableForeignKeyChecks {

@@ -17,6 +17,9 @@ import (
 
 // Result is the plan of one statement.
 type Result struct {
+	// PromotableTimestamp is the column that a source's statement gave ON UPDATE if it ran with explicit_defaults_for_timestamp=OFF.
+	// It is nil if the binlog has that variable, or if no column depends on it.
+	PromotableTimestamp *ColumnName
 	// Change is never nil, but may change nothing besides the catalog's version.
 	Change *catalog.Change
 	// Counters are committed with Change.
@@ -69,6 +72,8 @@ type Counter struct {
 // planner holds the state of one Plan. Like lexer.Cursor it keeps the first error, so a step may
 // report a failure and go on as long as it does not depend on what failed.
 type planner struct {
+	// isCopied is the result of isCopiedByMySQL for the table of the statement.
+	isCopied  bool
 	session   Session
 	statement *syntax.Statement
 	// catalog includes the effects of the steps so far.
@@ -77,7 +82,7 @@ type planner struct {
 	reservedIDs      []uint32
 	result           Result
 	err, deferredErr error
-	// dependsOnAlgorithm tells that ALGORITHM=COPY changes the values that the statement computes.
+	// dependsOnAlgorithm tells that ALGORITHM=COPY changes the values that the statement computes, or makes it valid.
 	dependsOnAlgorithm bool
 	// binlogEdits have offsets in the original statement.
 	binlogEdits []lexer.Edit

@@ -32,10 +32,21 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 	}
 	for position := 0; position < len(row) && err == nil; position++ {
 		if !r.isAssigned[position] {
-			err = r.writer.replaceMissingDefault(ctx, &r.Table.Columns[position], &row[position])
+			err = r.replaceMissingValue(ctx, row, position)
 		}
 	}
 	return row, err
+}
+
+// replaceMissingValue is replaceMissingDefault, except that a column outside the statement's list gets its hidden default.
+func (r *insertion) replaceMissingValue(ctx *expression.Context, row rowcodec.Row, columnIndex int) error {
+	column := &r.Table.Columns[columnIndex]
+	usesHiddenDefault := column.HasHiddenDefault && row[columnIndex] == nil && !slices.Contains(r.Columns, columnIndex)
+	err := r.writer.replaceMissingDefault(ctx, column, &row[columnIndex])
+	if usesHiddenDefault {
+		row[columnIndex] = expression.GetCurrentTimestamp(ctx, &column.Type)
+	}
+	return err
 }
 
 // getOmittedValue returns the default of a column that has no value in row.

@@ -124,7 +124,7 @@ var escapeExpression = strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace
 func formatExtra(column *catalog.Column) string {
 	parts := []string{
 		generic.IfElse(column.AutoIncrement, "auto_increment", ""),
-		generic.IfElse(column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != ""), "DEFAULT_GENERATED", ""),
+		generic.IfElse(column.HasHiddenDefault || column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != ""), "DEFAULT_GENERATED", ""),
 		generic.IfElse(column.OnUpdateCurrentTimestamp, "on update "+ddl.FormatCurrentTimestamp(&column.Type), ""),
 	}
 	if column.Generated != nil {

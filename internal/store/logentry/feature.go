@@ -21,6 +21,8 @@ const (
 	FeatureOrderedMySQL57Workers Feature = 9
 	// FeatureFunctionsVersion2: no member computes the keys of expression indexes with the functions of release 637b8e9.
 	FeatureFunctionsVersion2 Feature = 9
+	// FeatureHiddenDefaults: every member stores catalog.Column.HasHiddenDefault.
+	FeatureHiddenDefaults Feature = 9
 	// FeatureOwnCollations: every member has latin1_german2_ci and the mysql500 collations.
 	FeatureOwnCollations Feature = 9
 )
