@@ -313,18 +313,23 @@ func (n *Node) checkReachableQuorum(ctx context.Context, configuration *membersh
 // transferLeadership makes one attempt to hand over to successor, or to the best
 // voter if that is zero. Proposals wait meanwhile.
 func (n *Node) transferLeadership(ctx context.Context, successor uint64) error {
+	ctx, endAttempt := context.WithCancel(ctx)
+	defer endAttempt()
+	n.config.PrepareTransfer(ctx)
+	return n.transferLeadershipNow(ctx, successor)
+}
+
+// transferLeadershipNow is transferLeadership without Config.PrepareTransfer.
+func (n *Node) transferLeadershipNow(ctx context.Context, successor uint64) error {
 	running := n.replica.Load()
 	if running == nil {
 		return ErrNotLeader
 	}
-	ctx, endAttempt := context.WithCancel(ctx)
-	defer endAttempt()
-	n.config.PrepareTransfer(ctx)
 	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
 	defer cancel()
 	err := running.runInLoop(ctx, func() {
 		if successor == raft.None {
-			successor = running.chooseSuccessor()
+			successor = running.chooseSuccessor(nil)
 		}
 		if successor != raft.None && running.status.RaftState == raft.StateLeader {
 			running.rawNode.TransferLeader(successor)

@@ -73,6 +73,9 @@ type Node struct {
 	isCatchingUp atomic.Bool
 	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
 	isApplyingFiles atomic.Bool
+	diskProbe       diskProbe
+	// slowDiskHandover is nil if there was none.
+	slowDiskHandover atomic.Pointer[slowDiskHandover]
 	// partialEntryTime is when bytes of a large append last arrived, or nil.
 	partialEntryTime atomic.Pointer[time.Time]
 	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
@@ -116,6 +119,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node.transport.Handle(describeService, node.storeIncarnationBefore(transport.NewCallHandler(node.describeSelf)))
 	node.transport.Handle(foundingService, transport.NewCallHandler(node.serveFoundingRequest))
+	node.transport.Handle(diskProbeService, transport.NewCallHandler(node.serveDiskProbe))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
@@ -137,6 +141,7 @@ func (n *Node) openResources() (err error) {
 		return err
 	}
 	n.reads.loop = n.loop
+	n.diskProbe.filesystem, n.diskProbe.path = config.FS, n.formatPath(diskProbeName)
 	n.transport, err = transport.New(transport.Options{
 		ListenAddress: config.ListenAddress, DialAddresses: config.DialAddresses,
 		TLS: config.TLS, Secret: config.Secret, Authorize: n.authorizeStream, Logger: n.logger,
@@ -177,6 +182,7 @@ func (n *Node) closeResources() error {
 		n.transport.Close()
 	}
 	n.peerIncarnations.writers.Wait()
+	n.diskProbe.goroutines.Wait()
 	n.loop.Release()
 	n.uploads.waitForTransfers()
 	if n.files != nil {

@@ -101,6 +101,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.fetchSnapshots)
 	running.startWorker(running.maintainStorage)
 	running.startWorker(running.monitorMembership)
+	running.startWorker(running.monitorLeaderDisk)
 	running.startWorker(running.monitorUnexpectedPeers)
 	running.startWorker(running.maintainIdentity)
 	running.stop(running.runLoop())

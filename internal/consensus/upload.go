@@ -169,6 +169,7 @@ type uploadTable struct {
 	files map[string]upload
 	// transferCounts has the transfers in progress to each member.
 	transferCounts map[uint64]int
+	lastFileTime   time.Time
 }
 
 type upload struct {
@@ -190,10 +191,16 @@ func (t *uploadTable) addFile(term uint64, id string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if term == t.term {
-		t.files[id] = upload{}
+		t.files[id], t.lastFileTime = upload{}, time.Now()
 		t.transfers.Add(1)
 	}
 	return term == t.term
+}
+
+func (t *uploadTable) getLastFileTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastFileTime
 }
 
 // addTransfer registers one count in transfers, if term is current.
