@@ -20,6 +20,21 @@ The leader stepped down after 8 s without an applied entry, although bytes were 
 
 Only the next entry to commit counts. A follower that needs minutes to catch up would otherwise keep clients waiting that long, without an error.
 
+## Small writes behind a large entry
+
+With the progress check fixed, the 26 MB entry committed, but every small write waited 13.3 s for it. The log is one sequence, so splitting an entry into frames cannot help. The data must travel before the entry is ordered, as bulk files do. A client transaction now commits as files above 4 MiB, instead of only above 63 MiB or a 64th of the memory. The wait is then at most 1.7 s at 20 Mbit/s.
+
+| Transaction | As an entry: duration, CPU, longest gap | As files |
+|---|---|---|
+| 26 MB at 20 Mbit/s, one run | 13.5 s; gap 13.3 s | 22.0 s; gap 0.1 s |
+| 5 MB on loopback | 122 to 140 ms; 438 to 472 ms; 67 to 80 ms | 185 to 246 ms; 353 to 446 ms; 63 to 105 ms |
+| 10 MB | 180 to 258 ms; 565 to 843 ms; 92 to 189 ms | 228 to 293 ms; 480 to 654 ms; 48 to 89 ms |
+| 25 MB | 573 to 844 ms; 1.9 to 2.9 s; 234 to 576 ms | 601 to 790 ms; 1.3 to 1.7 s; 87 to 155 ms |
+
+The loopback rows are ranges of three alternating runs of `INSERT ... SELECT`, with 1 KB rows and one secondary index. The CPU time is that of all three nodes.
+
+Files carry the rows twice, for the tables and for the binlog, and need a flush. So the large transaction itself is slower. A limit of 1 MiB was not tried, since that fixed cost already shows at 5 MB. The migration's stream keeps its own limits.
+
 ## Slow relay
 
 The leader chose a relay by its count of transfers in progress, and an idle slow follower has none.
@@ -37,4 +52,4 @@ A member of release 637b8e9 ignores the offset, and the reader then skips those 
 
 ## Tests
 
-`slow_link_test.go` has one test for each cause.
+`slow_link_test.go` has one test for each cause in the consensus package. `TestTransactionOfMegabytesInMemoryCommitsAsFiles` covers the limit.

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxEntrySize bounds a transaction that is committed as a log entry, of which a commit makes several copies.
-	maxEntrySize = 63 << 20
+	// maxMemorySize bounds the changes of a transaction in memory.
+	maxMemorySize = 63 << 20
+	// maxEntrySize bounds a transaction that is committed as a log entry, since all later commits wait for the entry's transfer.
+	maxEntrySize = 4 << 20
 	// maxPrivateSize is the most that a transaction may hold without drawing from the shared budget, so that large
 	// transactions cannot push small ones to disk.
 	maxPrivateSize = 2 << 20
@@ -37,7 +39,7 @@ type changeMemory struct {
 }
 
 // getSizeLimit bounds one transaction in memory or in a log entry.
-func (m *changeMemory) getSizeLimit() int64 { return min(m.budget/4, maxEntrySize) }
+func (m *changeMemory) getSizeLimit() int64 { return min(m.budget/4, maxMemorySize) }
 
 func (c *changeSet) getMemorySize() int64 { return int64(c.size + c.count*changeMemoryOverhead) }
 
@@ -126,15 +128,15 @@ func (t *Transaction) submitChanges(ctx context.Context) (*commit.Future, error)
 	if len(t.rowSettings) > 0 {
 		transaction.Binlog = &logentry.BinlogDetails{Settings: t.rowSettings}
 	}
+	if int64(t.changes.size) > min(memory.getSizeLimit(), maxEntrySize) {
+		return epoch.SubmitLarge(ctx, commit.LargeTransaction{
+			VisitRows: t.changes.store.visitRows, Records: records, Binlog: transaction.Binlog, CreatedTable: t.createdTable, Submit: t.submitWithinRowLimits,
+		})
+	}
 	switch store := t.changes.store.(type) {
 	case *memoryChanges:
 		transaction.Rows = store.log
 	case *spilledChanges:
-		if int64(t.changes.size) > memory.getSizeLimit() {
-			return epoch.SubmitLarge(ctx, commit.LargeTransaction{
-				VisitRows: store.visitRows, Records: records, Binlog: transaction.Binlog, CreatedTable: t.createdTable, Submit: t.submitWithinRowLimits,
-			})
-		}
 		if err := memory.reloads.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

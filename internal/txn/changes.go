@@ -21,6 +21,8 @@ type changeStore interface {
 	freeze() frozenChanges
 	appendRecord(record changeRecord)
 	removeLastRecord() changeRecord
+	// visitRows is the logentry.RowSource of the log.
+	visitRows(visit func([]logentry.RowChange) error) error
 	getError() error
 }
 

@@ -30,6 +30,19 @@ func (m *memoryChanges) findChange(key []byte) (value []byte, isChanged bool) {
 	return found.value, isChanged
 }
 
+func (m *memoryChanges) visitRows(visit func([]logentry.RowChange) error) error {
+	startIndex, size := 0, 0
+	for index, row := range m.log {
+		if size += m.undo[index].size; size >= rowChunkSize && !row.KeyChanged || index == len(m.log)-1 {
+			if err := visit(m.log[startIndex : index+1]); err != nil {
+				return err
+			}
+			startIndex, size = index+1, 0
+		}
+	}
+	return nil
+}
+
 func (m *memoryChanges) setChange(key, value []byte) { m.swapChange(key, value) }
 
 func (m *memoryChanges) swapChange(key, value []byte) (previous []byte, wasChanged bool) {
