@@ -99,6 +99,21 @@ func TestCopyOfARecoveredDirectoryWaitsForItsLearners(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
+// requirePreviousMachineElectsNobody writes while uninformed is down, and then returns moved to its previous machine and disk.
+func requirePreviousMachineElectsNobody(cluster *testCluster, holder, moved, uninformed *testNode, oldDisk *vfs.MemFS, restoreMachine func()) {
+	cluster.writeValues(2, 0)
+	holder.kill()
+	moved.kill()
+	moved.disk = oldDisk
+	restoreMachine()
+	cluster.setPartition()
+	cluster.startNodes(moved, uninformed)
+	cluster.requireNoLeader()
+	moved.waitForReason("old copy")
+	cluster.startNodes(holder)
+	cluster.requireConverged(cluster.nodes...)
+}
+
 func TestWitnessOfAPreviousMachineIsDiscarded(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	holder, moved, uninformed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
@@ -108,16 +123,7 @@ func TestWitnessOfAPreviousMachineIsDiscarded(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 	cluster.waitUntil("the incarnation is stored", func() bool { return uninformed.node().peerIncarnations.getIncarnation(moved.node().Self().ID) > 0 })
 	uninformed.kill()
-	cluster.writeValues(2, 0)
-	holder.kill()
-	moved.kill()
-	moved.disk = oldDisk
-	restoreMachine()
-	cluster.startNodes(moved, uninformed)
-	cluster.requireNoLeader()
-	moved.waitForReason("old copy")
-	cluster.startNodes(holder)
-	cluster.requireConverged(cluster.nodes...)
+	requirePreviousMachineElectsNobody(cluster, holder, moved, uninformed, oldDisk, restoreMachine)
 }
 
 func TestWipedNodeWithoutRunningInitialPeersRejoins(t *testing.T) {
@@ -275,17 +281,7 @@ func TestPeerThatNeverReachedTheNewMachineRefusesThePreviousOne(t *testing.T) {
 		return running != nil && running.voteFloor.Load() == nil
 	})
 	uninformed.kill()
-	cluster.writeValues(2, 0)
-	holder.kill()
-	moved.kill()
-	moved.disk = oldDisk
-	restoreMachine()
-	cluster.setPartition()
-	cluster.startNodes(moved, uninformed)
-	cluster.requireNoLeader()
-	moved.waitForReason("old copy")
-	cluster.startNodes(holder)
-	cluster.requireConverged(cluster.nodes...)
+	requirePreviousMachineElectsNobody(cluster, holder, moved, uninformed, oldDisk, restoreMachine)
 }
 
 func TestFounderOnANewMachineFindsTheRebootedMembersThatPollIt(t *testing.T) {

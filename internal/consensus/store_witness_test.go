@@ -14,16 +14,7 @@ func TestWitnessOfThePreviousMachineExpiresBeforeATrustedCopyVotes(t *testing.T)
 	moved.kill()
 	oldDisk, restoreMachine := moved.copyDisk(), moved.replaceMachine()
 	moved.startWithTrust()
-	cluster.writeValues(2, 0)
-	holder.kill()
-	moved.kill()
-	moved.disk = oldDisk
-	restoreMachine()
-	cluster.startNodes(moved, uninformed)
-	cluster.requireNoLeader()
-	moved.waitForReason("old copy")
-	cluster.startNodes(holder)
-	cluster.requireConverged(cluster.nodes...)
+	requirePreviousMachineElectsNobody(cluster, holder, moved, uninformed, oldDisk, restoreMachine)
 }
 
 func TestTrustedNodeVotesAfterItsPollOrAtItsTrustTime(t *testing.T) {
