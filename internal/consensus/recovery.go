@@ -101,7 +101,7 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	}
 	// The witness distinguishes the first start, which needs no learner, from that of a copy of this directory after their promotion.
 	opened.witness = witness.New(config.WitnessDirectory, configuration.ClusterID, self.ID)
-	return recovery, opened.handleWitnessError(opened.witness.MarkUnstarted(opened.identity.WitnessToken, opened.log.State().Sequence))
+	return recovery, opened.activateWitness()
 }
 
 // FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.

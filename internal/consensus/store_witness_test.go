@@ -67,18 +67,39 @@ func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
 		prepare      func(*testNode)
 		startedCount int
 	}{
-		"alone after an hour":                {func(node *testNode) { node.elapseTime(time.Hour) }, 1},
+		"alone at once":                      {func(*testNode) {}, 1},
+		"after an hour, with a majority":     {func(node *testNode) { node.elapseTime(time.Hour) }, 2},
 		"without a witness, with a majority": {(*testNode).removeWitness, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
-			config, machine, err := cluster.nodes[0].openMachine()
-			require.NoError(t, err)
-			_, err = ForceNewCluster(config, machine)
-			require.NoError(t, err)
+			cluster.nodes[0].restoreEmptyMachine()
 			test.prepare(cluster.nodes[0])
 			cluster.startNodes(cluster.nodes[:test.startedCount]...)
 			cluster.requireConverged(cluster.nodes[:test.startedCount]...)
 		})
 	}
+}
+
+func (n *testNode) restoreEmptyMachine() {
+	config, machine, err := n.openMachine()
+	require.NoError(n.cluster.t, err)
+	_, err = ForceNewCluster(config, machine)
+	require.NoError(n.cluster.t, err)
+}
+
+func TestRestoredDirectoryThatMovedBeforeItsFirstStartWaitsInAPartition(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	restored := cluster.nodes[0]
+	restored.restoreEmptyMachine()
+	oldDisk, restoreMachine := restored.copyDisk(), restored.replaceMachine()
+	cluster.startNodes(cluster.nodes...)
+	cluster.writeValues(2, 0)
+	cluster.waitUntilWhole()
+	restored.kill()
+	restored.elapseTime(witnessLifetime)
+	restored.disk = oldDisk
+	restoreMachine()
+	cluster.requireWaitInPartition(restored, "old copy")
+	cluster.requireConverged(cluster.nodes...)
 }

@@ -38,8 +38,6 @@ type recordKind uint32
 
 const (
 	kindActive recordKind = iota + 1
-	// kindUnstarted is that of a new member that has never run.
-	kindUnstarted
 	// kindUnverified is that of a log that may be an old copy. It only keeps the modification time.
 	kindUnverified
 )
@@ -89,8 +87,6 @@ func (w *Witness) Check(token, sequence uint64) (verdict Verdict, idleDuration t
 		return Unknown, 0
 	case sequence < witnessed:
 		return Behind, 0
-	case kind == kindUnstarted:
-		return Current, 0
 	case idleDuration < 0: // The clock was set back.
 		return Unknown, 0
 	case kind == kindActive:
@@ -119,11 +115,6 @@ func (w *Witness) Activate(token, sequence uint64) error {
 		}
 	})
 	return nil
-}
-
-// MarkUnstarted makes the log of a new member Current, with no idle duration, until Activate is called.
-func (w *Witness) MarkUnstarted(token, sequence uint64) error {
-	return w.writeRecord(encodeRecord(kindUnstarted, token, sequence))
 }
 
 // MarkUnverified makes the log with token Unknown, with an idle duration that continues from idleDuration.

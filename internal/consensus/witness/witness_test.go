@@ -25,10 +25,6 @@ func TestIdleDuration(t *testing.T) {
 		require.Equal(t, expectedVerdict, verdict)
 		require.Equal(t, expectedDuration, idleDuration.Round(time.Hour))
 	}
-	require.NoError(t, witness.MarkUnstarted(7, 4))
-	setAge(time.Hour)
-	requireCheck(7, Current, 0)
-
 	require.NoError(t, witness.Activate(7, 4))
 	setAge(time.Hour)
 	require.Eventually(t, func() bool {
