@@ -134,7 +134,8 @@ func TestNamesThatMySQLConvertsDoNotStopStream(t *testing.T) {
 	k.execute("CREATE TABLE t😀 (`id😀` INT PRIMARY KEY)", "CREATE TRIGGER g😀 BEFORE INSERT ON t😀 FOR EACH ROW SET @a = 1", "TRUNCATE t😀",
 		"INSERT INTO t😀 VALUES (1)", "CREATE PROCEDURE p😀() DO 1", "DROP PROCEDURE p😀", "CREATE DATABASE d😀")
 	k.execute("SET NAMES swe7", "CREATE PROCEDURE p() SELECT @a", "DROP PROCEDURE `p`",
-		"CREATE TABLE `s{` (`id` INT PRIMARY KEY)", "INSERT INTO `s{` VALUES (1)", "CREATE TABLE dropped (id INT)", "DROP TABLE dropped")
+		"CREATE TABLE `s{` (`id` INT PRIMARY KEY)", "INSERT INTO `s{` VALUES (1)", "CREATE TABLE dropped (id INT)", "DROP TABLE dropped",
+		"CREATE TABLE u[]{}^~ (a{b INT)")
 	k.requireRecopied()
 	require.Zero(t, k.Status().Migration.RecopyCount)
 	k.execute("SET NAMES swe7", "ALTER TABLE `s{` ADD `a}` CHAR(4) DEFAULT '{`\\'@'")

@@ -30,6 +30,7 @@ func TestLaggingStreamKeepsTheSourcesIndexes(t *testing.T) {
 		{"implicit_recreated", implicit, addWider + "ALTER TABLE # ADD KEY (a)"},
 	}
 	copied := history{"swapped", implicit, addWider + "CREATE TABLE #_new LIKE #; RENAME TABLE # TO #_old, #_new TO #"}
+	cloned := history{"cloned", implicit, addWider + "CREATE TABLE #_new LIKE #; DROP TABLE #"}
 	k := newMySQLTakeover(t, 1)
 	executeScript := func(table, script string) { k.execute(strings.Split(strings.ReplaceAll(script, "#", table), "; ")...) }
 	requireSameIndexesAfter := func(histories ...history) {
@@ -47,11 +48,11 @@ func TestLaggingStreamKeepsTheSourcesIndexes(t *testing.T) {
 		require.ElementsMatch(t, expected, actual)
 	}
 	k.execute("CREATE TABLE parent (id INT PRIMARY KEY)")
-	for _, history := range append(inferred, copied) {
+	for _, history := range append(inferred, copied, cloned) {
 		executeScript(history.table, history.loaded)
 	}
 	k.follow()
 	requireSameIndexesAfter(inferred...)
 	require.Zero(t, k.Status().Migration.RecopyCount)
-	requireSameIndexesAfter(copied)
+	requireSameIndexesAfter(copied, cloned)
 }

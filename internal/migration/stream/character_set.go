@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -42,14 +43,20 @@ func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) 
 	return text, err
 }
 
+// swe7NamePattern matches a name that needs no quotes only in swe7.
+var swe7NamePattern = regexp.MustCompile(`^[\w$]*([\[\]{}^~][\w$]*)+`)
+
 // convertSwe7 is convertCharacterSets for a client in swe7. That has letters in place of some ASCII punctuation, such as @ and `.
-// MySQL reads those bytes as letters only inside strings and quoted names, and even there a backslash starts an escape.
+// MySQL converts those bytes only inside strings and quoted names, and even there a backslash starts an escape.
 func convertSwe7(statement *binlog.Statement) (_ *binlog.Statement, err error) {
 	collation, mode := catalog.Collation(statement.ClientCollation), statement.GetLexerMode(0)
 	var edits []lexer.Edit
 	for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		token := cursor.Token
 		if token.Kind != lexer.String && token.Kind != lexer.QuotedIdentifier {
+			if name := swe7NamePattern.FindString(statement.SQL[token.Offset:]); name != "" && (len(edits) == 0 || edits[len(edits)-1].End <= token.Offset) {
+				edits = append(edits, lexer.Edit{Start: token.Offset, End: token.Offset + len(name), Text: "`" + name + "`"})
+			}
 			continue
 		}
 		// The result has no backslash, because that byte is a letter too.

@@ -28,6 +28,8 @@ type laterStatement struct {
 	names []ddl.Name
 	// redefinedTables are the tables among names whose definitions it may change.
 	redefinedTables []ddl.Name
+	// isLike is set for CREATE TABLE ... LIKE.
+	isLike bool
 	// sql is empty if it is too long, or does not determine the statement's effect.
 	sql string
 }
@@ -40,7 +42,7 @@ func newLaterStatement(transaction *binlog.Transaction, nameCase catalog.NameCas
 	}
 	later = laterStatement{id: transaction.GTID, session: source.NewDDLSession(statement, transaction.ServerVersion, nameCase)}
 	classification, parseError := ddl.Classify(later.session, statement.SQL)
-	later.names = slices.Concat(classification.Targets, classification.References)
+	later.names, later.isLike = slices.Concat(classification.Targets, classification.References), classification.IsLike
 	if len(statement.SQL) <= maxLookaheadStatementLength && statement.ErrorNumber == 0 && !statement.IsSessionSpecific && statement.TimeZone == "" {
 		later.sql = statement.SQL
 	}

@@ -23,7 +23,7 @@ const maxAmbiguousIndexCount = 6
 var errAmbiguousIndex = sqlerror.NewUnsupported("DDL that may replace the index of a foreign key, and whose result the source no longer shows")
 
 // inferImplicitIndexes runs before statement, of transaction id, and commits which of the indexes that it may replace are implicit.
-// It fails with errAmbiguousIndex if no assumption explains the source's current indexes.
+// It fails with errAmbiguousIndex if no assumption explains the source's current indexes, or if several do and another table depends on which is true.
 func (r *resolver) inferImplicitIndexes(ctx context.Context, id gtid.GTID, statement *classifiedStatement) error {
 	schema, classification := r.epoch.State().Catalog, statement.classification
 	if len(classification.Targets) == 0 || r.options.replay != nil || r.options.Progress.skipsSourceChecks() {
@@ -49,23 +49,43 @@ func (r *resolver) inferImplicitIndexes(ctx context.Context, id gtid.GTID, state
 			return err
 		}
 		readName, statements := name, append([]laterStatement{current}, later...)
-		for _, implicitNames := range listSubsets(ambiguous) {
-			marked := ddl.MarkImplicitIndexes(table, implicitNames)
-			final, isPlanned := planTable(schema, marked, statements...)
+		matches := slices.DeleteFunc(listSubsets(ambiguous), func(implicitNames []string) bool {
+			final, isPlanned := planTable(schema, ddl.MarkImplicitIndexes(table, implicitNames), statements...)
 			if final != nil {
 				name = final.QualifiedName()
 			}
-			if !isPlanned || (final != nil && (name != readName || !slices.Equal(listIndexNames(final), onSource))) {
-				continue
-			}
-			if len(implicitNames) == 0 {
-				return nil
-			}
+			return !isPlanned || (final != nil && (name != readName || !slices.Equal(listIndexNames(final), onSource)))
+		})
+		switch {
+		case len(matches) == 0:
+		case len(matches) > 1 && mayCopyDefinition(ddl.GetTableName(table), statements):
+			return errAmbiguousIndex
+		case len(matches[0]) == 0:
+			return nil
+		default:
+			marked := ddl.MarkImplicitIndexes(table, matches[0])
 			marked.Version++
 			return r.epoch.Commit(ctx, &logentry.Transaction{Catalog: &catalog.Change{BaseVersion: schema.Version, PutTables: []*catalog.Table{marked}}})
 		}
 	}
 	return errAmbiguousIndex
+}
+
+// mayCopyDefinition reports whether statements may create a table LIKE table, which they may also rename.
+func mayCopyDefinition(table ddl.Name, statements []laterStatement) bool {
+	aliases := map[ddl.Name]bool{table: true}
+	isAlias := func(name ddl.Name) bool { return aliases[name] }
+	for _, statement := range statements {
+		if statement.isLike && slices.ContainsFunc(statement.names, isAlias) {
+			return true
+		}
+		if slices.ContainsFunc(statement.redefinedTables, isAlias) {
+			for _, name := range statement.redefinedTables {
+				aliases[name] = true
+			}
+		}
+	}
+	return false
 }
 
 // listAmbiguousIndexes returns the indexes of table that statement drops only if they are implicit.
