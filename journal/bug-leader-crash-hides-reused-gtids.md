@@ -24,7 +24,7 @@ The records are now a copy-on-write B-tree. One run of `go test -bench RecordWri
 | 2,000 | 66 µs, 82 kB | 4.0 µs, 5.3 kB |
 | 40,000 | 1,535 µs, 1,606 kB | 4.6 µs, 7.2 kB |
 
-**Limits.** If the transaction was already found purged, only a changed start time causes another comparison. On 5.7, two histories pass if their last transactions agree in rows, second, XID and offset.
+**Limits.** If the transaction was already found purged, a changed start time or [another binlog file](check-stream-and-founding.md) causes another comparison. On 5.7, two histories pass if their last transactions agree in rows, second, XID and offset.
 
 **Tests.** `TestSourceThatReturnsFromACopyOfItsDiskStopsStream` (8.4 and 5.7), `TestRestoredSourceThatHasPurgedReusedGTIDsIsCompared`, `TestRecordWriteDoesNotCopyAllRecords`,
 and `leader_crash_hides_reused_gtids.py` and `resumed_image_reuses_gtids.py` in `test/repro/regression`.

@@ -16,7 +16,7 @@ If none does, the table is copied again. An index that another one already cover
 
 ## Siblings
 
-These were reviewed by reading, and not changed.
+These were reviewed by reading. [A later check](check-stream-and-founding.md) ran the first two rows.
 
 | Read from the present | If it has changed since the statement |
 |---|---|

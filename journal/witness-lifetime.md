@@ -27,7 +27,7 @@ The exemptions:
 - The wait counts from the last activity, or the first start, on this machine. After a power loss, the service manager starts the node long before an operator arrives, so the override is immediate.
 - A trusted node polls while it waits, and votes as soon as the poll succeeds.
 - A node without a peer address, and the nodes of `cluster up`, are exempt. This cannot be derived from loopback addresses, because `--peer-route` tunnels connect such nodes across machines.
-- The witness of `restore` and `recover` does not age before the first start. Starting two copies of that directory equals restoring twice.
+- The witness of `restore` and `recover` did not age before the first start. [A check](check-stream-and-founding.md) got two clusters from that, and it now ages too.
 
 The lifetime is 40 s. The slowest restart that was measured took about 10 s, and a longer lifetime lengthens the outage of a trusted move by as much.
 
