@@ -28,6 +28,8 @@ var functionChanges = []functionChange{
 	{2, []string{"in", "case of"}, matchAnyOperand(func(t *sqlvalue.Type) bool {
 		return (t.Kind == catalog.KindFloat || t.Kind == catalog.KindDouble) && t.Scale < sqlvalue.VariableScale
 	})},
+	// The bounds of a TIME are converted differently.
+	{2, []string{"between"}, func(operands []expression.Expression) bool { return operands[0].Type().Kind == catalog.KindTime }},
 	// The text of a very small or very large value of a FLOAT or DOUBLE column has another notation.
 	{2, nil, matchAnyOperand(func(t *sqlvalue.Type) bool {
 		return t.IsColumn && t.Class() == sqlvalue.ClassDouble && t.Scale == sqlvalue.VariableScale

@@ -76,6 +76,7 @@ func TestOnlyIndexesOnChangedFunctionsAreAvoided(t *testing.T) {
 		"CASE f WHEN 0.1 THEN 1 END": true, "changed + 1": true,
 		"NULLIF(DATE(n), 0) = 'a'": true, "NULLIF(n, 0)": false,
 		"LENGTH(d)": true, "d * 2": false,
+		"TIME(n) BETWEEN '1:00' AND '2:00'": true, "n BETWEEN 1 AND 2": false,
 		"IF(j->'$.a' = 1, 1, 0)": false, "IF(n IS NULL, j->'$.a', j)": false, "n IN (1, 2)": false, "f * 2": false,
 	} {
 		t.Run(definition, func(t *testing.T) {

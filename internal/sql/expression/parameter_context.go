@@ -240,6 +240,9 @@ func (f *Facts) recordParameterContexts(c *Call) {
 			f.setContext(contextIntegerOperand, c.operandList[index:index+1])
 		}
 	}
+	if (c.Name == "&" || c.Name == "|" || c.Name == "^") && slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().Kind == catalog.KindBit }) {
+		f.setContext(contextTruncatedInteger, c.operandList)
+	}
 	context, peers := deriveParameterContext(c)
 	if f.setContext(context, peers); context == contextInteger && c.Name != "div" && !hasUnsignedOperand(peers) {
 		f.markQuotients(contextQuotient, peers)

@@ -7,15 +7,9 @@ import pymysql
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
 SCHEMA = ["DROP DATABASE IF EXISTS d", "CREATE DATABASE d", "USE d",
-          "CREATE TABLE t (id INT PRIMARY KEY, n INT, u INT UNSIGNED, bits BIT(8), opens TIME, at DATETIME)",
-          "INSERT INTO t VALUES (1, 0, 1, 5, '10:00', '2024-01-01 10:00:00')",
-          "SET @five = 5, @two = 2, @five_text = '5', @two_text = '2', @fraction = '2.5'"]
+          "CREATE TABLE t (id INT PRIMARY KEY, n INT, opens TIME, at DATETIME)",
+          "INSERT INTO t VALUES (1, 0, '10:00', '2024-01-01 10:00:00')"]
 STATEMENTS = ["SELECT n FROM t"] if IS_CONTROL else [
-    # MySQL gives the quotient the type of its context.
-    "PREPARE s FROM 'UPDATE t SET n = CEIL(? / ?)'; EXECUTE s USING @five, @two; SELECT n FROM t",
-    "PREPARE s FROM 'SELECT u + ? / ? FROM t'; EXECUTE s USING @five_text, @two_text",
-    # MySQL gives the placeholder the type of the column.
-    "PREPARE s FROM 'SELECT bits & ? FROM t'; EXECUTE s USING @fraction",
     # MySQL does not convert a VARCHAR variable as it converts a literal.
     "CREATE PROCEDURE p(v VARCHAR(30)) SELECT id FROM t WHERE opens > v; CALL p('10:00')",
     "CREATE PROCEDURE p(v VARCHAR(30)) DELETE FROM t WHERE at = v; CALL p('2024-01-01T10:00:00.000Z')",
