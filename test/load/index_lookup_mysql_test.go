@@ -4,22 +4,28 @@ package load_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func TestIndexedVirtualColumns(t *testing.T) {
 	t.Parallel()
 	for version, options := range map[string][]string{"8.4": nil, "5.7": {mysqltest.MySQL57}} {
-		server := mysqltest.Start(t, options...)
+		server := mysqltest.Start(t, append(options, "--table-open-cache-instances=1")...)
 		for name, test := range map[string]func(*fixture){
-			"LookupsSendEachValueOnce":      testLookupsSendEachValueOnce,
-			"LookupsFindEntriesOfEveryType": testLookupsFindEntriesOfEveryType,
+			"LookupsSendEachValueOnce":                   testLookupsSendEachValueOnce,
+			"LookupsFindEntriesOfEveryType":              testLookupsFindEntriesOfEveryType,
+			"PreflightReportsUncopyableIndexes":          testPreflightReportsUncopyableIndexes,
+			"ZeroDateLiteralLeavesInvalidDatesForbidden": testZeroDateLiteralLeavesInvalidDatesForbidden,
 		} {
 			t.Run(version+"/"+name, func(t *testing.T) { test(newFixture(t, server)) })
 		}
@@ -74,4 +80,94 @@ func testLookupsFindEntriesOfEveryType(f *fixture) {
 		name := fmt.Sprint("t", index)
 		assert.Equal(f.t, fmt.Sprint(f.listSourceValues(name)), fmt.Sprint(f.listClusterValues(name)), definition)
 	}
+}
+
+func TestCascadeComputesInTheWritersZone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mysqltest.Start(t))
+	const format = "CREATE TABLE %s (id INT PRIMARY KEY, parent INT, input TIMESTAMP NULL, v VARCHAR(30) AS (%s), UNIQUE v (v), " +
+		"FOREIGN KEY (parent) REFERENCES parent (id) ON UPDATE CASCADE)"
+	f.execute("CREATE TABLE parent (id INT PRIMARY KEY)", "INSERT INTO parent VALUES (1), (5)",
+		fmt.Sprintf(format, "child", "CONCAT(parent, ' ', DATE(input))"), fmt.Sprintf(format, "ambiguous", "IF(parent = 6, DATE(input), '')"), "SET time_zone = '+09:00'",
+		"INSERT INTO child (id, parent, input) VALUES (1, 1, '2020-01-02 03:00:00')", "INSERT INTO ambiguous (id, parent, input) SELECT 1, 5, input FROM child")
+	f.load(load.Options{})
+	f.execute("SET time_zone = '+09:00'", "UPDATE parent SET id = 2 WHERE id = 1")
+	f.requireEqual()
+	require.Equal(f.t, []string{"2 2020-01-02"}, f.listSourceValues("child"))
+	require.Equal(f.t, []string{"2 2020-01-02"}, f.listClusterValues("child"))
+
+	f.execute("SET time_zone = '+09:00'", "UPDATE parent SET id = 6 WHERE id = 5")
+	var text string
+	require.NoError(f.t, f.pool.QueryRow("SELECT @@global.gtid_executed").Scan(&text))
+	executed, err := gtid.Parse(text)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.followUntil(f.ctx, f.getEpoch(), executed, nil))
+	require.NotNil(f.t, f.node.Machine.State().Catalog.Table(f.database, "ambiguous").Recopy)
+}
+
+func testPreflightReportsUncopyableIndexes(f *fixture) {
+	const day, quotient = "DATE AS (DATE(input))", "DECIMAL(30, 20) AS (id / 7)"
+	const otherZone, otherScale = "time_zone = '+09:00'", "div_precision_increment = 12"
+	var expected, actual []string
+	f.createNumbers(6)
+	for index, c := range []struct {
+		column, keys, name, settings string
+		isReported                   bool
+	}{
+		{quotient, "KEY v (v)", "'a'", otherScale, true},
+		{quotient, "KEY v (name(2), v)", "n", otherScale, true},
+		{quotient, "PRIMARY KEY (id), UNIQUE v (name, v)", "NULL", otherScale, true},
+		{quotient, "PRIMARY KEY (id), KEY v (name(2), v)", "'abc'", otherScale, true},
+		{quotient, "PRIMARY KEY (id), UNIQUE v (name, v)", "n", otherScale, false},
+		{quotient, "PRIMARY KEY (id), UNIQUE (name, v), KEY v (v)", "NULL", otherScale, false},
+		{day, "KEY v (v)", "'a'", otherZone, false},
+		{day, "PRIMARY KEY (id), KEY v (name(2), v)", "'abc'", otherZone, false},
+		{"DATE AS (DATE(name))", "KEY v (v)", "CONCAT('2020-02-', IF(@@sql_mode = 'ALLOW_INVALID_DATES', 30, 20))", "sql_mode = ALLOW_INVALID_DATES", false},
+	} {
+		for variant, settings := range []string{"SET " + c.settings, defaultSettings} {
+			name := fmt.Sprint("t", index, "_", variant)
+			f.execute(fmt.Sprintf("CREATE TABLE %s (id INT, name VARCHAR(10), input TIMESTAMP NULL, v %s, %s)", name, c.column, c.keys), settings,
+				fmt.Sprintf("INSERT INTO %s (id, name, input) SELECT n, %s, FROM_UNIXTIME(1e9 + 9000 * NULLIF(n, 8)) FROM numbers", name, c.name), defaultSettings)
+			if c.isReported && variant == 0 {
+				expected = append(expected, fmt.Sprintf("TABLE `%s`.`%s`", f.database, name))
+			}
+		}
+	}
+	f.execute("FLUSH LOCAL TABLES")
+	report, err := preflight.Run(f.ctx, preflight.Options{Source: f.config, Selection: source.Selection{Databases: []string{f.database}}})
+	require.NoError(f.t, err)
+	for _, finding := range report.Findings {
+		if finding.Severity == preflight.SeverityError && strings.Contains(finding.Problem, "has virtual values") {
+			actual = append(actual, finding.Subject)
+		}
+	}
+	require.ElementsMatch(f.t, expected, actual)
+}
+
+func testZeroDateLiteralLeavesInvalidDatesForbidden(f *fixture) {
+	f.execute("SET sql_mode = ''", "CREATE TABLE t (input CHAR(10) PRIMARY KEY, day DATE AS (STR_TO_DATE(input, '%Y-%m-%d')) STORED, "+
+		"is_zero BOOL AS (day = DATE'0000-00-00'))", "FLUSH LOCAL TABLES")
+	insertInvalidDate := func() (day string) {
+		f.execute("SET sql_mode = ''", "REPLACE INTO t (input) VALUES ('2020-02-30')")
+		require.NoError(f.t, f.pool.QueryRow("SELECT QUOTE(day) FROM t").Scan(&day))
+		return day
+	}
+	expected := insertInvalidDate()
+	f.execute("FLUSH LOCAL TABLES")
+	f.load(load.Options{})
+	require.Equal(f.t, expected, insertInvalidDate())
+}
+
+func TestMySQL57CachesTheCollationOfTheLoadAsOfAnyReader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mysqltest.Start(t, mysqltest.MySQL57, "--table-open-cache-instances=1"))
+	f.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, input INT, matches BOOL AS (HEX(input) = 'a') STORED)")
+	for _, openTable := range []func(){func() {}, func() { f.execute("SET NAMES utf8mb4", "SELECT * FROM t") }, func() { f.load(load.Options{}) }} {
+		f.execute("FLUSH LOCAL TABLES")
+		openTable()
+		f.execute("SET NAMES utf8mb4 COLLATE utf8mb4_bin", "INSERT INTO t (input) VALUES (10)")
+	}
+	var results string
+	require.NoError(t, f.pool.QueryRow("SELECT GROUP_CONCAT(matches ORDER BY id) FROM t").Scan(&results))
+	require.Equal(t, "0,1,1", results)
 }

@@ -21,7 +21,8 @@ func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, tabl
 	}
 	c.checkKeys(table)
 	c.checkTable(table, summary)
-	return c.formatRecopyProblems(), nil
+	err := c.checkIndexedValues(ctx, table)
+	return c.formatRecopyProblems(), err
 }
 
 // CheckRecopyPrivileges returns what keeps the account from seeing every object of database, or "".

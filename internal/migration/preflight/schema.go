@@ -13,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -44,6 +45,9 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
 			c.checkTable(table, summary)
+			if err := c.checkIndexedValues(ctx, table); err != nil {
+				return err
+			}
 		}
 	}
 	c.checkDefinitions(ctx, plan.Catalog)
@@ -144,6 +148,17 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 	if c.options.DumpPath != "" && !load.IsExactInDump(table) {
 		c.addWarning(subject, "a dump does not hold its values exactly, so it is copied from the source", "none is needed")
 	}
+}
+
+// checkIndexedValues finds the indexed virtual columns that the load would give other values than the source's index has.
+func (c *checker) checkIndexedValues(ctx context.Context, table *catalog.Table) error {
+	index, err := scan.FindUncopyableIndex(ctx, c.conn, table)
+	if index != nil {
+		c.addError("TABLE "+table.QualifiedName(), "index "+catalog.QuoteIdentifier(index.Name)+" has virtual values from a session whose "+
+			"settings are not the global ones, and SQL cannot tell to which rows they belong",
+			"give the table an integer primary key and an index on that virtual column alone, in a session with the application's settings; or make those settings global")
+	}
+	return err
 }
 
 // checkKeys finds the foreign keys and counters that would behave differently on the cluster.

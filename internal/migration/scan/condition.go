@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
 )
@@ -95,10 +94,11 @@ func FormatEqualities(table *catalog.Table, columnIndexes []int, row rowcodec.Ro
 }
 
 // formatValueConditions returns conditions that together select what FormatEqualities does for each of rows.
-func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []rowcodec.Row, dialect source.Dialect) (conditions []string, err error) {
+func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []rowcodec.Row, serverVersion int) (conditions []string, err error) {
+	const firstVersionKnownToSortTuples = 80400
 	listLength := 512 // This is far within the default range_optimizer_max_mem_size.
-	if dialect == source.MySQL57 && len(columnIndexes) > 1 {
-		listLength = 32 // It compares each entry with every tuple.
+	if serverVersion < firstVersionKnownToSortTuples && len(columnIndexes) > 1 {
+		listLength = 32 // The source may compare each entry with every tuple.
 	}
 	var tuples, equalities []string
 	elements := make([]string, len(columnIndexes))

@@ -20,6 +20,8 @@ import (
 // lookupBatchSize is the number of conditions in one OR, whose cost on the source is quadratic in it.
 const lookupBatchSize = 128
 
+const invisibleIndexHint = "SET_VAR(optimizer_switch = 'use_invisible_indexes=on')"
+
 // indexLookup searches one secondary index of the source.
 type indexLookup struct {
 	rangeQuery *RangeQuery
@@ -96,7 +98,7 @@ func (l *indexLookup) findRows(ctx context.Context, zone *time.Location, rows []
 // With an equality for each key, MySQL would scan the whole index while its statistics are stale.
 func (l *indexLookup) findCoveredRows(ctx context.Context, table *catalog.Table, batchEnds [2]rowcodec.Row, rows []rowcodec.Row, visit func(rowIndex int)) error {
 	keyCondition, keyError := formatInclusiveRange(table, batchEnds[0], batchEnds[1])
-	valueConditions, valueError := formatValueConditions(table, listIndexColumns(l.index), rows, l.conn.Dialect())
+	valueConditions, valueError := formatValueConditions(table, listIndexColumns(l.index), rows, l.conn.VersionNumber())
 	if err := cmp.Or(keyError, valueError); err != nil {
 		return err
 	}
@@ -158,9 +160,9 @@ func (l *indexLookup) scanEntries(ctx context.Context, visit rowVisitor) error {
 
 func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition string, visit func(cells [][]byte) error) (err error) {
 	table := l.rangeQuery.Table
-	query := l.rangeQuery.newQuery(selectList + " FROM " + table.QualifiedName() + " AS t FORCE INDEX (" + catalog.QuoteIdentifier(l.index.Name) + ") WHERE " + condition)
+	query := l.rangeQuery.newQuery(selectList + formatFromIndex(table, l.index) + " WHERE " + condition)
 	if l.index.Invisible {
-		query.Hints = "SET_VAR(optimizer_switch = 'use_invisible_indexes=on')"
+		query.Hints = invisibleIndexHint
 	}
 	if IsOrdered(table) {
 		// No single lookup is long enough to yield to DDL, which must not wait for all of them.

@@ -62,11 +62,14 @@ func IsOrdered(table *catalog.Table) bool {
 }
 
 func formatFrom(table *catalog.Table) string {
-	text := " FROM " + table.QualifiedName() + " AS t"
 	if !IsOrdered(table) {
-		return text
+		return " FROM " + table.QualifiedName() + " AS t"
 	}
-	return text + " FORCE INDEX (" + catalog.QuoteIdentifier(table.Primary.Name) + ")"
+	return formatFromIndex(table, table.Primary)
+}
+
+func formatFromIndex(table *catalog.Table, index *catalog.Index) string {
+	return " FROM " + table.QualifiedName() + " AS t FORCE INDEX (" + catalog.QuoteIdentifier(index.Name) + ")"
 }
 
 // formatLookup returns the text after the select list that reads the rows with the given keys.
@@ -124,12 +127,12 @@ func formatClauses(table *catalog.Table, r Range, isReverse bool) (string, error
 	if err != nil || !IsOrdered(table) {
 		return text, err
 	}
-	return text + formatOrder(table, isReverse), nil
+	return text + formatOrder(table, table.Primary, isReverse), nil
 }
 
-func formatOrder(table *catalog.Table, isReverse bool) string {
+func formatOrder(table *catalog.Table, index *catalog.Index, isReverse bool) string {
 	var order []string
-	for _, part := range table.Primary.Parts {
+	for _, part := range index.Parts {
 		name := formatColumn(&table.Columns[part.Column])
 		if part.Descending != isReverse {
 			name += " DESC"

@@ -50,7 +50,7 @@ func formatIndexRanges(table *catalog.Table, r Range) ([]string, error) {
 	slices.Reverse(lower)
 	texts := slices.Concat(lower, []string{strings.Join(middle, " AND ")}, upper)
 	for i, condition := range texts {
-		texts[i] = formatFrom(table) + " WHERE " + condition + formatOrder(table, false)
+		texts[i] = formatFrom(table) + " WHERE " + condition + formatOrder(table, table.Primary, false)
 	}
 	return texts, nil
 }

@@ -86,8 +86,8 @@ type pendingRow struct {
 
 // readWithIndexedValues calls readRows, and passes its rows to visit with the values of the source's indexes.
 func (p *RangeQuery) readWithIndexedValues(ctx context.Context, conn *source.Conn, readRows func(context.Context, *source.Conn, rowVisitor) error, visit rowVisitor) error {
-	indexes := listSettingDependentIndexes(p.Table)
-	if len(indexes) == 0 || p.evaluator == nil {
+	virtualIndexes := assignColumns(p.Table)
+	if len(virtualIndexes) == 0 || p.evaluator == nil {
 		return readRows(ctx, conn, visit)
 	}
 	lookupConn := conn
@@ -100,8 +100,7 @@ func (p *RangeQuery) readWithIndexedValues(ctx context.Context, conn *source.Con
 		}
 		defer lookupConn.Close()
 	}
-	virtualIndexes, err := p.newVirtualIndexes(lookupConn, indexes)
-	if err != nil {
+	if err := p.prepareLookups(lookupConn, virtualIndexes); err != nil {
 		return err
 	}
 	var rows []*pendingRow
@@ -120,7 +119,7 @@ func (p *RangeQuery) readWithIndexedValues(ctx context.Context, conn *source.Con
 		rows, byteCount = nil, 0
 		return nil
 	}
-	err = readRows(ctx, conn, func(key []byte, row rowcodec.Row) error {
+	err := readRows(ctx, conn, func(key []byte, row rowcodec.Row) error {
 		rows = append(rows, &pendingRow{key: bytes.Clone(key), row: row.Clone()})
 		for _, value := range row {
 			byteCount += len(value) + valueOverheadBytes
@@ -136,38 +135,47 @@ func (p *RangeQuery) readWithIndexedValues(ctx context.Context, conn *source.Con
 	return flushRows()
 }
 
-// newVirtualIndexes assigns each column to one of indexes, if possible a covering one, or else a unique one.
-func (p *RangeQuery) newVirtualIndexes(conn *source.Conn, indexes []*catalog.Index) (virtualIndexes []*virtualIndex, err error) {
-	table, isResolved := p.Table, map[int]bool{}
+// assignColumns returns indexes with the columns that they decide. Each column for which dependsOnSettings goes to the index
+// in which most entries can be identified.
+func assignColumns(table *catalog.Table) (virtualIndexes []*virtualIndex) {
+	indexes, isResolved := listSettingDependentIndexes(table), map[int]bool{}
 	getRank := func(index *catalog.Index) int {
-		return slices.Index([]bool{isCovering(table, index), index.Unique, true}, true)
+		return slices.Index([]bool{isCovering(table, index) && (!index.Unique || len(index.Parts) == 1), isCovering(table, index), index.Unique, true}, true)
 	}
 	slices.SortStableFunc(indexes, func(a, b *catalog.Index) int { return getRank(a) - getRank(b) })
 	for _, index := range indexes {
-		v := &virtualIndex{indexLookup: indexLookup{rangeQuery: p, conn: conn, index: index, hasEntryByCondition: map[string]bool{}}}
+		v := &virtualIndex{indexLookup: indexLookup{index: index, hasEntryByCondition: map[string]bool{}}}
 		for _, part := range index.Parts {
 			if dependsOnSettings(table, part.Column) && !isResolved[part.Column] {
 				v.resolvedColumns, isResolved[part.Column] = append(v.resolvedColumns, part.Column), true
 			}
 		}
-		if len(v.resolvedColumns) == 0 {
-			continue
+		if len(v.resolvedColumns) > 0 {
+			virtualIndexes = append(virtualIndexes, v)
 		}
+	}
+	return virtualIndexes
+}
+
+// prepareLookups completes the result of assignColumns for lookups through conn.
+func (p *RangeQuery) prepareLookups(conn *source.Conn, virtualIndexes []*virtualIndex) error {
+	table := p.Table
+	for _, v := range virtualIndexes {
+		v.rangeQuery, v.conn = p, conn
 		if v.computedColumns = table.AddVirtualInputs(v.resolvedColumns); conn.Capabilities().ComputesIndexedColumns {
 			v.settings = append([]*writerSettings{nil}, listWriterSettings(table, v.computedColumns, conn.VersionNumber())...)
 		}
 		if slices.ContainsFunc(v.resolvedColumns, table.DependsOnTimeZone) {
 			zone, err := p.getGlobalTimeZone()
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if !sqlvalue.IsUTC(zone) {
 				v.defaultSettings = &writerSettings{session: ddl.Session{TimeZone: zone}}
 			}
 		}
-		virtualIndexes = append(virtualIndexes, v)
 	}
-	return virtualIndexes, nil
+	return nil
 }
 
 // resolveRows sets v.resolvedColumns in each of rows, which it reorders.

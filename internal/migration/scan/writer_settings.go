@@ -70,17 +70,37 @@ func listWriterSettings(table *catalog.Table, columnIndexes []int, serverVersion
 			addSession(ddl.Session{DivisionScaleIncrement: &increment})
 		}
 	}
-	maxOffset := 14 * time.Hour
+	maxOffset := maxZoneOffset
 	if serverVersion < firstVersionWithAllOffsets {
 		maxOffset = 13 * time.Hour
 	}
-	isTimestamp := func(columnIndex int) bool { return table.Columns[columnIndex].Type.Kind == catalog.KindTimestamp }
-	if hasExpression(table.MayDependOnTimeZone) || slices.ContainsFunc(columnIndexes, isTimestamp) {
-		for offset := -12 * time.Hour; offset <= maxOffset; offset += 15 * time.Minute {
-			addSession(ddl.Session{TimeZone: time.FixedZone("", int(offset.Seconds()))})
-		}
+	for _, zone := range listWriterZones(table, columnIndexes, maxOffset) {
+		addSession(ddl.Session{TimeZone: zone})
 	}
 	return candidates
+}
+
+const maxZoneOffset = 14 * time.Hour
+
+// listWriterZones returns the likely zones of a session, or nil if the generated columns at columnIndexes do not depend on it.
+func listWriterZones(table *catalog.Table, columnIndexes []int, maxOffset time.Duration) (zones []*time.Location) {
+	if slices.ContainsFunc(columnIndexes, func(columnIndex int) bool {
+		return table.DependsOnTimeZone(columnIndex) || table.Columns[columnIndex].Type.Kind == catalog.KindTimestamp
+	}) {
+		for offset := -12 * time.Hour; offset <= maxOffset; offset += 15 * time.Minute {
+			zones = append(zones, time.FixedZone("", int(offset.Seconds())))
+		}
+	}
+	return zones
+}
+
+// ListCandidateZones returns the zones that stand for all in which a session may have computed the generated columns at columnIndexes.
+// The first is UTC. It returns nil if they depend on no session variable.
+func ListCandidateZones(table *catalog.Table, columnIndexes []int) []*time.Location {
+	if !slices.ContainsFunc(columnIndexes, func(columnIndex int) bool { return dependsOnSettings(table, columnIndex) }) {
+		return nil
+	}
+	return append([]*time.Location{time.UTC}, listWriterZones(table, columnIndexes, maxZoneOffset)...)
 }
 
 // computeRow returns a copy of row with the columns at columnIndexes, which are in the order of evaluation, computed under s.

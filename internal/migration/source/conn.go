@@ -197,6 +197,9 @@ func (c *Conn) Query(ctx context.Context, query string) ([][]string, error) {
 	return rows, err
 }
 
+// ConnectAgain opens another session on the server of c.
+func (c *Conn) ConnectAgain(ctx context.Context) (*Conn, error) { return Connect(ctx, c.config) }
+
 // QueryRow returns the only row of query, which must have at least minimumColumnCount columns.
 func (c *Conn) QueryRow(ctx context.Context, query string, minimumColumnCount int) ([]string, error) {
 	rows, err := c.Query(ctx, query)
@@ -228,7 +231,7 @@ func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][
 	}
 	err := runQuery()
 	if !hasSentRows && isDateModeError(err) {
-		err = c.runAllowingAllDates(ctx, runQuery)
+		err = c.runAllowingMoreDates(ctx, runQuery)
 	}
 	switch {
 	case err == nil:

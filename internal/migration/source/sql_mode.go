@@ -66,14 +66,24 @@ func isDateModeError(err error) bool {
 	return number == mysql.ER_INVALID_DEFAULT || number == mysql.ER_WRONG_VALUE || number == mysql.ER_TRUNCATED_WRONG_VALUE
 }
 
-// runAllowingAllDates calls run while every date is valid as a literal. It serves to repeat a statement after isDateModeError.
-// The first attempt has left its tables in the cache, unless no session in the global mode can open them.
-func (c *Conn) runAllowingAllDates(ctx context.Context, run func() error) error {
-	if err := c.Execute(ctx, "SET @restrictive_mode = @@sql_mode, sql_mode = CONCAT_WS(',', 'ALLOW_INVALID_DATES', "+
-		"NULLIF(REPLACE(REPLACE(@@sql_mode, 'NO_ZERO_DATE', 'ALLOW_INVALID_DATES'), 'NO_ZERO_IN_DATE', 'ALLOW_INVALID_DATES'), ''))"); err != nil {
+// runAllowingMoreDates serves to repeat a statement after isDateModeError. It allows zeros in dates, and only if run fails again, all dates.
+// A table that no session in the global mode can open is thus cached in the likeliest mode of its users.
+func (c *Conn) runAllowingMoreDates(ctx context.Context, run func() error) error {
+	err := c.Execute(ctx, "SET @restrictive_mode = @@sql_mode")
+	if err != nil {
 		return err
 	}
-	return cmp.Or(run(), c.Execute(ctx, "SET sql_mode = @restrictive_mode"))
+	for _, sqlMode := range []string{
+		"REPLACE(REPLACE(CONCAT(@@sql_mode, ','), 'NO_ZERO_DATE,', ''), 'NO_ZERO_IN_DATE,', '')", "CONCAT(@@sql_mode, ',ALLOW_INVALID_DATES')",
+	} {
+		if err = c.Execute(ctx, "SET sql_mode = TRIM(',' FROM "+sqlMode+")"); err == nil {
+			err = run()
+		}
+		if !isDateModeError(err) {
+			break
+		}
+	}
+	return cmp.Or(err, c.Execute(ctx, "SET sql_mode = @restrictive_mode"))
 }
 
 // convertStringLiterals returns text, which is written for mode, for a session with or without NO_BACKSLASH_ESCAPES.

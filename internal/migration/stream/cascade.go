@@ -194,24 +194,7 @@ func (r *rowResolver) updateChild(action referentialAction, child, before, after
 			updated[position] = rowcodec.AppendString(nil, &action.Child.Columns[position].Type, rowcodec.PadChar(action.parent, parentPosition, after[parentPosition]))
 		}
 	}
-	return updated, r.computeGeneratedColumns(action.Child, action.dependentColumns, updated)
-}
-
-func (r *rowResolver) computeGeneratedColumns(table *catalog.Table, positions []int, row rowcodec.Row) (err error) {
-	for _, position := range positions {
-		column := &table.Columns[position]
-		if r.expressions[column] == nil {
-			if r.expressions[column], err = r.compileExpression(table, column); err != nil {
-				return newReplayFailure(table, err)
-			}
-		}
-		value, err := r.expressions[column](row)
-		if err != nil {
-			return newReplayFailure(table, fmt.Errorf("compute column %s: %w", catalog.QuoteIdentifier(column.Name), err))
-		}
-		row[position] = bytes.Clone(value)
-	}
-	return nil
+	return r.computeDependentColumns(action, child, updated)
 }
 
 // checkUnknownChange is called when rows of parent change whose values are not known, because the

@@ -62,12 +62,9 @@ type rowResolver struct {
 	mixedKeyCheckTables map[ddl.Name]bool
 	// currentEvent is that of the row being resolved.
 	currentEvent *binlog.RowsEvent
-	// expressions caches the results of compileExpression for generated columns.
-	compileExpression func(*catalog.Table, *catalog.Column) (expression, error)
-	expressions       map[*catalog.Column]expression
+	// dependentExpressions caches the results of compileDependentExpressions.
+	dependentExpressions map[*catalog.ForeignKey]*dependentExpressions
 }
-
-type expression = func(rowcodec.Row) (rowcodec.Value, error)
 
 // newRowResolver returns a rowResolver that still needs ctx, view and a call of startGeneration.
 func newRowResolver(options Options) *rowResolver {
@@ -78,10 +75,6 @@ func newRowResolver(options Options) *rowResolver {
 	if r.spool != nil {
 		r.spool.options = options
 	}
-	r.compileExpression = func(table *catalog.Table, column *catalog.Column) (expression, error) {
-		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database}
-		return options.Evaluator.Compile(r.ctx, session, table, column.Generated.Expression, column)
-	}
 	return r
 }
 
@@ -89,7 +82,7 @@ func newRowResolver(options Options) *rowResolver {
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
 	r.autoIncrementValues = map[uint32]uint64{}
-	r.expressions, r.mixedKeyCheckTables = map[*catalog.Column]expression{}, nil
+	r.dependentExpressions, r.mixedKeyCheckTables = map[*catalog.ForeignKey]*dependentExpressions{}, nil
 	r.recordedForeignKeys, r.unorderedForeignKeys = map[recordedForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
 }
 
