@@ -4,6 +4,7 @@ package migration_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -217,4 +218,21 @@ func TestRestartOfASourceThatItsOperatorHasRelaxedRequiresAComparison(t *testing
 	require.NoError(t, server.Restart(t.Context()))
 	k.requireRefusal("`shop`.`entries`", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
+}
+
+func TestWorkersThatDeadlockOnReusedKeysAreReducedToOne(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE slots (id INT PRIMARY KEY AUTO_INCREMENT, slot INT UNIQUE)")
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		blocker := k.openSession(k.source)
+		clustertest.Execute(t, blocker, "LOCK TABLES slots READ")
+		cluster := k.connect(k.Leader())
+		for index := range 4000 {
+			clustertest.Execute(t, cluster, fmt.Sprintf("REPLACE INTO slots (slot) VALUES (%d)", index%16))
+		}
+		clustertest.Execute(t, blocker, "UNLOCK TABLES")
+		k.RunCLI("migrate", "rollback", "--timeout", "60s")
+		k.requireSameData()
+	})
 }
