@@ -15,6 +15,7 @@ func TestAddDeclarationCollations(t *testing.T) {
 	for _, text := range []string{
 		"CREATE FUNCTION f(a CHAR(1) CHARSET utf8mb4^) RETURNS TEXT CHARACTER SET 'UTF8MB4'^ RETURN CHARSET(a)",
 		"DECLARE a TEXT CHARSET utf8mb4 COLLATE utf8mb4_bin; DECLARE b TEXT BINARY CHARSET utf8mb4; DECLARE c TEXT CHARSET latin1",
+		"SELECT (SELECT MAX(b) FROM t) a, @v := 1 b, CONVERT(c USING utf8mb4~) c FROM t",
 		"SELECT CAST(f(a) AS CHAR(1) CHARSET utf8mb4~) a, 'CHARSET utf8mb4'; DECLARE a TEXT CHAR SET utf8mb4^",
 	} {
 		actual := addDefaultCollations(strings.NewReplacer("^", "", "~", "").Replace(text), lexer.Mode{}, true)

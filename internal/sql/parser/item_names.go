@@ -33,7 +33,7 @@ func RestoreItemNames(original, rewritten string, mode Mode) string {
 // listSelectItems returns the items of each SELECT in text, in the order of the text. An invalid list is empty.
 func listSelectItems(text string, mode Mode) (lists [][]ast.SelectItem) {
 	for tokens := lexer.NewCursor(text, mode.Mode); tokens.Token.Kind != lexer.End; tokens.Advance() {
-		c := cursor{Cursor: tokens, text: text, mode: mode}
+		c := cursor{Cursor: tokens, text: text, mode: mode, query: &ast.Query{}}
 		if !c.Accept("select") {
 			continue
 		}
