@@ -144,8 +144,10 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		sentRowCount: c.encoder.RowCount, affectedRowCount: result.AffectedRows,
 	})
 	if err != nil {
+		c.session.engine.TrackStatement(nil, c.inTransaction(), false)
 		return err
 	}
+	c.session.engine.TrackStatement(parsed.engine, c.inTransaction(), c.encoder.Started)
 	if parsed.keyword.Is("SET") {
 		c.refreshTimeouts()
 	}
@@ -165,11 +167,12 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 			return err
 		}
 	}
+	if !c.encoder.Started || c.login.Capabilities.Has(mysql.CLIENT_DEPRECATE_EOF) { // An EOF packet has no room for changes.
+		completion.StateChanges = c.session.engine.TakeStateChanges().AppendGTIDs(c.session.trackedGTIDs)
+	}
 	if c.encoder.Started {
-		completion.StateChanges = completion.StateChanges.AppendGTIDs(c.session.trackedGTIDs)
 		return wire.WriteEnd(c.writer, c.login.Capabilities, completion)
 	}
-	completion.StateChanges = c.session.engine.TakeStateChanges().AppendGTIDs(c.session.trackedGTIDs)
 	return wire.WriteOK(c.writer, completion)
 }
 

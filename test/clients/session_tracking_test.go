@@ -27,8 +27,9 @@ func openTrackingSession(t *testing.T, endpoint sqlclient.Endpoint, database str
 	}
 	require.Empty(t, readChanges("SET @v = 1"))
 	readChanges("SET session_track_system_variables = CONCAT(@@global.session_track_system_variables, ',transaction_isolation')")
-	readChanges("SET session_track_gtids = OWN_GTID")
+	readChanges("SET session_track_gtids = OWN_GTID, session_track_state_change = ON, session_track_transaction_info = CHARACTERISTICS")
 	return func() {
+		requireTransactionReports(t, readChanges)
 		requireGTIDReports(t, connection, func(statement string) string { return readChanges(statement).GTID })
 		for _, step := range []struct{ statement, variable, expected string }{
 			{"SET NAMES latin1", "character_set_client", "latin1"},
@@ -49,6 +50,41 @@ func openTrackingSession(t *testing.T, endpoint sqlclient.Endpoint, database str
 			require.Empty(t, readChanges(statement).Variables, statement)
 		}
 	}
+}
+
+func requireTransactionReports(t *testing.T, readChanges func(statement string) mysql.SessionTrackingInfo) {
+	const read, write, serializable = "DO (SELECT COUNT(*) FROM entries)", "DELETE FROM entries WHERE id < 0", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"
+	for _, step := range []struct{ statement, changeFlag, state, characteristics string }{
+		{"SET @v = 1", "1", "", ""},
+		{read, "", "", ""},
+		{write, "", "", ""},
+		{"PREPARE s FROM 'DO 1'", "1", "", ""},
+		{"EXECUTE s", "", "", ""},
+		{"DEALLOCATE PREPARE s", "1", "", ""},
+		{"BEGIN", "", "T_______", "START TRANSACTION;"},
+		{write, "", "T___W___", ""},
+		{read, "", "T_R_W___", ""},
+		{"SET @v = 1", "1", "", ""},
+		{read, "", "", ""},
+		{"COMMIT", "", "________", ""},
+		{serializable, "", "", serializable + ";"},
+		{"START TRANSACTION READ ONLY", "", "T_______", serializable + "; START TRANSACTION READ ONLY;"},
+		{read, "", "T_R_____", ""},
+		{"ROLLBACK", "", "________", ""},
+		{"START TRANSACTION READ WRITE, WITH CONSISTENT SNAPSHOT", "", "T_R_____", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ WRITE;"},
+		{"COMMIT AND CHAIN", "", "T_______", "START TRANSACTION READ WRITE;"},
+		{"COMMIT", "", "________", ""},
+		{"LOCK TABLES entries READ", "", "_______L", ""},
+		{"UNLOCK TABLES", "", "________", ""},
+		{"SET autocommit = 0", "1", "", ""},
+		{write, "", "I___W___", ""},
+		{"SET autocommit = 1", "1", "________", ""},
+		{"CREATE TEMPORARY TABLE staging (id INT)", "1", "", ""},
+	} {
+		changes := readChanges(step.statement)
+		require.Equal(t, []string{step.changeFlag, step.state, step.characteristics}, []string{changes.State, changes.TransactionState, changes.Characteristics}, step.statement)
+	}
+	readChanges("DROP TEMPORARY TABLE staging")
 }
 
 // requireGTIDReports requires a session with session_track_gtids = OWN_GTID. execute returns the GTID set of a statement's response.
@@ -87,6 +123,9 @@ func requireGTIDReports(t *testing.T, connection *protocol.Conn, execute func(st
 		require.Greater(t, reported.Count(), seen.Count(), statement)
 		seen = reported
 	}
+	execute("BEGIN")
+	_, err := connection.Execute("SET session_track_gtids = OWN_GTID")
+	require.ErrorContains(t, err, "ERROR 1766")
 	require.Empty(t, execute("ROLLBACK"))
 	execute("SET session_track_gtids = OWN_GTID")
 }

@@ -27,3 +27,37 @@ func (c StateChanges) AppendGTIDs(set string) StateChanges {
 	}
 	return AppendString(append(c, mysql.SESSION_TRACK_GTIDS), AppendString([]byte{textEncoding}, set))
 }
+
+// AppendChangeFlag adds the report of session_track_state_change.
+func (c StateChanges) AppendChangeFlag() StateChanges {
+	return AppendString(append(c, mysql.SESSION_TRACK_STATE_CHANGE), "1")
+}
+
+// TransactionTrackingVariable has a value of TransactionTracking.
+const TransactionTrackingVariable = "session_track_transaction_info"
+
+// TransactionTracking selects the reports about a session's transaction. The empty value selects none.
+type TransactionTracking string
+
+// The values of TransactionTracking.
+const (
+	TrackNoTransactions   TransactionTracking = "OFF"
+	TrackTransactionState TransactionTracking = "STATE"
+	TrackCharacteristics  TransactionTracking = "CHARACTERISTICS"
+)
+
+// AppendTransactionState adds the eight flags of state, if tracking selects them.
+func (c StateChanges) AppendTransactionState(tracking TransactionTracking, state string) StateChanges {
+	if tracking != TrackTransactionState && tracking != TrackCharacteristics {
+		return c
+	}
+	return AppendString(append(c, mysql.SESSION_TRACK_TRANSACTION_STATE), AppendString(nil, state))
+}
+
+// AppendCharacteristics adds the statements that start an equal transaction, if tracking selects them.
+func (c StateChanges) AppendCharacteristics(tracking TransactionTracking, statements string) StateChanges {
+	if tracking != TrackCharacteristics {
+		return c
+	}
+	return AppendString(append(c, mysql.SESSION_TRACK_TRANSACTION_CHARACTERISTICS), AppendString(nil, statements))
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/mysql/wire"
 )
 
 const (
@@ -221,10 +222,28 @@ func (s *Session) exportState() error {
 		namedStatements: inventory.NamedStatements, namedSettings: inventory.NamedSettings, includesRole: s.tracked.mayHaveRole, classifiesZone: s.side == Source && !s.source.isTransload,
 		requiresDatabase: s.database != "", requiresTracking: s.side == Source && s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK),
 	})
-	if err == nil && s.tracked.hasTrackingList {
-		s.exported = append(s.exported, "SET SESSION session_track_system_variables = '*'")
+	if err == nil {
+		err = s.exportTracking(ctx)
 	}
 	return err
+}
+
+// exportTracking completes s.exported with the client's values of the variables that enableTracking replaces.
+func (s *Session) exportTracking(ctx context.Context) error {
+	if s.tracked.hasTrackingList {
+		s.exported = append(s.exported, "SET SESSION session_track_system_variables = '*'")
+	}
+	if s.side == Source {
+		s.exported = append(s.exported, fmt.Sprintf("SET SESSION %s = '%s'", wire.TransactionTrackingVariable, cmp.Or(s.tracked.transactionTracking, wire.TrackNoTransactions)))
+		return nil
+	}
+	row, _, err := queryRow(ctx, s.getBackend(Cluster), "CAST(@@session."+wire.TransactionTrackingVariable+" AS BINARY)")
+	if err != nil {
+		s.exported = nil
+		return err
+	}
+	s.tracked.transactionTracking = wire.TransactionTracking(row[0])
+	return nil
 }
 
 // moveTo overwrites the state that the session has left on destination earlier: the tracked names only accumulate.

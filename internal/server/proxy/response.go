@@ -40,6 +40,8 @@ type responseReader struct {
 	capabilities wire.Capabilities
 	// relaysChanges says that the client has CLIENT_SESSION_TRACK.
 	relaysChanges bool
+	// relayedTracking is the client's setting. The connection itself always tracks the characteristics.
+	relayedTracking wire.TransactionTracking
 	// status holds the flags of the last completion.
 	status uint16
 	// hasOutputParameters is true after a result set of OUT values. An OK packet follows it, although its last EOF packet may not say so.
@@ -218,10 +220,15 @@ func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChange
 			relayed = relayed.AppendDatabase(r.database)
 		case kind == mysql.SESSION_TRACK_GTIDS: // The encoding, a zero byte, reads as an empty text.
 			relayed = relayed.AppendGTIDs(string(change.ReadString()))
-		case kind == characteristicsChange && len(text) > 0:
-			r.nextTransaction = set
+		case kind == mysql.SESSION_TRACK_STATE_CHANGE:
+			relayed = relayed.AppendChangeFlag()
+		case kind == mysql.SESSION_TRACK_TRANSACTION_STATE:
+			relayed = relayed.AppendTransactionState(r.relayedTracking, string(text))
 		case kind == characteristicsChange:
-			r.nextTransaction = cleared
+			relayed = relayed.AppendCharacteristics(r.relayedTracking, string(text))
+			if r.nextTransaction = cleared; len(text) > 0 {
+				r.nextTransaction = set
+			}
 		}
 	}
 }

@@ -323,6 +323,8 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 		s.relayed = nil
 	} else {
 		s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false // The proxy's own commands set them too.
+		s.source.relayedTracking = s.tracked.transactionTracking
+		delete(s.source.changedVariables, wire.TransactionTrackingVariable)
 		err = s.runOnSource(ctx, payload, s.relayPacket)
 		err = convertFenceError(err, found, wasOpen, s.hasOpenTransaction())
 	}
@@ -355,6 +357,7 @@ func (s *Session) applySourceReports(found *effects) {
 	if slices.ContainsFunc(found.systemVariables, isTrackingVariable) {
 		s.tracked.systemVariables.add(found.systemVariables...)
 		s.tracked.hasTrackingList = s.tracked.hasTrackingList || slices.Contains(found.systemVariables, "session_track_system_variables")
+		s.tracked.transactionTracking = cmp.Or(wire.TransactionTracking(s.source.changedVariables[wire.TransactionTrackingVariable]), s.tracked.transactionTracking)
 		_ = s.source.enableTracking(s.ctx) // A broken connection shows in the next command.
 	}
 }

@@ -53,9 +53,9 @@ type snapshotRequest struct {
 	classifiesZone bool
 }
 
-// isTrackingVariable is false for session_track_gtids, which the proxy does not depend on, and which therefore moves with the session.
+// isTrackingVariable is false for the variables that the proxy does not depend on, which therefore move with the session.
 func isTrackingVariable(name string) bool {
-	return strings.HasPrefix(name, "session_track_") && name != "session_track_gtids"
+	return strings.HasPrefix(name, "session_track_") && name != "session_track_gtids" && name != "session_track_state_change"
 }
 
 func isTransferableVariable(name string) bool {

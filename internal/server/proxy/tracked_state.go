@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/transload/transload/internal/mysql/wire"
 )
 
 type nameSet map[string]struct{}
@@ -32,6 +34,8 @@ type trackedState struct {
 	hasDatabaseCollation bool
 	// hasTrackingList says that the client has assigned session_track_system_variables on the source, where enableTracking replaces it.
 	hasTrackingList bool
+	// transactionTracking is the client's session_track_transaction_info while the session is on the source, or empty.
+	transactionTracking wire.TransactionTracking
 	// mayHaveDroppedTables says that CALL, EXECUTE, RENAME or an ambiguous DROP has run since the last of temporaryTables was created.
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.

@@ -86,6 +86,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 			return err
 		}
 		s.engine.recordQueriedTables(planned.tables)
+		s.recordTableAccess(planned)
 		s.usedTables = append(outerTables, planned.tables...)
 		defer func() { s.usedTables = s.usedTables[:len(outerTables)] }()
 		if err = s.lockObjects(ctx, planned); err == nil {
@@ -301,6 +302,7 @@ func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast
 	}
 	s.removePrepared(command.Name)
 	s.stateVersion++
+	s.recordEvents(eventStateChange)
 	statement, remainder, err := s.parse(text)
 	if err != nil {
 		return err
@@ -376,5 +378,6 @@ func (s *Session) executeDeallocate(command *ast.Deallocate) error {
 	}
 	s.removePrepared(command.Name)
 	s.stateVersion++
+	s.recordEvents(eventStateChange)
 	return nil
 }

@@ -67,6 +67,7 @@ type Session struct {
 	stateVersion          uint64
 	// reported is nil without session tracking.
 	reported    *reportedState
+	events      trackedEvents
 	unconfirmed *unconfirmedDefaults
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool

@@ -15,6 +15,13 @@ type reportedState struct {
 	version   uint64
 	database  string
 	variables map[string]any
+	// transactionState and characteristics are zero before their first report.
+	transactionState string
+	characteristics  *string
+
+	// TrackStatement keeps these fields current.
+	transaction                   trackedTransaction
+	hasStateChange, hasTableLocks bool
 }
 
 // assignedMarker in reportedState.variables differs from every value, so that an assignment of the current value is reported too.
@@ -27,7 +34,7 @@ func (s *Session) EnableStateTracking() {
 	}
 }
 
-// TakeStateChanges returns the changes since its last call that session_track_system_variables and session_track_schema select.
+// TakeStateChanges returns the changes since its last call that the session_track_ variables select, except GTIDs.
 func (s *Session) TakeStateChanges() (changes wire.StateChanges) {
 	reported := s.reported
 	if reported == nil || reported.version == s.stateVersion {
@@ -49,8 +56,11 @@ func (s *Session) TakeStateChanges() (changes wire.StateChanges) {
 	if reported.database != s.database && s.getNumber("session_track_schema") != 0 {
 		changes = changes.AppendDatabase(s.database)
 	}
-	reported.version, reported.database = s.stateVersion, s.database
-	return changes
+	if (reported.hasStateChange || reported.database != s.database) && s.getNumber("session_track_state_change") != 0 {
+		changes = changes.AppendChangeFlag()
+	}
+	reported.version, reported.database, reported.hasStateChange = s.stateVersion, s.database, false
+	return s.appendTransactionChanges(changes)
 }
 
 func (s *Session) isTrackedVariable(name string) bool {
@@ -75,4 +85,26 @@ const (
 // GetGTIDTracking returns session_track_gtids.
 func (s *Session) GetGTIDTracking() GTIDTracking {
 	return GTIDTracking(s.getText("session_track_gtids"))
+}
+
+// trackedEvents are what statements have done since the last TrackStatement. They move between nodes with the session.
+type trackedEvents uint8
+
+const (
+	eventStateChange trackedEvents = 1 << iota
+	eventRead
+	eventWrite
+	eventLockTables
+	eventUnlockTables
+)
+
+func (s *Session) recordEvents(events trackedEvents) {
+	if !s.settings.tracksEvents {
+		return
+	}
+	if events == eventUnlockTables {
+		s.events &^= eventLockTables
+	}
+	s.events |= events
+	s.stateVersion++
 }

@@ -71,6 +71,8 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 		return nil, sqlerror.New(1229, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", target.Name)
 	case definition.Scope == sysvar.ScopeSession && isGlobal:
 		return nil, sqlerror.New(1228, "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL", target.Name)
+	case definition.Name == "session_track_gtids" && s.InTransaction():
+		return nil, sqlerror.New(1766, "The system variable %s cannot be set when there is an ongoing transaction.", target.Name)
 	}
 	definition, value = resolveCollationID(definition, value)
 	target.Name = definition.Name
@@ -156,7 +158,9 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	case name == "transaction_read_only":
 		s.next.ReadOnly = nil
 	}
-	s.storeVariable(target.Name, value)
+	if s.storeVariable(target.Name, value); target.Name != "session_track_state_change" {
+		s.recordEvents(eventStateChange)
+	}
 	if companion, companionValue := getCompanion(target.Name, value); companion != "" {
 		s.storeVariable(companion, companionValue)
 	}

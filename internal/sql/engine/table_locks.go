@@ -35,6 +35,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
 	if err == nil {
 		s.lockedTables = locks
+		s.recordEvents(eventLockTables)
 	}
 	return err
 }
@@ -42,6 +43,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 func (s *Session) releaseTableLocks() {
 	s.locks.ReleaseTableLocks()
 	s.lockedTables = nil
+	s.recordEvents(eventUnlockTables)
 }
 
 func (s *Session) findTableLock(database, name string) (isLocked, isExclusive bool) {
@@ -81,6 +83,7 @@ func (s *Session) executeUnlockTables(ctx *expression.Context) (err error) {
 		s.lockedTables, err = nil, s.ImplicitCommit(ctx)
 	}
 	s.locks.UnlockTables()
+	s.recordEvents(eventUnlockTables)
 	return err
 }
 

@@ -174,6 +174,7 @@ func (s *Session) changeTemporaryTable(ctx *expression.Context, session ddl.Sess
 	}
 	if err == nil {
 		err = s.locks.SetTemporaryTables(next, rows)
+		s.recordEvents(eventStateChange)
 	}
 	if err != nil && rows != nil {
 		rows.Close()

@@ -56,6 +56,7 @@ func (s *Session) SetUserVariable(ctx *expression.Context, originalName string, 
 	s.undo.saveUserVariable(name, s.userVariables[name])
 	s.userVariables[name] = variable
 	s.stateVersion++
+	s.recordEvents(eventStateChange)
 	return nil
 }
 

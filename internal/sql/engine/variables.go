@@ -49,6 +49,8 @@ type settings struct {
 	// fixedTime is zero unless the variable timestamp is set.
 	fixedTime time.Time
 	writes    dml.Settings
+	// tracksEvents is true if session tracking needs trackedEvents.
+	tracksEvents bool
 }
 
 func (s *Session) getVariable(name string) any {
@@ -84,6 +86,7 @@ func (s *Session) refreshSettings() {
 		selectLimit:      s.getNumber("sql_select_limit"), requiresKeys: s.getNumber("sql_safe_updates") != 0,
 		// The variable holds only the flags of its last assignment.
 		mayDisableMerging: s.getText("optimizer_switch") != "" && !strings.Contains(s.getText("optimizer_switch"), "derived_merge=on"),
+		tracksEvents:      s.getNumber("session_track_state_change") != 0 || s.getText("session_track_transaction_info") != "OFF",
 		writes: dml.Settings{
 			ForeignKeyChecks:       s.getNumber("foreign_key_checks") != 0,
 			AutoIncrementIncrement: s.getNumber("auto_increment_increment"), AutoIncrementOffset: s.getNumber("auto_increment_offset"),
