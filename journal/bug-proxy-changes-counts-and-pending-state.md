@@ -15,3 +15,5 @@ Three more are fixed, and tested by `test/repro/regression/proxy_changes_row_cou
 | A move dropped a procedure's `SAVEPOINT` from before any use of a table | MySQL does not report it, and assuming one after each `CALL` would end idle sessions. Such a session now ends with 1152 only when it names a missing savepoint. |
 
 **Second fix.** That left the count of a plain `SELECT`, or with a preparation in between. Reading the settings at each preparation would replace the count there instead. Reading them before every `SELECT` would add a round trip to each prepared read. On MySQL 8.4 and 5.7, `SHOW VARIABLES` and `DO` replace the count too, but `SET sql_mode = @@sql_mode` keeps it, and its session tracking has the value. The proxy now reads the settings that way, so it no longer looks for `SQL_CALC_FOUND_ROWS`. That `SET` still replaces `ROW_COUNT()`, which only `EXECUTE` can observe; a session with a `PREPARE` statement therefore saves the settings before its next query or write. Test: `test/repro/regression/proxy_changes_counts_before_set_names.py`.
+
+**Third fix.** The self-assignment sets `ROW_COUNT()` to 0, which an `EXECUTE` could read: 10 of 2,400 random statements differed from a direct connection. A cache of the settings would only have narrowed that. The proxy now omits the assignment before `EXECUTE` unless the count is 0 already. If that `EXECUTE` then changes the settings of an unsaved prepared statement, the session cannot move, and gets 1152 at the cutover.

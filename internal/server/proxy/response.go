@@ -44,6 +44,8 @@ type responseReader struct {
 	relayedTracking wire.TransactionTracking
 	// status holds the flags of the last completion.
 	status uint16
+	// hasZeroRowCount is true if the last response has left ROW_COUNT() at 0.
+	hasZeroRowCount bool
 	// hasOutputParameters is true after a result set of OUT values. An OK packet follows it, although its last EOF packet may not say so.
 	hasOutputParameters bool
 	// changedVariables has the system variables that the server has reported, with their values.
@@ -58,7 +60,7 @@ type responseReader struct {
 // readPacket returns an error packet as a *sqlerror.Error.
 func (r *responseReader) readPacket() ([]byte, error) {
 	payload, err := r.reader.ReadPacket(maxPacketSize)
-	switch {
+	switch r.hasZeroRowCount = false; {
 	case err != nil:
 		return nil, err
 	case len(payload) == 0:
@@ -177,7 +179,7 @@ func (r *responseReader) consumeCompletion(payload []byte) []byte {
 	if isShort {
 		decoder.ReadUint(2) // warning count
 	} else {
-		decoder.ReadLength() // affected rows
+		r.hasZeroRowCount = decoder.ReadLength() == 0 && payload[0] == mysql.OK_HEADER
 		decoder.ReadLength() // last insert ID
 	}
 	tail := decoder.ReadRemaining()
@@ -213,7 +215,7 @@ func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChange
 		switch text := change.ReadString(); {
 		case kind == systemVariableChange && string(text) != "statement_id":
 			r.changedVariables[string(text)] = string(change.ReadString())
-			r.hasChangedParsing = r.hasChangedParsing || slices.Contains(parsingVariables, string(text))
+			r.hasChangedParsing = r.hasChangedParsing || slices.Contains(parsingVariables, string(text)) || string(text) == "character_set_connection"
 			relayed = relayed.AppendVariable(string(text), r.changedVariables[string(text)])
 		case kind == mysql.SESSION_TRACK_SCHEMA:
 			r.database = string(text)

@@ -284,7 +284,9 @@ func (s *Session) beginCommand(ctx context.Context, found *effects) error {
 	}
 	// On the source, the saveParsingSettings of a later EXECUTE would replace the ROW_COUNT() of this command.
 	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && (found.writesRows || found.hasSelect) && !found.readsRowCount && !found.readsDiagnostics
-	if s.exported = nil; found.changesParsing || found.executesByName || protectsRowCount {
+	// Directly before EXECUTE it runs only if ROW_COUNT() is 0. Otherwise applySourceReports detects that the settings are lost.
+	precedesExecute := found.executesByName && (s.side == Cluster || s.source.hasZeroRowCount || !s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK))
+	if s.exported = nil; found.changesParsing || precedesExecute || protectsRowCount {
 		return s.saveParsingSettings(ctx)
 	}
 	return nil
@@ -354,6 +356,11 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 func (s *Session) applySourceReports(found *effects) {
 	// A procedure restores the parsing settings when it returns.
 	s.tracked.applyEffects(&effects{nextTransaction: s.source.nextTransaction, changesParsing: s.source.hasChangedParsing && found.executesByName}, false)
+	if s.source.hasChangedParsing && found.executesByName {
+		for _, statement := range s.statements.byID {
+			s.tracked.hasLostParsingSettings = s.tracked.hasLostParsingSettings || statement.settings == nil
+		}
+	}
 	if slices.ContainsFunc(found.systemVariables, isTrackingVariable) {
 		s.tracked.systemVariables.add(found.systemVariables...)
 		s.tracked.hasTrackingList = s.tracked.hasTrackingList || slices.Contains(found.systemVariables, "session_track_system_variables")

@@ -48,6 +48,8 @@ type trackedState struct {
 	hasRole, mayHaveRole bool
 	// hasStaleNamedStatements says that the parsing settings have changed after a PREPARE.
 	hasNamedStatements, hasStaleNamedStatements bool
+	// hasLostParsingSettings says that EXECUTE has changed them before those of a prepared statement were saved.
+	hasLostParsingSettings bool
 }
 
 // applyEffects follows a command. A failed one may have executed some of its statements, so isPartial keeps what it
@@ -108,6 +110,8 @@ func (t *trackedState) findObstacle(isInspected bool) string {
 		return ObstacleTableLock
 	case len(t.temporaryTables) > 0 && !t.mayHaveDroppedTables:
 		return ObstacleTemporaryTable
+	case t.hasLostParsingSettings:
+		return ObstacleNamedStatement
 	case t.hasRandomSeed:
 		return obstacleRandomSeed
 	case !isInspected && t.namedLockCount > 0:
