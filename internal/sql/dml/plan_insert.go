@@ -9,6 +9,7 @@ import (
 )
 
 func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
+	bound = inlineUpsertCalls(bound)
 	insert := &Insert{Table: bound.Table, Columns: bound.Positions, Replaces: bound.Replaces, Ignores: bound.Ignores, hidesGeneratedID: bound.HidesGeneratedID}
 	values := slices.Concat(bound.Rows...)
 	if bound.Upsert != nil {
@@ -24,6 +25,7 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)
 		p.checkStatefulMembers(bound.Query, bound.Table)
 		keepStraightJoinOrder(bound.Query, nil)
+		materializeStatefulTables(bound.Query)
 		p.recordSelectedTexts(bound)
 		columns := bound.Query.Columns()
 		_, hasLimit := bound.Query.(*plan.Limit)

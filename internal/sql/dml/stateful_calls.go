@@ -1,6 +1,7 @@
 package dml
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -16,12 +17,15 @@ var (
 		"store the rows of the subquery in an earlier statement")
 	errStatefulColumn = sqlerror.NewUnsupported("a write that reads a derived column with RAND(seed), or a stored function with side effects, " +
 		"more than once; give the derived table a LIMIT")
+	errStatefulGroupOrder = sqlerror.NewUnsupported("a write that sorts groups by a stored function with side effects; group the rows in a derived table")
+	errStatefulAlias      = sqlerror.NewUnsupported("a write whose HAVING reads a select list item with RAND(seed), or a stored function with side effects; " +
+		"compute the item in a derived table with a LIMIT")
 )
 
 // validateStatefulCalls checks query and values, the other expressions of its statement, in which nil is DEFAULT.
 func validateStatefulCalls(query plan.Node, values []plan.Expression) (err error) {
 	readCounts := map[expression.ColumnID]int{}
-	var statefulColumns []*plan.Column
+	statefulColumns := map[expression.ColumnID]plan.Expression{}
 	visitExpression := func(e plan.Expression) {
 		switch e := e.(type) {
 		case *plan.Column:
@@ -37,7 +41,12 @@ func validateStatefulCalls(query plan.Node, values []plan.Expression) (err error
 		}
 	}
 	visitNode := func(node plan.Node) {
-		statefulColumns = append(statefulColumns, listMergedStatefulColumns(node)...)
+		addMergedStatefulColumns(statefulColumns, node)
+		if isHavingWithStatefulAlias(node) {
+			err = errStatefulAlias
+		} else if sortsGroupsByEffects(node) {
+			err = errStatefulGroupOrder
+		}
 		for _, root := range plan.ListExpressions(node) {
 			expression.Visit(root, visitExpression)
 		}
@@ -49,8 +58,10 @@ func validateStatefulCalls(query plan.Node, values []plan.Expression) (err error
 			plan.VisitSubqueries(value, func(subquery plan.Node) { plan.VisitAllNodes(subquery, visitNode) })
 		}
 	}
-	if slices.ContainsFunc(statefulColumns, func(column *plan.Column) bool { return readCounts[column.ID] > 1 }) {
-		return errStatefulColumn
+	for id := range statefulColumns {
+		if readCounts[id] > 1 {
+			return errStatefulColumn
+		}
 	}
 	return err
 }
@@ -68,21 +79,113 @@ func isCallWithEffects(e plan.Expression) bool {
 	return uses.AssignsUserVariable || len(uses.WrittenTables) > 0
 }
 
-// listMergedStatefulColumns returns the columns with a stateful call if node is a derived table that MySQL merges, which copies the
-// call to each reader.
-func listMergedStatefulColumns(node plan.Node) (columns []*plan.Column) {
+func hasStatefulCall(e plan.Expression) bool {
+	return expression.Contains(e, isSeededRandom) || expression.Contains(e, isCallWithEffects)
+}
+
+// isHavingWithStatefulAlias reports whether node is a HAVING that reads an item which MySQL evaluates again for the select list.
+func isHavingWithStatefulAlias(node plan.Node) bool {
+	filter, isFilter := node.(*plan.Filter)
+	if !isFilter || !filter.IncludesHaving {
+		return false
+	}
+	_, computesItems := filter.Input.(*plan.Project)
+	return computesItems && slices.ContainsFunc(plan.ListExpressions(filter.Input), hasStatefulCall)
+}
+
+// sortsGroupsByEffects reports whether node sorts groups by a call with side effects, which MySQL evaluates for each row of a group.
+func sortsGroupsByEffects(node plan.Node) (hasEffects bool) {
+	if _, isSort := node.(*plan.Sort); !isSort {
+		return false
+	}
+	for {
+		hasEffects = hasEffects || slices.ContainsFunc(plan.ListExpressions(node), func(e plan.Expression) bool { return expression.Contains(e, isCallWithEffects) })
+		switch node = plan.ListInputs(node)[0]; node.(type) {
+		case *plan.Project, *plan.Filter:
+		case *plan.Group:
+			return hasEffects
+		default:
+			return false
+		}
+	}
+}
+
+// materializeStatefulTables keeps the LIMIT and ORDER BY of node from changing the stateful calls of a derived table that MySQL
+// materializes. It stops at a filter or join, whose conditions MySQL may push into the table.
+func materializeStatefulTables(node plan.Node) {
+	switch node := node.(type) {
+	case *plan.Limit, *plan.Sort, *plan.Project:
+	case *plan.Derived:
+		if table := node.Shared; table != nil && !table.IsMerged {
+			plan.VisitNodes(node.Input, func(inner plan.Node) {
+				table.IsEvaluatedOnce = table.IsEvaluatedOnce || slices.ContainsFunc(plan.ListExpressions(inner), hasStatefulCall)
+			})
+		}
+	default:
+		return
+	}
+	materializeStatefulTables(plan.ListInputs(node)[0])
+}
+
+// inlineUpsertCalls returns bound with the stateful calls of merged derived tables copied into ON DUPLICATE KEY UPDATE, where MySQL
+// evaluates them for each duplicate. It copies only calls that read no column, and none if the query joins, sorts or buffers rows.
+func inlineUpsertCalls(bound *plan.Insert) *plan.Insert {
+	selectList, isProject := bound.Query.(*plan.Project)
+	if !isProject || bound.Upsert == nil || bound.BuffersResult {
+		return bound
+	}
+	calls := map[expression.ColumnID]plan.Expression{}
+	source := selectList.Input
+	if filter, isFilter := source.(*plan.Filter); isFilter {
+		source = filter.Input
+	}
+	addMergedStatefulColumns(calls, source)
+	insertedColumns := expression.ListColumns(plan.ListExpressions(selectList)[:len(bound.Positions)]...)
+	maps.DeleteFunc(calls, func(id expression.ColumnID, call plan.Expression) bool {
+		// The derived table evaluates RAND even if its column is not read.
+		return len(expression.ListColumns(call)) > 0 || expression.HasSubquery(call) || expression.PreventsCaching(call) && !insertedColumns.Contains(id)
+	})
+	if len(calls) == 0 || slices.Contains(newFeedback(bound.Table, nil, selectList, nil).readTables, bound.Table) {
+		return bound
+	}
+	findCall := func(e plan.Expression) plan.Expression {
+		if column, isColumn := e.(*plan.Column); isColumn {
+			return calls[column.ID]
+		}
+		return nil
+	}
+	inlined, query, clause := *bound, *selectList, *bound.Upsert
+	query.Items, clause.Assignments = slices.Clone(query.Items), slices.Clone(clause.Assignments)
+	// The items after the inserted ones are the inputs of the assignments.
+	for i := len(query.Items) - 1; i >= len(bound.Positions); i-- {
+		if call := findCall(query.Items[i].Value); call != nil {
+			calls[query.Items[i].Column.ID] = call
+			query.Items = slices.Delete(query.Items, i, i+1)
+		}
+	}
+	for i, assignment := range clause.Assignments {
+		if _, isLiteral := assignment.Value.(plan.DeferredLiteral); assignment.Value != nil && !isLiteral {
+			clause.Assignments[i].Value = expression.Replace(assignment.Value, findCall)
+		}
+	}
+	inlined.Query, inlined.Upsert = &query, &clause
+	return &inlined
+}
+
+// addMergedStatefulColumns adds the value of each column with a stateful call if node is a derived table that MySQL merges, which
+// copies the call to each reader.
+func addMergedStatefulColumns(values map[expression.ColumnID]plan.Expression, node plan.Node) {
 	derived, isDerived := node.(*plan.Derived)
 	if !isDerived || derived.Shared == nil || !derived.Shared.IsMerged {
-		return nil
+		return
 	}
 	if project, isProject := derived.Input.(*plan.Project); isProject {
 		for _, item := range project.Items {
-			if expression.Contains(item.Value, isSeededRandom) || expression.Contains(item.Value, isCallWithEffects) {
-				columns = append(columns, item.Column)
+			if hasStatefulCall(item.Value) {
+				values[item.Column.ID] = item.Value
 			}
 		}
 	}
-	return columns
 }
 
 // subqueryShape describes a subquery without the derived tables that MySQL materializes once.

@@ -45,6 +45,11 @@ func TestWriteWithUnknownCallCountIsRejected(t *testing.T) {
 		"INSERT INTO t VALUES (3, 2 IN (SELECT id FROM u WHERE get_next() < 2))",
 		"UPDATE t JOIN (SELECT id, RAND(8) AS r FROM u) d USING (id) SET x = r WHERE r > 0.5",
 		"INSERT INTO t SELECT n + 2, n FROM (SELECT get_next() AS n FROM u) d",
+		"INSERT INTO t SELECT id + 2, get_next() AS n FROM u HAVING n > 0",
+		"INSERT INTO t SELECT x + 2, get_next() AS n FROM u GROUP BY x ORDER BY n",
+		"UPDATE t JOIN (SELECT x AS id, RAND(8) AS r FROM u GROUP BY x HAVING r > 0.3) d USING (id) SET x = r",
+		"INSERT INTO t SELECT id, 0 FROM (SELECT id, RAND(8) AS r FROM u) d ON DUPLICATE KEY UPDATE x = r",
+		"INSERT INTO t SELECT id, n FROM (SELECT id, get_next() AS n FROM t) d ON DUPLICATE KEY UPDATE x = n",
 	} {
 		t.Log(statement)
 		client.RequireError(statement, 1235)

@@ -13,6 +13,7 @@ SCHEMA = [
     "INSERT orders VALUES (1, 1), (2, 1), (3, 2)",
     "CREATE TABLE notes (id INT PRIMARY KEY, order_id INT, at DATETIME DEFAULT NOW(), FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE SET NULL)",
     "INSERT notes SELECT id, id, NULL FROM orders UNION ALL SELECT id + 3, id, NULL FROM orders",
+    "CREATE TABLE numbers (id INT PRIMARY KEY, n INT)", "CREATE FUNCTION get_next() RETURNS INT NO SQL RETURN @counter := @counter + 1",
 ]
 
 
@@ -36,6 +37,18 @@ def get_next_id(server: Server, *statements: str) -> int:
                         "INSERT ids VALUES (25)", "SET auto_increment_increment = 1", "INSERT ids VALUES ()", "SELECT LAST_INSERT_ID()", database="d")[0][0]
 
 
+def check_grouped_calls(mysql: Server, node: Server) -> None:
+    """MySQL evaluates a stateful call for each group if it groups by sorting, and for each row if it uses a temporary table."""
+    for call, order in ("get_next()", ""), ("RAND(8) * 100", ""), ("RAND(8) * 100", "ORDER BY n LIMIT 2"):
+        def insert_groups(server: Server, hint: str) -> list[tuple]:
+            return server.query("SET @counter = 0", "BEGIN",
+                                f"INSERT numbers SELECT * FROM (SELECT {hint} id DIV 3 AS g, {call} AS n FROM notes IGNORE INDEX (order_id) GROUP BY g {order}) d",
+                                "SELECT *, @counter FROM numbers ORDER BY id", database="d")
+        by_sort, by_table = insert_groups(mysql, "SQL_BIG_RESULT"), insert_groups(mysql, "")
+        actual = insert_groups(node, "")
+        expect(actual == by_sort != by_table, f"{call} {order}: actual {actual}; MySQL gives {by_sort} with SQL_BIG_RESULT and {by_table} without it")
+
+
 def check_scenario() -> None:
     mysql, node = MySQL(), Cluster(1).nodes[0]
     for server in mysql, node:
@@ -45,6 +58,7 @@ def check_scenario() -> None:
     # Each plan of MySQL misses other rows of the join. The cluster deletes all of them.
     check_joined_write(mysql, node, "DELETE {} o, n, c FROM orders o LEFT JOIN notes n ON order_id = o.id JOIN customers c ON c.id = customer_id", "onc",
                        (11, None, None, None, 0), False)
+    check_grouped_calls(mysql, node)
     actual = get_next_id(mysql), get_next_id(mysql, "FLUSH TABLES ids"), get_next_id(node)
     expect(actual == (31, 26, 26), f"IDs of MySQL, of MySQL after FLUSH TABLES and of the cluster: expected (31, 26, 26), actual {actual}")
 
