@@ -50,7 +50,11 @@ func defineTrim(maximumCount int, trimsStart, trimsEnd bool) definition {
 }
 
 func bindReplace(b *binder) *Function {
-	length := min(b.types[0].Length, maxBlobWidth) * min(max(b.types[2].Length, 1), maxBlobWidth)
+	growthFactor := getMaxTextLength(b.types[2])
+	if b.ValidatesIndexLength { // MySQL underestimates the length. Elsewhere that would truncate values.
+		growthFactor--
+	}
+	length := min(getMaxTextLength(b.types[0]), maxBlobWidth) * min(max(growthFactor, 1), maxBlobWidth)
 	resultType := b.requireSearchable(b.newTextType(length))
 	b.checkConvertedConstant(1, resultType.Collation)
 	return newOrdered(resultType, listSteps(3, asText), func(c *Call) datum {

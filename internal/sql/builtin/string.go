@@ -78,15 +78,30 @@ func (b *binder) checkConvertedConstant(index int, collation catalog.Collation) 
 	}
 }
 
-func sumLengths(types []*sqlvalue.Type) (length int) {
-	for _, t := range types {
-		length += t.Length
+// getMaxTextLength returns the number of characters that MySQL assumes for the text of t.
+func getMaxTextLength(t *sqlvalue.Type) int {
+	const doubleColumnLength = 22
+	if t.Kind == catalog.KindDouble && t.IsColumn {
+		return max(t.Length, doubleColumnLength)
 	}
-	return length
+	return t.Length
+}
+
+// newConcatenatedType returns the type of parts in sequence, in the collation of all arguments. A binary result counts their bytes.
+func (b *binder) newConcatenatedType(parts []*sqlvalue.Type) *sqlvalue.Type {
+	rule, length := b.mergeCollations(false, b.types...), 0
+	for _, t := range parts {
+		if rule.Collation == catalog.CollationBinary && t.Collation != 0 {
+			length += t.Length * t.Collation.MaxBytesPerCharacter()
+		} else {
+			length += getMaxTextLength(t)
+		}
+	}
+	return rule.NewString(length)
 }
 
 func bindConcat(b *binder) *Function {
-	return newOrdered(b.mergeCollations(false, b.types...).NewString(sumLengths(b.types)), listSteps(len(b.types), asText), func(c *Call) datum {
+	return newOrdered(b.newConcatenatedType(b.types), listSteps(len(b.types), asText), func(c *Call) datum {
 		var result strings.Builder
 		for i := range c.count() {
 			text := c.getText(i)
@@ -100,8 +115,8 @@ func bindConcat(b *binder) *Function {
 }
 
 func bindConcatWithSeparator(b *binder) *Function {
-	length := sumLengths(b.types[1:]) + b.types[0].Length*(len(b.types)-2)
-	return newLazy(b.mergeCollations(false, b.types...).NewString(length), func(c *Call) datum {
+	separators := slices.Repeat(b.types[:1], len(b.types)-2)
+	return newLazy(b.newConcatenatedType(slices.Concat(separators, b.types[1:])), func(c *Call) datum {
 		if c.get(0).IsNull() {
 			return nil
 		}
@@ -158,11 +173,17 @@ func bindRight(b *binder) *Function {
 }
 
 func bindSubstring(b *binder) *Function {
-	maxLength := min(b.types[0].Length, b.getKnownLength(2, math.MaxInt))
-	if start, isKnown := b.getKnownInteger(1); isKnown && (start == 0 || int(max(start, -start)) > b.types[0].Length) {
+	maxLength := getMaxTextLength(b.types[0])
+	switch start, isKnown := b.getKnownInteger(1); {
+	case !isKnown:
+	case start == 0 || int(max(start, -start)) > maxLength:
 		maxLength = 0
+	case start < 0:
+		maxLength = int(-start)
+	default:
+		maxLength -= int(start - 1)
 	}
-	resultType := b.newTextType(maxLength)
+	resultType := b.newTextType(min(maxLength, b.getKnownLength(2, math.MaxInt)))
 	if b.checkConstants(asInteger(1)); b.arguments[1].Known == nil || !b.arguments[1].Known.IsNull() {
 		b.checkConstants(asInteger(2))
 	}
@@ -284,7 +305,7 @@ func bindElement(b *binder) *Function {
 var quoteEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\x1a", `\Z`)
 
 func bindQuote(b *binder) *Function {
-	resultType := b.requireSearchable(b.newTextType(2*b.types[0].Length + 4))
+	resultType := b.requireSearchable(b.newTextType(max(2*getMaxTextLength(b.types[0])+2, len("NULL"))))
 	switch t := b.types[0]; {
 	case t.Collation == 0 && t.NumberCollation != catalog.CollationBinary:
 		resultType = sqlvalue.GetTextRule(t).NewString(resultType.Length)

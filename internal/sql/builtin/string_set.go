@@ -97,3 +97,10 @@ func bindSoundex(b *binder) *Function {
 		return string(result) + strings.Repeat("0", max(minLength-len(result), 0))
 	})
 }
+
+func sumLengths(types []*sqlvalue.Type) (length int) {
+	for _, t := range types {
+		length += t.Length
+	}
+	return length
+}

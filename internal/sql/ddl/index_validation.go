@@ -64,7 +64,7 @@ func ValidateFunctionalIndex(table *catalog.Table, index *catalog.Index, resolve
 		t, err := resolveType(part.Expression)
 		switch {
 		case err != nil:
-			return err
+			return describeKeyError(index, err)
 		case t.Kind == catalog.KindJSON || t.Kind == catalog.KindGeometry:
 			return sqlerror.New(3753, "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.")
 		case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob:

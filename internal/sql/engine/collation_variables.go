@@ -29,10 +29,9 @@ func getCompanion(name string, value any) (companion, companionValue string) {
 // character set or collation variable. It returns any other assignment unchanged.
 func resolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*sysvar.Definition, sqlvalue.Value) {
 	isCharacterSet := strings.HasPrefix(definition.Name, "character_set_")
-	_, isText := value.Datum.(string)
 	id, isNumber := expression.ToUnsigned(value.Datum)
 	collation := catalog.Collation(id)
-	if !isCharacterSet && !strings.Contains(definition.Name, "collation_") || isText || !isNumber || id > math.MaxUint16 || !collation.IsSupported() {
+	if !isCharacterSet && !strings.Contains(definition.Name, "collation_") || !isNumber || value.Type.Class() != sqlvalue.ClassInteger || id > math.MaxUint16 || !collation.IsSupported() {
 		return definition, value
 	}
 	name := collation.Name()

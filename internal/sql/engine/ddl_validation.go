@@ -62,8 +62,13 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 		return err
 	}
 	resolveType := func(text string) (catalog.Type, error) {
+		b.ctx.ValidatesIndexLength = true
+		defer func() { b.ctx.ValidatesIndexLength = false }()
 		compiled, err := b.session.compileRowExpression(b.ctx, table, text)
 		if err != nil {
+			return catalog.Type{}, err
+		}
+		if err := compiled.CheckConstants(b.ctx); err != nil && !sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
 			return catalog.Type{}, err
 		}
 		return ddl.ParseType(formatColumnType(compiled.Type()), table.Collation)

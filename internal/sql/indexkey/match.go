@@ -68,10 +68,20 @@ func (m *Matcher) hasSameResults(key *compiledKey) bool {
 		call, isCall := e.(*expression.Call)
 		return isCall && (call.Name == "/" || call.Type().Scale == sqlvalue.MaxScale)
 	}
+	if !m.Settings.LimitsFloatText() && expression.Contains(key.Value, mayReadFloatText) {
+		return false
+	}
 	mode, hasQuotient := m.Settings.Mode, expression.Contains(key.Value, isQuotient)
 	return !mode.NoUnsignedSubtraction && !mode.TimeTruncateFractional && !mode.NoBackslashEscapes &&
 		(!key.dependsOnTimeZone || sqlvalue.IsUTC(m.Settings.TimeZone)) && (!key.extractsWeek || m.Settings.DefaultWeekFormat == defaultSettings.DefaultWeekFormat) &&
 		(!hasQuotient || key.Value.Type().Kind != catalog.KindDecimal && m.Settings.DivisionScaleIncrement == defaultSettings.DivisionScaleIncrement)
+}
+
+// mayReadFloatText reports whether e computes a value of another class from a FLOAT or DOUBLE without a scale.
+func mayReadFloatText(e plan.Expression) bool {
+	return e.Type().Class() != sqlvalue.ClassDouble && slices.ContainsFunc(e.Operands(), func(operand plan.Expression) bool {
+		return operand.Type().Class() == sqlvalue.ClassDouble && operand.Type().Scale == sqlvalue.VariableScale
+	})
 }
 
 // isEquivalent compares a subexpression of key with one of the query, which may spell it otherwise than MySQL prints it.

@@ -65,6 +65,8 @@ type Settings struct {
 	BlockEncryptionMode string
 	// MySQLVersion, such as 80400, selects among the conversions that differ between MySQL's releases. 0 selects the oldest, which reject the least.
 	MySQLVersion int
+	// ValidatesIndexLength is true while an index expression is bound to compare its type with MySQL's limits.
+	ValidatesIndexLength bool
 }
 
 // DerivesParameterTypes reports whether MySQLVersion gives each placeholder a type at PREPARE, instead of treating its value as a literal.
@@ -78,6 +80,10 @@ func (s *Settings) FoldsComparedConstants() bool { return s.MySQLVersion >= 8001
 
 // ComparesJSONConditions reports whether MySQLVersion compares a JSON condition with the JSON number 0, instead of converting it to a number.
 func (s *Settings) ComparesJSONConditions() bool { return s.MySQLVersion >= 80017 }
+
+// LimitsFloatText reports whether MySQLVersion uses scientific notation for a FLOAT or DOUBLE operand whose text is long.
+// Index keys, which have no version, use it too.
+func (s *Settings) LimitsFloatText() bool { return s.MySQLVersion == 0 || s.MySQLVersion >= 80022 }
 
 // validatesASCII reports whether MySQLVersion rejects a byte above 127 in a binary string for an ascii column.
 func (s *Settings) validatesASCII() bool { return s.MySQLVersion >= 80022 }

@@ -88,6 +88,9 @@ const (
 
 // fitFloatingPointText takes the text that is sent for v, and returns the text of v as an operand.
 func (c *Context) fitFloatingPointText(v Value, text string) string {
+	if !c.LimitsFloatText() && !v.Type.HasMixedSources && (v.Type.IsColumn || v.Type.Kind == catalog.KindDouble) {
+		return text
+	}
 	number := c.ToDouble(v)
 	if v.Type.Kind == catalog.KindFloat {
 		// Depending on the function, MySQL converts a merged FLOAT with the digits of a DOUBLE.
