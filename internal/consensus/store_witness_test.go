@@ -81,6 +81,25 @@ func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
 	}
 }
 
+func TestLateFirstStartOfARestoredNodeAloneNeedsOnlyTheOverride(t *testing.T) {
+	t.Parallel()
+	for name, nodeCount := range map[string]int{"no other peer": 1, "stopped peers": 3} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, nodeCount)
+			restored := cluster.nodes[0]
+			restored.restoreEmptyMachine()
+			restored.elapseTime(time.Hour)
+			cluster.requireWaitInPartition(restored, "--trust-disk")
+			restored.kill()
+			restored.config.TrustDisk = true
+			startTime := time.Now()
+			cluster.startNodes(restored)
+			cluster.requireConverged(restored)
+			require.Less(t, time.Since(startTime), witnessLifetime)
+		})
+	}
+}
+
 func (n *testNode) restoreEmptyMachine() {
 	config, machine, err := n.openMachine()
 	require.NoError(n.cluster.t, err)
