@@ -47,7 +47,7 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 	// A difference from an outdated definition may only be the later DDL, which must not postpone the scan.
 	scanned := slices.DeleteFunc(slices.Clone(checks), func(check tableCheck) bool {
 		latest := readLatestCheck(t.machine.State(), check, &current)
-		return !check.includesRows || (definitionDifferences[check.table.ID] != nil && (latest.revision == check.revision || latest.rowsRevision != check.rowsRevision))
+		return !check.includesRows || (definitionDifferences[check.table.ID].Differences != nil && (latest.revision == check.revision || latest.rowsRevision != check.rowsRevision))
 	})
 	rowDifferences, err := t.compareRows(ctx, current, round, scanned)
 	if err != nil {
@@ -85,7 +85,7 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 			inRows, isScanned := rowDifferences[check.table.ID]
 			areRowsEqual := isScanned && len(inRows) == 0
 			result := checkRecord{
-				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID], inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
+				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID].Differences, inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
 				IsUnversioned: slices.Contains(unversionedIDs, check.table.ID),
 			}
 			if !check.includesRows || areRowsEqual {
@@ -93,7 +93,9 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 			}
 			if len(result.Differences) > 0 && latest.revision == check.revision {
 				t.logger.Error("table differs from the source", "table", latest.table.QualifiedName())
-				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
+				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
+					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
+				}
 			} else if len(result.Differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)) && txn.IsDifferingTable(state, check.table) {
 				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, false))
 			}
@@ -138,7 +140,7 @@ func readLatestCheck(state *statemachine.State, check tableCheck, current *recor
 
 // compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
 // revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
-func (t *term) compareDefinitions(ctx context.Context, current record, checks []tableCheck) (map[uint32][]string, error) {
+func (t *term) compareDefinitions(ctx context.Context, current record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
@@ -148,11 +150,11 @@ func (t *term) compareDefinitions(ctx context.Context, current record, checks []
 		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
-	differences := map[uint32][]string{}
+	differences := map[uint32]verify.DefinitionComparison{}
 	for _, check := range checks {
 		if found, err := verify.CompareDefinition(ctx, conn, check.table); err != nil {
 			return nil, err
-		} else if len(found) > 0 {
+		} else if len(found.Differences) > 0 {
 			differences[check.table.ID] = found
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/txn"
 )
 
 // DDL with sql_log_bin=0, or a failover, changes the source's definitions without a binlog event. Every cutover therefore compares all of them.
@@ -35,12 +36,10 @@ func (t *term) validateSchema(ctx context.Context, current record) error {
 	if err != nil {
 		return fmt.Errorf("compare the definitions with the source: %w", err)
 	}
-	if t.logger.Info("definitions compared", "duration", time.Since(startTime)); len(mismatches) == 0 {
-		return nil
-	}
+	t.logger.Info("definitions compared", "duration", time.Since(startTime))
 	var report verify.Report
 	report.AddMismatches(mismatches...)
-	if err := t.requestDefinitionChecks(report.DifferingTables); err != nil {
+	if err := t.recordMismatches(&report); err != nil || len(mismatches) == 0 {
 		return err
 	}
 	hint := "Define a routine again on the source with sql_log_bin=1"
@@ -50,11 +49,12 @@ func (t *term) validateSchema(ctx context.Context, current record) error {
 	return fmt.Errorf("the source and the cluster differ: %.*s. %s", maxRecordedDifferenceCount*maxDifferenceLength, verify.DescribeMismatches(mismatches), hint)
 }
 
-// requestDefinitionChecks makes the tables names pending, so that the next round records their differences.
-func (t *term) requestDefinitionChecks(names source.TableNames) error {
+// recordMismatches marks the differing objects of report. It makes the differing tables pending, so that the next round records their differences.
+func (t *term) recordMismatches(report *verify.Report) error {
 	return t.updateRecord(func(_ *record, transaction *logentry.Transaction) error {
 		state := t.machine.State()
-		for _, name := range names {
+		transaction.Records = txn.MarkDifferingObjects(state, report.DifferingObjects)
+		for _, name := range report.DifferingTables {
 			table := state.Catalog.Table(name.Database, name.Name)
 			if table == nil {
 				continue
@@ -67,6 +67,9 @@ func (t *term) requestDefinitionChecks(names source.TableNames) error {
 				last.Revision = ""
 				transaction.Records = append(transaction.Records, last.encode(getCheckRecordName(table)))
 			}
+		}
+		if len(transaction.Records) == 0 {
+			return errNoChange
 		}
 		return nil
 	})

@@ -75,8 +75,11 @@ func (t *term) recordVerification(initialResult []byte, revisions map[uint32]str
 		if err := recordEqualRows(transaction, state, revisions, report); err != nil {
 			return err
 		}
+		if report.Replica == "" || len(report.DifferingObjects) > 0 {
+			transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(state, report.DifferingObjects)...)
+		}
 		if differences := report.ListDifferences(); len(differences) > 0 {
-			for _, name := range report.DifferingTables {
+			for _, name := range report.UnreadableTables {
 				if table := state.Catalog.Table(name.Database, name.Name); table != nil {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))
 				}

@@ -48,14 +48,56 @@ func TestCutoverComparesDefinitionsBesideContinuousDDL(t *testing.T) {
 	})
 }
 
-func TestOnlyRootReadsADifferingTable(t *testing.T) {
-	k := newMySQLTakeover(t, 3)
-	k.createLedger()
-	k.execute("CREATE VIEW counts AS SELECT * FROM totals", "CREATE USER app IDENTIFIED BY 'secret'", "GRANT ALL ON shop.* TO app")
+// followAndOpenApplication returns a pool of an account other than root, on a follower.
+func (k *takeover) followAndOpenApplication() *sql.DB {
+	k.execute("CREATE USER app IDENTIFIED BY 'secret'", "GRANT ALL ON shop.* TO app")
 	k.follow()
 	endpoint := k.Followers()[0].Endpoint
 	endpoint.User, endpoint.Password = "app", "secret"
-	application := endpoint.Open("shop")
+	return endpoint.Open("shop")
+}
+
+func TestOnlyDifferencesThatAffectResultsRejectClients(t *testing.T) {
+	k := newMySQLTakeover(t, 3)
+	defineObjects := func(value string, isLogged bool) {
+		k.execute(fmt.Sprint("SET sql_log_bin = ", isLogged),
+			"CREATE OR REPLACE VIEW v AS SELECT "+value+" AS n", "DROP FUNCTION IF EXISTS f", "CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN "+value,
+			"DROP PROCEDURE IF EXISTS p", "CREATE PROCEDURE p() DO "+value)
+	}
+	defineObjects("1", true)
+	k.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "CREATE VIEW nested AS SELECT n FROM v")
+	application := k.followAndOpenApplication()
+	defer application.Close()
+	k.waitForChecks()
+	uses := []string{"SELECT * FROM v", "SELECT * FROM nested", "SELECT f()", "SET @n = f()", "CALL p()"}
+	k.execute("SET sql_log_bin = 0", "CREATE INDEX added ON t (n)", "CREATE TRIGGER added BEFORE INSERT ON t FOR EACH ROW DO 1")
+	for _, command := range []string{"cutover", "verify"} {
+		defineObjects("2", false)
+		k.requireRefusal("`v` differs", "migrate", command)
+		k.waitForChecks()
+		for _, use := range uses {
+			requireRefused(t, application, use)
+		}
+		clustertest.Execute(t, k.connect(k.Leader()), uses...)
+		clustertest.Execute(t, application, "SELECT * FROM t")
+		defineObjects("1", false)
+		k.requireRefusal("`added`", "migrate", "verify")
+		clustertest.Execute(t, application, uses...)
+	}
+	defineObjects("2", false)
+	k.executeUnlogged("ALTER TABLE t ADD extra INT")
+	k.requireRefusal("`extra`", "migrate", "verify")
+	requireRefused(t, application, "SELECT * FROM t")
+	defineObjects("2", true)
+	k.waitUntilApplied()
+	clustertest.Execute(t, application, uses...)
+}
+
+func TestOnlyRootReadsADifferingTable(t *testing.T) {
+	k := newMySQLTakeover(t, 3)
+	k.createLedger()
+	k.execute("CREATE VIEW counts AS SELECT * FROM totals")
+	application := k.followAndOpenApplication()
 	defer application.Close()
 	reads := []string{"SELECT entry_count FROM totals WHERE id = 1", "SELECT COUNT(*) FROM totals", "SELECT * FROM counts", "SELECT * FROM totals FOR SHARE"}
 	k.RunCLI("migrate", "verify")

@@ -70,7 +70,8 @@ func listOrdinaryDefinitions(prefix string) (statements []string) {
 	}
 	return append(statements, "CREATE TRIGGER "+prefix+" BEFORE INSERT ON t FOR EACH ROW SET NEW.b = '😀'",
 		"CREATE PROCEDURE "+prefix+"(OUT x INTEGER) BEGIN /* é */ SELECT COUNT(*) INTO x FROM t WHERE b = '😀'; END",
-		"CREATE EVENT "+prefix+"_once ON SCHEDULE AT NOW() + INTERVAL 1 YEAR DO DO 1", "CREATE EVENT "+prefix+" ON SCHEDULE EVERY '1:30' HOUR_MINUTE DISABLE DO DO 1")
+		"CREATE EVENT "+prefix+"_once ON SCHEDULE AT NOW() + INTERVAL 1 YEAR DO DO 1", "CREATE EVENT "+prefix+" ON SCHEDULE EVERY '1:30' HOUR_MINUTE DISABLE DO DO 1",
+		"SET NAMES utf8", "CREATE VIEW "+prefix+"_cast AS SELECT SQL_CALC_FOUND_ROWS CAST(a AS CHAR) x FROM t WHERE EXISTS (SELECT DISTINCT * FROM u)", "SET NAMES utf8mb4")
 }
 
 func TestOrdinaryDefinitionsVerifyAsEqualInBothDirections(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,26 +17,26 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// CompareDefinition returns the differences between table and the source's current table of that name: in columns,
-// indexes, foreign keys, checks, the default collation and partition names. The caller rules out concurrent DDL.
-func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Table) ([]string, error) {
-	comparison, err := compareDefinition(ctx, conn, table)
-	return comparison.differences, err
-}
-
-type definitionComparison struct {
-	differences []string
+// DefinitionComparison is the result of CompareDefinition.
+type DefinitionComparison struct {
+	Differences []string
+	// AffectsReads is false if only non-unique indexes differ.
+	AffectsReads bool
 	// hasDifferingColumn means that the source lacks a column of the cluster, or defines it differently.
 	hasDifferingColumn bool
+	// unmarkedColumns is the result of listUnmarkedColumns.
+	unmarkedColumns []string
 }
 
-func compareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Table) (none definitionComparison, _ error) {
+// CompareDefinition returns the differences between table and the source's current table of that name: in columns,
+// indexes, foreign keys, checks, the default collation and partition names. The caller rules out concurrent DDL.
+func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Table) (none DefinitionComparison, _ error) {
 	prefix := table.QualifiedName() + ": "
 	sourceSQL, err := conn.ReadTableDefinition(ctx, table)
 	if err != nil {
 		return none, err
 	} else if sourceSQL == "" {
-		return definitionComparison{differences: []string{prefix + "the table is only in the cluster"}}, nil
+		return DefinitionComparison{AffectsReads: true, Differences: []string{prefix + "the table is only in the cluster"}}, nil
 	}
 	clusterSQL := ddl.FormatCreateTableIn(table, 0, time.UTC)
 	for _, sql := range []*string{&sourceSQL, &clusterSQL} {
@@ -45,12 +46,13 @@ func compareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 	}
 	onSource, err := parseDefinition(table.Database, sourceSQL, conn.GetDefinitionVersion())
 	if err != nil {
-		return definitionComparison{differences: []string{fmt.Sprintf("%sthe cluster cannot hold the source's definition: %v", prefix, err)}}, nil
+		return DefinitionComparison{AffectsReads: true, Differences: []string{fmt.Sprintf("%sthe cluster cannot hold the source's definition: %v", prefix, err)}}, nil
 	}
 	inCluster, err := parseDefinition(table.Database, clusterSQL, 0)
 	if err != nil {
 		return none, fmt.Errorf("parse the cluster's definition of %s: %w", table.QualifiedName(), err)
 	}
+	unmarkedColumns := listUnmarkedColumns(onSource, inCluster)
 	if !slices.Equal(listClauses(onSource), listClauses(inCluster)) {
 		for _, expression := range slices.Concat(onSource.ListExpressions(), inCluster.ListExpressions()) {
 			if *expression, err = normalizeExpression(ctx, conn, table, *expression); err != nil {
@@ -65,7 +67,27 @@ func compareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 			inCluster.Indexes = slices.DeleteFunc(inCluster.Indexes, hasName)
 		}
 	}
-	return compareClauses(prefix, onSource, inCluster), nil
+	comparison := compareClauses(prefix, onSource, inCluster)
+	comparison.unmarkedColumns = unmarkedColumns
+	return comparison, nil
+}
+
+// collationOperations are the operators and functions whose value can differ between two collations of utf8mb4.
+var collationOperations = lexer.NewWordSet(`= <> < <= > >= <=> between case collation field find_in_set greatest in least like locate nullif strcmp weight_string`)
+
+// listUnmarkedColumns returns the generated columns that compare text, and that release 637b8e9 has copied without catalog.MySQL57CollationMark.
+func listUnmarkedColumns(onSource, inCluster *catalog.Table) (names []string) {
+	for index, column := range onSource.Columns[:min(len(onSource.Columns), len(inCluster.Columns))] {
+		marked, other := column.Generated, inCluster.Columns[index].Generated
+		if marked == nil || other == nil || marked.Expression == other.Expression {
+			continue
+		}
+		isComparison := func(token textToken) bool { return collationOperations[token.text] && token.is(token.text) }
+		if strings.ReplaceAll(marked.Expression, catalog.MySQL57CollationMark, "") == other.Expression && slices.ContainsFunc(listTokens(other.Expression, ""), isComparison) {
+			names = append(names, column.Name)
+		}
+	}
+	return names
 }
 
 // parseDefinition returns a private table without the attributes that affect no result.
@@ -124,11 +146,14 @@ func describePartitionMethod(method *catalog.Partitioning, listedCount int) stri
 	return text
 }
 
-func compareClauses(prefix string, onSource, inCluster *catalog.Table) (comparison definitionComparison) {
+var nonUniqueIndexPattern = regexp.MustCompile(`^(FULLTEXT |SPATIAL )?KEY `)
+
+func compareClauses(prefix string, onSource, inCluster *catalog.Table) (comparison DefinitionComparison) {
 	addMissing := func(side string, present, other []string) {
 		for _, clause := range present {
 			if !slices.Contains(other, clause) {
-				comparison.differences = append(comparison.differences, prefix+"only the "+side+" has "+clause)
+				comparison.Differences = append(comparison.Differences, prefix+"only the "+side+" has "+clause)
+				comparison.AffectsReads = comparison.AffectsReads || !nonUniqueIndexPattern.MatchString(clause)
 			}
 		}
 	}
@@ -137,8 +162,8 @@ func compareClauses(prefix string, onSource, inCluster *catalog.Table) (comparis
 	addMissing("cluster", clusterClauses, sourceClauses)
 	columnClauses := clusterClauses[1:][:len(inCluster.Columns)]
 	comparison.hasDifferingColumn = slices.ContainsFunc(columnClauses, func(clause string) bool { return !slices.Contains(sourceClauses, clause) })
-	if len(comparison.differences) == 0 && !slices.EqualFunc(onSource.Columns, inCluster.Columns, func(a, b catalog.Column) bool { return a.Name == b.Name }) {
-		comparison.differences = []string{prefix + "the order of the columns differs"}
+	if len(comparison.Differences) == 0 && !slices.EqualFunc(onSource.Columns, inCluster.Columns, func(a, b catalog.Column) bool { return a.Name == b.Name }) {
+		comparison.Differences, comparison.AffectsReads = []string{prefix + "the order of the columns differs"}, true
 	}
 	return comparison
 }
@@ -198,8 +223,8 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 		if table == nil || summary.IsView {
 			continue
 		}
-		comparison, readError := compareDefinition(ctx, conn, table)
-		if readError == nil && len(comparison.differences) == 0 {
+		comparison, readError := CompareDefinition(ctx, conn, table)
+		if readError == nil && len(comparison.Differences) == 0 {
 			continue
 		}
 		if isRedefined, err := snapshot.IsRedefined(ctx, table); err != nil {
@@ -209,7 +234,10 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 		} else if readError != nil {
 			return readError
 		}
-		v.report.addSchemaDifferences(ddl.GetTableName(table), comparison.differences...)
+		v.report.addSchemaDifferences(ddl.GetTableName(table), comparison.Differences...)
+		if comparison.AffectsReads {
+			v.report.UnreadableTables = v.report.UnreadableTables.Union(ddl.GetTableName(table))
+		}
 		v.unreadableTableIDs[table.ID] = comparison.hasDifferingColumn
 	}
 	return nil

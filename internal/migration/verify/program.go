@@ -86,9 +86,9 @@ func compareObjects(ctx context.Context, config source.Config, definitions []sou
 			lastOrderByGroup[group] = object.Order
 		}
 		if parts := comparison.differingParts; len(parts) > 0 {
-			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " differs in its " + strings.Join(parts, ", ")}, false})
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " differs in its " + strings.Join(parts, ", ")}, false, object})
 		} else if parts := comparison.inconclusiveParts; len(parts) > 0 {
-			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " may differ in its " + strings.Join(parts, ", ")}, true})
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " may differ in its " + strings.Join(parts, ", ")}, true, object})
 		}
 	}
 	return mismatches, nil
@@ -103,7 +103,13 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 		return comparison, nil
 	}
 	// Release 637b8e9 has not marked the definitions of MySQL 5.7.
-	comparison.addPart("collations", !strings.Contains(onSource.Body, catalog.MySQL57CollationMark) || strings.Contains(object.SQL, catalog.MySQL57CollationMark), false)
+	if strings.Contains(onSource.Body, catalog.MySQL57CollationMark) && !strings.Contains(object.SQL, catalog.MySQL57CollationMark) {
+		comparison.addPart("collations", false, false)
+		// A select item with a mark has also got an alias.
+		session.SQLMode = object.SQLMode
+		marked, _ := ddl.ParseProgram(session, object.SQL)
+		inCluster = cmp.Or(marked, inCluster)
+	}
 	// ALTER EVENT replaces the definer.
 	comparison.addPart("definer", hasDefiner(onSource, object), object.Kind != catalog.ObjectEvent)
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)

@@ -73,6 +73,7 @@ func replaceExistsColumns(query, sqlMode string) string {
 		if !cursor.Accept("EXISTS", "(", "SELECT") {
 			continue
 		}
+		cursor.Accept("DISTINCT")
 		start := cursor.Token.Offset
 		for cursor.IsAt(".", ",", "*") || cursor.Token.Kind == lexer.QuotedIdentifier || cursor.Token.Kind == lexer.Word && !cursor.Token.IsReserved() {
 			cursor.Advance()
@@ -87,9 +88,15 @@ func replaceExistsColumns(query, sqlMode string) string {
 // listQueryTokens takes the result of source.Conn.ExpandQuery. It omits introducers, and the qualifiers that depend on the default database.
 func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 	tokens := listTokens(strings.Join(blocks, "\n"), "ANSI_QUOTES")
+	namesCharacterSet := slices.ContainsFunc(listTokens(view.Body, view.SQLMode), func(token textToken) bool { return token.is("charset") || token.is("set") })
 	for index := 0; index < len(tokens); index++ {
 		token, next := tokens[index], tokens[min(index+1, len(tokens)-1)]
 		switch {
+		// A CAST has the character set of the creating session on the source, and utf8mb4 in ExpandQuery.
+		case token.is("charset") && !namesCharacterSet && strings.TrimSuffix(next.text, "mb3") == strings.TrimSuffix(view.Collation.CharsetName(), "mb3"):
+			kept = append(kept, token, textToken{lexer.Word, "utf8mb4"})
+			index++
+		case token.is("sql_calc_found_rows"): // MySQL does not store it.
 		case next.is(".") && (strings.EqualFold(token.text, view.Database) || strings.EqualFold(token.text, view.DefaultDatabase)),
 			token.is("as") && next.kind == lexer.QuotedIdentifier && len(view.ColumnNames) > 0:
 			index++

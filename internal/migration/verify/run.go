@@ -231,6 +231,7 @@ func (v *verifier) finishReport(duration time.Duration) *Report {
 		report.Tables = append(report.Tables, comparison.Result)
 		if comparison.Result.DifferenceCount > 0 {
 			report.DifferingTables = report.DifferingTables.Union(ddl.GetTableName(comparison.table))
+			report.UnreadableTables = report.UnreadableTables.Union(ddl.GetTableName(comparison.table))
 		}
 		report.ComparedRows += comparison.Result.SourceRows
 		report.TransferredRows += comparison.TransferredRowCount

@@ -22,6 +22,8 @@ type Mismatch struct {
 	Descriptions []string
 	// IsInconclusive means that MySQL's rewriting of the text may be the only cause.
 	IsInconclusive bool
+	// object is the compared view or stored program of the cluster, or nil.
+	object *catalog.Object
 }
 
 // CompareSchema compares the definitions of cluster that isSelected accepts with the source's current ones. It takes neither a snapshot
@@ -69,7 +71,8 @@ func compareNames(definitions []source.Definition, cluster *catalog.Catalog, isI
 	}
 	for _, definition := range inCluster {
 		if !onSource[definition.Describe()] && isIncluded(definition) {
-			mismatches = append(mismatches, Mismatch{Definition: definition, Descriptions: []string{definition.Describe() + " is only in the cluster"}})
+			object := cluster.Object(catalog.ObjectKind(definition.Kind), definition.Database, definition.Name)
+			mismatches = append(mismatches, Mismatch{Definition: definition, Descriptions: []string{definition.Describe() + " is only in the cluster"}, object: object})
 		}
 	}
 	return mismatches
@@ -93,7 +96,12 @@ func compareTableDefinitions(ctx context.Context, config source.Config, definiti
 			defer conn.Close()
 			for index := range batch {
 				result := &batch[index]
-				result.Descriptions, err = CompareDefinition(ctx, conn, cluster.Table(result.Database, result.Name))
+				comparison, err := CompareDefinition(ctx, conn, cluster.Table(result.Database, result.Name))
+				result.Descriptions = comparison.Differences
+				for _, name := range comparison.unmarkedColumns {
+					result.Descriptions = append(result.Descriptions,
+						result.Describe()+" was copied by an earlier release, and its column "+catalog.QuoteIdentifier(name)+" lacks the collation of MySQL 5.7")
+				}
 				// Concurrent DDL can cause such an error.
 				if source.GetErrorNumber(err) != 0 && !source.IsTransient(err) {
 					result.Descriptions = []string{result.Describe() + " cannot be read: " + err.Error()}

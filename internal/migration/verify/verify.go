@@ -121,6 +121,10 @@ type Report struct {
 	// DifferingTables are the tables and views with a difference, in their triggers too.
 	DifferingTables     source.TableNames `json:"-"`
 	HasDifferingRoutine bool              `json:"-"`
+	// UnreadableTables omits the DifferingTables in which only non-unique indexes and triggers differ.
+	UnreadableTables source.TableNames `json:"-"`
+	// DifferingObjects are the cluster's views and stored programs with a conclusive difference.
+	DifferingObjects []*catalog.Object `json:"-"`
 }
 
 // AddMismatches also updates IsEqual, which is false while any object is inconclusive.
@@ -131,8 +135,12 @@ func (r *Report) AddMismatches(mismatches ...Mismatch) {
 	for _, mismatch := range mismatches {
 		if mismatch.IsInconclusive {
 			r.InconclusiveObjects, r.InconclusiveNames[mismatch.Describe()] = append(r.InconclusiveObjects, mismatch.Descriptions...), true
-		} else {
-			r.addSchemaDifferences(mismatch.GetTableName(), mismatch.Descriptions...)
+			continue
+		}
+		if r.addSchemaDifferences(mismatch.GetTableName(), mismatch.Descriptions...); mismatch.Kind == source.KindTable {
+			r.UnreadableTables = r.UnreadableTables.Union(mismatch.GetTableName())
+		} else if mismatch.object != nil {
+			r.DifferingObjects = append(r.DifferingObjects, mismatch.object)
 		}
 	}
 	r.updateIsEqual()
@@ -154,6 +162,7 @@ func (r *Report) addSchemaDifferences(table ddl.Name, differences ...string) {
 // beginSnapshot forgets the findings about definitions, and returns selection without the tables of cluster that are not readable.
 func (r *Report) beginSnapshot(cluster *catalog.Catalog, selection source.Selection) source.Selection {
 	r.SchemaDifferences, r.UncomparedTables, r.InconclusiveObjects, r.InconclusiveNames, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, nil, nil, false
+	r.UnreadableTables, r.DifferingObjects = nil, nil
 	var unreadable []ddl.Name
 	for _, table := range cluster.ListRecopiedTables() {
 		if unreadable = append(unreadable, ddl.GetTableName(table)); table.Recopy.State == catalog.RecopyBlocked {

@@ -105,6 +105,9 @@ func (s *Session) newInvocation(ctx *expression.Context, p *program.Program, eva
 // runProgram executes a program in its own database, sql_mode and collation, and with its definer's privileges. writer may be nil.
 func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, writer ResultWriter) error {
 	object := call.Program.Object
+	if err := s.locks.RejectDifferingObjects(s.engine.config.Pipeline.Machine().State(), object); err != nil {
+		return err
+	}
 	var depth uint64
 	for _, other := range s.running {
 		depth += choose[uint64](other.Key() == object.Key(), 1, 0)

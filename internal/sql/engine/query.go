@@ -79,6 +79,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err := cmp.Or(checkNestedTables(planned, outerTables), s.checkTableLocks(planned)); err != nil {
 			return err
 		}
+		if err := s.locks.RejectDifferingObjects(s.engine.config.Pipeline.Machine().State(), planned.objects...); err != nil {
+			return err
+		}
 		if err := s.waitForComputedKeys(ctx, planned, stateBeforePlan); err != nil {
 			return err
 		}

@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// DifferingTableRecordPrefix is followed by the ID of a table that a comparison has found different from its source's.
+const DifferingTableRecordPrefix = "migration/differing/"
+
+// MarkDifferingTable returns the write that sets the result of IsDifferingTable.
+func MarkDifferingTable(table *catalog.Table, isDiffering bool) logentry.RecordWrite {
+	write := logentry.RecordWrite{Name: getDifferingTableRecordName(table)}
+	if isDiffering {
+		write.Value = []byte(table.QualifiedName())
+	}
+	return write
+}
+
+// IsDifferingTable reports whether the last comparison of table has found a difference.
+func IsDifferingTable(state *statemachine.State, table *catalog.Table) bool {
+	return state.Record(getDifferingTableRecordName(table)) != nil
+}
+
+func getDifferingTableRecordName(table *catalog.Table) string {
+	return DifferingTableRecordPrefix + strconv.FormatUint(uint64(table.ID), 10)
+}
+
+// rejectDifferingTable keeps clients from reading rows that are known not to be the source's. s may be nil.
+func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog.Table) error {
+	if !state.Gate.Mode.AcceptsUpstream() || s == nil || s.ReadsDifferingTables || !IsDifferingTable(state, table) {
+		return nil
+	}
+	return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
+}
+
+// differingObjectRecordPrefix is followed by the kind and name of a view or stored program that differs from its source's.
+// The value is a digest of the compared definition, so the record does not apply to a later one.
+const differingObjectRecordPrefix = "migration/differing_object/"
+
+func newDifferingObjectRecord(object *catalog.Object) logentry.RecordWrite {
+	return logentry.RecordWrite{
+		Name:  differingObjectRecordPrefix + string(object.Kind) + "/" + catalog.QuoteQualifiedName(object.Database, object.Name),
+		Value: strconv.AppendUint(nil, xxhash.Sum64String(object.SQL), 16),
+	}
+}
+
+// MarkDifferingObjects returns the writes after which RejectDifferingObjects rejects exactly objects.
+func MarkDifferingObjects(state *statemachine.State, objects []*catalog.Object) (writes []logentry.RecordWrite) {
+	isMarked := map[string]bool{}
+	for _, object := range objects {
+		write := newDifferingObjectRecord(object)
+		writes, isMarked[write.Name] = append(writes, write), true
+	}
+	for name := range state.ScanRecords(differingObjectRecordPrefix) {
+		if !isMarked[name] {
+			writes = append(writes, logentry.RecordWrite{Name: name})
+		}
+	}
+	return writes
+}
+
+// RejectDifferingObjects keeps clients from using a view or routine that is known not to be the source's.
+func (s *Session) RejectDifferingObjects(state *statemachine.State, objects ...*catalog.Object) error {
+	if !state.Gate.Mode.AcceptsUpstream() || s.ReadsDifferingTables {
+		return nil
+	}
+	for _, object := range objects {
+		if mark := newDifferingObjectRecord(object); bytes.Equal(state.Record(mark.Name), mark.Value) {
+			return sqlerror.New(sqlerror.OptionPrevents, "%s %s differs from its source, so only root can use it; see `transload migrate verify`",
+				object.Kind, catalog.QuoteQualifiedName(object.Database, object.Name))
+		}
+	}
+	return nil
+}
