@@ -326,7 +326,8 @@ func (b *tableBuilder) recomputesColumn(position int) bool {
 	generated := b.table.Columns[position].Generated
 	mayChange := b.hasChangedInput(generated.Expression) || b.isCopied && b.table.DependsOnTimeZone(position)
 	b.dependsOnAlgorithm = b.dependsOnAlgorithm || mayChange
-	return mayChange && (b.isCopied || !generated.Stored) || b.session.RecomputesKeys && !generated.Stored && !b.table.IsComputedOnRead(position)
+	isRequested := b.session.RecomputesKeys && (b.session.ChangedColumns == nil || b.session.ChangedColumns[b.table.Columns[position].Name])
+	return mayChange && (b.isCopied || !generated.Stored) || isRequested && !generated.Stored && !b.table.IsComputedOnRead(position)
 }
 
 func keepsCells(column, old *catalog.Column) bool {

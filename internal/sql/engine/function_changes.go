@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
@@ -34,6 +35,8 @@ var functionChanges = []functionChange{
 	{2, nil, matchAnyOperand(func(t *sqlvalue.Type) bool {
 		return t.IsColumn && t.Class() == sqlvalue.ClassDouble && t.Scale == sqlvalue.VariableScale
 	})},
+	// The letters of swe7 that replace ASCII characters are converted.
+	{2, nil, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Collation.IsSwe7() })},
 	// The result has another collation, on which an enclosing comparison may depend.
 	{2, []string{"nullif"}, func(operands []expression.Expression) bool {
 		return operands[0].Type().Kind.IsTemporal() || operands[0].Type().Kind == catalog.KindYear
@@ -69,10 +72,15 @@ func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, tex
 	_ = b.run(func() error {
 		bound, err := b.session.bindRowExpression(b.ctx, table, text)
 		// The changes before version 1 are not listed.
-		hasChanged = err == nil && (version == 0 || expression.Contains(bound.Value, isChangedCall))
+		hasChanged = err == nil && (version == 0 || version < 2 && hasChangedCharacterSet(text, bound.Value) || expression.Contains(bound.Value, isChangedCall))
 		return err
 	})
 	return hasChanged
+}
+
+// hasChangedCharacterSet reports whether release 637b8e9 ignores a collation in text, or may convert its value from swe7 differently.
+func hasChangedCharacterSet(text string, value expression.Expression) bool {
+	return strings.Contains(text, catalog.MySQL57CollationMark) || value.Type().Collation.IsSwe7()
 }
 
 // staleKeys has the parts of a table that may hold values of an earlier functions version.
@@ -120,7 +128,7 @@ func (b definitionBinder) listStaleKeys(version int, table *catalog.Table) (stal
 		return slices.ContainsFunc(changedColumns, func(input int) bool { return table.Columns[input].MayBeReadBy(text) }) || b.hasChangedSince(version, table, text)
 	}
 	for columnIndex, column := range table.Columns {
-		if column.IsVirtual() && hasChanged(column.Generated.Expression) {
+		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7()) {
 			changedColumns = append(changedColumns, columnIndex)
 		}
 	}

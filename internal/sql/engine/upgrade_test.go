@@ -75,6 +75,7 @@ func TestOnlyIndexesOnChangedFunctionsAreAvoided(t *testing.T) {
 		"IF(j->'$.a', 1, 0)": true, "f IN (0.1, 2)": true, "f NOT IN (0.1, 2)": true,
 		"CASE f WHEN 0.1 THEN 1 END": true, "changed + 1": true,
 		"NULLIF(DATE(n), 0) = 'a'": true, "NULLIF(n, 0)": false,
+		"CONVERT(n USING swe7) = 'a'": true, "CONVERT(n USING utf8mb4/*general_ci*/) = 'a'": true, "CONVERT(n USING utf8mb4) = 'a'": false,
 		"LENGTH(d)": true, "d * 2": false,
 		"TIME(n) BETWEEN '1:00' AND '2:00'": true, "n BETWEEN 1 AND 2": false,
 		"IF(j->'$.a' = 1, 1, 0)": false, "IF(n IS NULL, j->'$.a', j)": false, "n IN (1, 2)": false, "f * 2": false,
@@ -159,4 +160,23 @@ func TestStaleKeysAreNotUsedWhileFollowingASource(t *testing.T) {
 	u.Log.HasOldMember.Store(false)
 	u.updateKeysFor(time.Second)
 	u.client.RequireRows("SELECT id FROM t WHERE v = 7002", "1")
+}
+
+func TestRebuildKeepsOtherColumnsThatDependOnTheirWriter(t *testing.T) {
+	u := startUpgrade(t, 1, "SET time_zone = '+02:00';"+
+		"CREATE TABLE t (id INT PRIMARY KEY, j JSON, v INT AS (IF(j->'$.a', 7001, 0)), created DATETIME AS (j->>'$.created'), KEY (v), KEY (created));"+
+		"INSERT INTO t (id, j) VALUES (1, JSON_OBJECT('a', 1, 'created', '2024-06-01T10:00:00+00:00'))")
+	u.replaceInExpressions("7001", "7002")
+	u.finish()
+	u.client.RequireRows("SELECT HOUR(created) FROM t FORCE INDEX (v) WHERE v = 7002", "12")
+}
+
+func TestCascadeWaitsForAUniqueIndexWithStaleKeys(t *testing.T) {
+	u := startUpgrade(t, 1, "CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE unrelated (id INT PRIMARY KEY); INSERT INTO parent VALUES (1);"+
+		"CREATE TABLE child (a INT, b INT, j JSON, v INT AS (IF(j, a DIV 10, 0)), UNIQUE (v), "+
+		"FOREIGN KEY (a) REFERENCES parent (id) ON UPDATE CASCADE, FOREIGN KEY (b) REFERENCES unrelated (id) ON UPDATE CASCADE)")
+	u.client.RequireError("UPDATE parent SET id = 2", sqlerror.LockWaitTimeout)
+	u.client.MustExecute("UPDATE unrelated SET id = 2")
+	u.finish()
+	u.client.MustExecute("UPDATE parent SET id = 2")
 }
