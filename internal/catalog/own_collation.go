@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -120,18 +121,27 @@ func (c *ownCollation) splitCharacters(text []byte) iter.Seq[[]byte] {
 
 // WeightString does not pad, which no caller requests.
 func (c *ownCollation) WeightString(dst, text []byte, _ int) []byte {
-	for character := range c.splitCharacters(text) {
-		dst = c.appendWeights(dst, character)
-	}
+	dst, _ = c.appendTextWeights(dst, text)
 	return dst
 }
 
+// appendTextWeights stops at the first malformed character, with which remainder starts.
+func (c *ownCollation) appendTextWeights(dst, text []byte) (weights, remainder []byte) {
+	remainder = text
+	for character := range c.splitCharacters(text) {
+		dst, remainder = c.appendWeights(dst, character), remainder[len(character):]
+	}
+	return dst, remainder
+}
+
 func (c *ownCollation) Collate(left, right []byte, isPrefix bool) int {
-	leftWeights, rightWeights := c.WeightString(nil, left, 0), c.WeightString(nil, right, 0)
+	leftWeights, leftRemainder := c.appendTextWeights(nil, left)
+	rightWeights, rightRemainder := c.appendTextWeights(nil, right)
 	if isPrefix && bytes.HasPrefix(leftWeights, rightWeights) {
 		return 0
 	}
-	return bytes.Compare(leftWeights, rightWeights)
+	// LOCATE compares substrings that end within a character.
+	return cmp.Or(bytes.Compare(leftWeights, rightWeights), bytes.Compare(leftRemainder, rightRemainder))
 }
 
 func (c *ownCollation) Hash(hasher *vthash.Hasher, text []byte, _ int) {
