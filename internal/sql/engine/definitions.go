@@ -144,7 +144,7 @@ func (b definitionBinder) checkObject(object *catalog.Object) error {
 			return sqlerror.NewUnsupported("the function %s", name)
 		}
 	}
-	return b.checkProgram(object, true)
+	return b.checkProgram(b.session.statement.catalog, object, true)
 }
 
 // checkView also plans the query, since the planner does not support all that binds.

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -16,12 +15,13 @@ import (
 
 // checkProgram plans every statement and expression of a stored program, in all of its branches. With includesCalls, it also finds what
 // the called procedures cannot execute for this caller.
-func (b definitionBinder) checkProgram(object *catalog.Object, includesCalls bool) error {
+func (b definitionBinder) checkProgram(schema *catalog.Catalog, object *catalog.Object, includesCalls bool) error {
 	// The program's temporary tables end with this session.
-	b = b.session.engine.bindInNewSession(b.ctx.Context, b.session.statement.catalog)
+	b = b.session.engine.bindInNewSession(b.ctx.Context, schema)
 	defer b.session.Close()
 	checker := commandChecker{
-		definitionBinder: b, assignedTexts: map[string][]string{}, isInStatement: object.Kind == catalog.ObjectFunction || object.Kind == catalog.ObjectTrigger,
+		definitionBinder: b, initialCatalog: schema, assignedTexts: map[string][]string{},
+		isInStatement: object.Kind == catalog.ObjectFunction || object.Kind == catalog.ObjectTrigger,
 	}
 	if includesCalls {
 		checker.visitedProcedures = map[*catalog.Object]bool{object: true}
@@ -62,10 +62,10 @@ func (c *commandChecker) checkCalledProcedure(call *ast.ProcedureCall) {
 	}
 	c.visitedProcedures[object] = true
 	callee := *c
-	callee.err = nil
+	callee.err, callee.declarations = nil, nil
 	err := callee.checkProgramBody(object)
 	c.checksOnlySupport = callee.checksOnlySupport
-	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && !sqlerror.HasNumber(c.checkProgram(object, false), sqlerror.NotSupportedYet) {
+	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && !sqlerror.HasNumber(c.checkProgram(c.initialCatalog, object, false), sqlerror.NotSupportedYet) {
 		c.checkSupport(func() error { return err })
 	}
 }
@@ -82,6 +82,7 @@ func (c *commandChecker) checkDDL(statement *ast.DDL) {
 		c.checkText(classification.Select)
 	}
 	c.checksOnlySupport = true
+	createsTable := classification.Action == ddl.ActionCreate && classification.Object == ddl.ObjectTable
 	c.checkSupport(func() (err error) {
 		if classification.Select != "" && classification.Object == ddl.ObjectTable {
 			if session.SelectColumns, err = s.defineSelectColumns(c.ctx, &c.frame, &classification); err != nil {
@@ -90,11 +91,37 @@ func (c *commandChecker) checkDDL(statement *ast.DDL) {
 		}
 		if session.IsTemporary = s.changesTemporaryTables(&classification); session.IsTemporary {
 			_, err = s.changeTemporaryTable(c.ctx, session, statement.Text, &classification)
-		} else if classification.NamesTables() {
+		} else if createsTable {
+			err = c.defineTable(session, statement.Text)
+		} else if classification.NamesTables() || classification.Object == ddl.ObjectDatabase {
 			_, err = ddl.Plan(s.statement.catalog, session, statement.Text)
 		}
 		return err
 	})
+	if createsTable {
+		c.recheckDeclarations()
+	}
+}
+
+// defineTable adds the table of a CREATE TABLE statement to the catalog of the check's session.
+func (c *commandChecker) defineTable(session ddl.Session, text string) error {
+	planned, err := ddl.Plan(c.session.statement.catalog, session, text)
+	if err != nil {
+		return err
+	}
+	schema, err := c.session.statement.catalog.Apply(planned.Change)
+	if err == nil {
+		c.session.statement.catalog = schema
+	}
+	return err
+}
+
+// recheckDeclarations checks the cursors and handlers in scope, which may use a table that was created after their declaration.
+func (c *commandChecker) recheckDeclarations() {
+	checker := *c
+	checker.err, checker.declarations, checker.skipsDDL, checker.assignedTexts = nil, nil, true, map[string][]string{}
+	checker.checkCommands(c.declarations...)
+	c.checkSupport(func() error { return checker.err })
 }
 
 // checkText checks a statement that a program holds as text. Its placeholders are NULL.
@@ -106,52 +133,4 @@ func (c *commandChecker) checkText(text string) {
 		c.checksOnlySupport = c.checksOnlySupport || statement.ParameterCount > 0
 		c.checkCommands(statement.command)
 	}
-}
-
-// checkPreparedTexts checks the literals that source, the text of a PREPARE, is known to stand for.
-func (c *commandChecker) checkPreparedTexts(source *ast.Query) {
-	var name string
-	switch value := getOnlyItem(source).(type) {
-	case *ast.Literal:
-		c.checkText(value.Value)
-	case *ast.Variable:
-		name = getAssignedName(*value)
-	case *ast.ColumnName:
-		name = strings.ToLower(value.Name)
-	}
-	texts := c.assignedTexts[name]
-	delete(c.assignedTexts, name)
-	for _, text := range texts {
-		c.checkText(text)
-	}
-}
-
-// recordAssignedText accepts a nil value.
-func (c *commandChecker) recordAssignedText(target ast.Variable, value *ast.Query) {
-	name := getAssignedName(target)
-	switch item := getOnlyItem(value).(type) {
-	case *ast.Literal:
-		c.assignedTexts[name] = append(c.assignedTexts[name], item.Value)
-	case *ast.ColumnName:
-		if target.Scope == ast.ScopeUser {
-			c.assignedTexts[name] = append(c.assignedTexts[name], c.assignedTexts[strings.ToLower(item.Name)]...)
-		}
-	}
-}
-
-func getAssignedName(target ast.Variable) string {
-	if target.Scope == ast.ScopeUser {
-		return "@" + target.Name
-	}
-	return target.Name
-}
-
-// getOnlyItem returns the expression that query wraps, or nil. query may be nil.
-func getOnlyItem(query *ast.Query) ast.Expression {
-	if query != nil {
-		if block, isBlock := query.Tree.(*ast.Select); isBlock && len(block.Items) == 1 {
-			return block.Items[0].Value
-		}
-	}
-	return nil
 }

@@ -43,6 +43,12 @@ type commandChecker struct {
 	isInStatement bool
 	// checksOnlySupport ignores errors other than 1235. It is set after DDL, which may have outdated the catalog.
 	checksOnlySupport bool
+	// initialCatalog lacks the tables that the checked program creates.
+	initialCatalog *catalog.Catalog
+	// declarations are the cursors and handlers in scope.
+	declarations []ast.Command
+	// skipsDDL is set while declarations are checked again, so that a handler drops no table.
+	skipsDDL bool
 	// visitedProcedures is nil unless the called procedures are checked too.
 	visitedProcedures map[*catalog.Object]bool
 	// assignedTexts has the string literals that were assigned to each variable, which PREPARE may read. A user variable has the prefix @.
@@ -123,9 +129,14 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 		switch command := command.(type) {
 		case *ast.Query:
 			c.checkQueries(command)
+			if len(command.Into) == 1 {
+				c.recordAssignedText(command.Into[0], command)
+			}
 		case *ast.Block:
 			c.frame.program.EnterScope()
+			outerDeclarations := c.declarations
 			c.checkCommands(command.Statements...)
+			c.declarations = outerDeclarations
 			c.frame.program.LeaveScope()
 		case *ast.DeclareVariables:
 			c.checkQueries(command.Default)
@@ -135,8 +146,10 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 			}
 		case *ast.DeclareCursor:
 			c.checkQueries(command.Query)
+			c.declarations = append(c.declarations, command)
 		case *ast.DeclareHandler:
 			c.checkCommands(command.Body)
+			c.declarations = append(c.declarations, command)
 		case *ast.Conditional:
 			c.checkQueries(command.Operand)
 			c.frame.parameters = []sqlvalue.Value{nullValue} // The operand is the only parameter in a stored program.
@@ -153,7 +166,9 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 			c.checkQueries(command.Text)
 			c.checkPreparedTexts(command.Text)
 		case *ast.DDL:
-			c.checkDDL(command)
+			if !c.skipsDDL {
+				c.checkDDL(command)
+			}
 		case *ast.GetDiagnostics:
 			c.checkQueries(command.ConditionNumber)
 			c.checkSupport(func() error { return validateDiagnosticsItems(command) })
