@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
@@ -25,6 +26,7 @@ func TestIndexedVirtualColumns(t *testing.T) {
 			"LookupsSendEachValueOnce":                   testLookupsSendEachValueOnce,
 			"LookupsFindEntriesOfEveryType":              testLookupsFindEntriesOfEveryType,
 			"PreflightReportsUncopyableIndexes":          testPreflightReportsUncopyableIndexes,
+			"VerifyComparesInferredValues":               testVerifyComparesInferredValues,
 			"ZeroDateLiteralLeavesInvalidDatesForbidden": testZeroDateLiteralLeavesInvalidDatesForbidden,
 		} {
 			t.Run(version+"/"+name, func(t *testing.T) { test(newFixture(t, server)) })
@@ -105,6 +107,15 @@ func TestCascadeComputesInTheWritersZone(t *testing.T) {
 	require.NotNil(f.t, f.node.Machine.State().Catalog.Table(f.database, "ambiguous").Recopy)
 }
 
+func TestVirtualTimestampLoadsInTheGlobalZone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mysqltest.Start(t, "--default-time-zone=+09:00"))
+	f.execute("CREATE TABLE t (input DATETIME, v TIMESTAMP AS (input) NULL, KEY v (v))", defaultSettings, "INSERT INTO t (input) VALUES ('2020-01-01 12:00:00')")
+	f.load(load.Options{})
+	f.requireEqual()
+	require.Equal(t, []string{"2020-01-01 03:00:00"}, f.listClusterValues("t"))
+}
+
 func testPreflightReportsUncopyableIndexes(f *fixture) {
 	const day, quotient = "DATE AS (DATE(input))", "DECIMAL(30, 20) AS (id / 7)"
 	const otherZone, otherScale = "time_zone = '+09:00'", "div_precision_increment = 12"
@@ -139,6 +150,50 @@ func testPreflightReportsUncopyableIndexes(f *fixture) {
 	for _, finding := range report.Findings {
 		if finding.Severity == preflight.SeverityError && strings.Contains(finding.Problem, "has virtual values") {
 			actual = append(actual, finding.Subject)
+		}
+	}
+	require.ElementsMatch(f.t, expected, actual)
+}
+
+func testVerifyComparesInferredValues(f *fixture) {
+	const quotient, otherScale = "DECIMAL(30, 20) AS (id / 7)", "div_precision_increment = 12"
+	const text = "CHAR(40) CHARSET latin1 AS (CONCAT(id / 7))"
+	var names, expected, actual []string
+	f.createNumbers(6)
+	for index, c := range []struct {
+		column, keys, name, settings string
+		differs                      bool
+	}{
+		{quotient, "KEY v (v))", "'a'", otherScale, true},
+		{quotient, "KEY v (v DESC)) PARTITION BY HASH (id) PARTITIONS 3", "'a'", otherScale, true},
+		{quotient, "KEY v (name(2), v))", "n", otherScale, true},
+		{quotient, "PRIMARY KEY (id), UNIQUE v (name, v))", "NULL", otherScale, true},
+		{quotient, "PRIMARY KEY (id), UNIQUE v (name(2), v))", "NULL", otherScale, true},
+		{text, "KEY v (name, v))", "n", otherScale, true},
+		{quotient, "PRIMARY KEY (id), UNIQUE v (name, v))", "n", otherScale, false},
+		{"DATE AS (DATE(input))", "KEY v (v))", "'a'", "time_zone = '+09:00'", false},
+		{"DATE AS (DATE(name))", "KEY v (v))", "CONCAT('2020-02-', IF(@@sql_mode = 'ALLOW_INVALID_DATES', 30, 20))", "sql_mode = ALLOW_INVALID_DATES", false},
+	} {
+		for variant, settings := range []string{"SET " + c.settings, defaultSettings} {
+			name := fmt.Sprint("t", index, "_", variant)
+			f.execute(fmt.Sprintf("CREATE TABLE %s (id INT, name VARCHAR(10), input TIMESTAMP NULL, counter INT, v %s, %s", name, c.column, c.keys), "FLUSH LOCAL TABLES", settings,
+				fmt.Sprintf("INSERT INTO %s (id, name, input) SELECT n, %s, FROM_UNIXTIME(1e9 + 9000 * n) FROM numbers", name, c.name), defaultSettings)
+			if names = append(names, name); c.differs && variant == 0 {
+				expected = append(expected, name)
+			}
+		}
+	}
+	f.execute("FLUSH LOCAL TABLES")
+	f.load(load.Options{})
+	// InnoDB hides the entries of these rows from the snapshot.
+	report, err := f.tryVerify(verify.Options{}, func() {
+		f.execute("SET sql_mode = ALLOW_INVALID_DATES", "FLUSH LOCAL TABLES", "UPDATE "+names[len(names)-2]+" SET counter = 1 WHERE id < 9", defaultSettings, "FLUSH LOCAL TABLES")
+	})
+	require.NoError(f.t, err)
+	for _, table := range report.Tables {
+		if table.DifferenceCount > 0 {
+			assert.Equal(f.t, []verify.Difference{{Kind: verify.SourceIndexMismatch, Key: "`v`"}}, table.Differences, table.Name)
+			actual = append(actual, table.Name)
 		}
 	}
 	require.ElementsMatch(f.t, expected, actual)

@@ -155,8 +155,7 @@ func (c *checker) checkIndexedValues(ctx context.Context, table *catalog.Table) 
 	index, err := scan.FindUncopyableIndex(ctx, c.conn, table)
 	if index != nil {
 		c.addError("TABLE "+table.QualifiedName(), "index "+catalog.QuoteIdentifier(index.Name)+" has virtual values from a session whose "+
-			"settings are not the global ones, and SQL cannot tell to which rows they belong",
-			"give the table an integer primary key and an index on that virtual column alone, in a session with the application's settings; or make those settings global")
+			"settings are not the global ones, and SQL cannot tell to which rows they belong", scan.UncopyableIndexHint)
 	}
 	return err
 }

@@ -159,12 +159,8 @@ func (l *indexLookup) scanEntries(ctx context.Context, visit rowVisitor) error {
 }
 
 func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition string, visit func(cells [][]byte) error) (err error) {
-	table := l.rangeQuery.Table
-	query := l.rangeQuery.newQuery(selectList + formatFromIndex(table, l.index) + " WHERE " + condition)
-	if l.index.Invisible {
-		query.Hints = invisibleIndexHint
-	}
-	if IsOrdered(table) {
+	query := l.rangeQuery.newIndexQuery(l.index, selectList, " WHERE "+condition)
+	if IsOrdered(l.rangeQuery.Table) {
 		// No single lookup is long enough to yield to DDL, which must not wait for all of them.
 		if err = l.rangeQuery.visitRows(ctx, l.conn, query, visit); err == nil {
 			err = l.conn.ReleaseMetadataLocks(ctx)
@@ -173,8 +169,21 @@ func (l *indexLookup) visitEntries(ctx context.Context, selectList, condition st
 		// The time limit ends a wait behind DDL that waits for the scan of the table.
 		err = l.conn.VisitRows(ctx, "SELECT /*+ MAX_EXECUTION_TIME(1500) "+query.Hints+" */ "+query.Text, visit)
 	}
+	return l.rangeQuery.translateMissingIndex(l.index, err)
+}
+
+func (p *RangeQuery) newIndexQuery(index *catalog.Index, selectList, clauses string) source.ReadQuery {
+	query := p.newQuery(selectList + formatFromIndex(p.Table, index) + clauses)
+	if index.Invisible {
+		query.Hints = invisibleIndexHint
+	}
+	return query
+}
+
+// translateMissingIndex turns the error of a query on index into source.ErrDefinitionChanged if the source lacks that index.
+func (p *RangeQuery) translateMissingIndex(index *catalog.Index, err error) error {
 	if source.GetErrorNumber(err) == mysql.ER_KEY_DOES_NOT_EXITS {
-		return fmt.Errorf("the source lacks index %s of %s: %w", catalog.QuoteIdentifier(l.index.Name), table.QualifiedName(), source.ErrDefinitionChanged)
+		return fmt.Errorf("the source lacks index %s of %s: %w", catalog.QuoteIdentifier(index.Name), p.Table.QualifiedName(), source.ErrDefinitionChanged)
 	}
 	return err
 }

@@ -25,6 +25,9 @@ const (
 	sampleHints = "/*+ MAX_EXECUTION_TIME(1000) " + invisibleIndexHint + " */ "
 )
 
+// UncopyableIndexHint says how to make the entries of an index identifiable.
+const UncopyableIndexHint = "give the table an integer primary key and an index on that virtual column alone, in a session with the application's settings; or make those settings global"
+
 var concurrentDDLErrors = []uint16{mysql.ER_BAD_DB_ERROR, mysql.ER_NO_SUCH_TABLE, mysql.ER_BAD_FIELD_ERROR, mysql.ER_KEY_DOES_NOT_EXITS, mysql.ER_TABLE_DEF_CHANGED}
 
 // FindUncopyableIndex returns an index of table with a virtual value that RangeQuery.Read would not give its row, or nil.

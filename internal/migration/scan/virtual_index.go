@@ -262,8 +262,9 @@ func (v *virtualIndex) resolveWithSettings(ctx context.Context, rows []*pendingR
 		}
 		pending.triedValues = append(pending.triedValues, values)
 		if v.findsOnlyValues(settings) && values != v.encodeValues(pending.row) {
-			// Rows with any settings have NULL.
-			if slices.ContainsFunc(v.resolvedColumns, func(columnIndex int) bool { return candidate[columnIndex] == nil }) {
+			// Rows with any settings have NULL. If no lookup has excluded the source's value, another row may well have a rounded one.
+			if slices.ContainsFunc(v.resolvedColumns, func(columnIndex int) bool { return candidate[columnIndex] == nil }) ||
+				!settings.changesDateModes && !v.canFindRow(candidate) {
 				continue
 			}
 			if hasEntry, err := v.hasEntry(ctx, candidate); err != nil {

@@ -84,9 +84,7 @@ const maxZoneOffset = 14 * time.Hour
 
 // listWriterZones returns the likely zones of a session, or nil if the generated columns at columnIndexes do not depend on it.
 func listWriterZones(table *catalog.Table, columnIndexes []int, maxOffset time.Duration) (zones []*time.Location) {
-	if slices.ContainsFunc(columnIndexes, func(columnIndex int) bool {
-		return table.DependsOnTimeZone(columnIndex) || table.Columns[columnIndex].Type.Kind == catalog.KindTimestamp
-	}) {
+	if slices.ContainsFunc(columnIndexes, table.DependsOnTimeZone) {
 		for offset := -12 * time.Hour; offset <= maxOffset; offset += 15 * time.Minute {
 			zones = append(zones, time.FixedZone("", int(offset.Seconds())))
 		}

@@ -53,6 +53,9 @@ func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Ta
 func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, confirmUnchanged func(*catalog.Table) error) error {
 	comparison := rangeQueryComparison{reader: c.reader, table: c.table, prefix: c.Prefix, savePrefix: c.savePrefix}
 	readError := comparison.compare(ctx, rangeQuery)
+	if readError == nil && comparison.Result.DifferenceCount == 0 {
+		readError = comparison.compareInferredIndexes(ctx, rangeQuery)
+	}
 	if err := cmp.Or(confirmUnchanged(c.table), readError); err != nil {
 		return err
 	}

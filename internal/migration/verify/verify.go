@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -69,6 +70,8 @@ const (
 	RowExtra DifferenceKind = "extra"
 	// IndexMismatch is an index of the cluster whose entries do not match the cluster's rows.
 	IndexMismatch DifferenceKind = "index"
+	// SourceIndexMismatch is an index of the source with virtual values that the cluster's rows lack.
+	SourceIndexMismatch DifferenceKind = "source_index"
 )
 
 // Difference is one differing row or index.
@@ -193,6 +196,8 @@ func (r *TableResult) ListDifferences() (lines []string) {
 			RowMissing:    "row " + difference.Key + " is missing in the cluster",
 			RowExtra:      "row " + difference.Key + " is only in the cluster",
 			IndexMismatch: "index " + difference.Key + " does not match the cluster's rows",
+			SourceIndexMismatch: "the source's index " + difference.Key + " has other virtual values than the cluster. If no row differs, " +
+				"a session wrote them with settings that are not the global ones. Before a recopy, " + scan.UncopyableIndexHint,
 		}[difference.Kind]
 		lines = append(lines, name+": "+description)
 	}
