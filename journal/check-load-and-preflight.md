@@ -1,7 +1,7 @@
 # An independent check of the load and the preflight
 
 It covers [the readers' mode](source-table-cache.md), [indexed virtual values](indexed-virtual-values.md) and [labels](enum-labels.md).
-It did not try the [check of stored programs](program-check.md) or the [new collations](own-collations.md).
+A second pass covers the first one's fixes, the [check of stored programs](program-check.md) and the [new collations](own-collations.md).
 
 ## Global modes
 
@@ -59,9 +59,50 @@ Two scripts had been replaced by weaker Go tests. One test compared stored cells
 Both scripts are now in test/repro/regression, and the second compares a replica of the cluster with one of MySQL.
 `testPreflightNamesEachProblem` lost its emoji label rightly: other tests require the true label, and the error without the privilege.
 
+The replica script did not assert that MySQL's own replica differs from its primary, so it could have passed without the effect. It now does, and passes.
+
+## The comparison reads the entries that no lookup identifies
+
+`verify` passed when an entry outside the preflight's sample differed. Such entries cannot be matched to rows, but a covering scan returns their values.
+The comparison now counts their hashes in 65,536 buckets and subtracts those of the cluster's rows. That costs one scan of the index and one of the cluster's table.
+Equal multisets would be too strict, because InnoDB hides the entry of a row that changed after the snapshot if the reader computes another value. So only a surplus on the source counts.
+A differing entry that is itself hidden escapes that run.
+
+The matrix had 11 expressions and 9 kinds of key, of which MySQL accepts 76 pairs, under continuous updates. It ran on 8.4 at UTC and +09:00 through a rollback, and on 5.7 through `verify`.
+It and the new Go test found two faults of the load that need no unusual session:
+
+| Fault | Fix |
+|---|---|
+| With NULL in a unique index that has a prefix, a row took another row's value if any `div_precision_increment` gave it. `id / 7` loaded as 0 | A row that no lookup can find tries only the date modes |
+| A virtual `TIMESTAMP` of a `DATETIME` loaded in UTC under a global zone of +09:00 | It counts as dependent on the zone, so each reader computes it. In another zone than the writer's, results now equal MySQL's table scan, not its covering scan |
+
+Cascades in five time zones into eight child tables gave equal rows. Zones with daylight saving time were not tried.
+
+## Stored programs
+
+96 procedures went through `migrate check` of both this version and 637b8e9, and were then called on the cluster.
+
+| Result | Before | After | Cases |
+|---|---|---|---|
+| False finding that 637b8e9 lacked | 4 | 0 | A fragment such as `'DROP '`, or a template, was checked as a statement although `CONCAT` or `REPLACE` changes it |
+| Missed error 1235 | 9 | 1 | A cursor or handler declared before its temporary table; statements on a permanent table that the program creates; `CREATE DATABASE`; constant text from `CONCAT`, `SELECT ... INTO` or another variable |
+
+The check does not apply `DROP TABLE` to a permanent table, because other branches still use it. So it misses an unsupported new definition of a table that exists.
+
+## Collations
+
+24 tables covered the three collations with unique, prefix, descending and partition keys. Their rows were equal after the load, the stream and the rollback. 21 of 2,232 queries differed:
+
+| Count | Cause |
+|---|---|
+| 12 | `LOCATE` in `utf8mb3_general_mysql500_ci` matched `a` and half a character with `ä`. Fixed |
+| 6 | MySQL's prefix index in `latin1_german2_ci` misses rows. The cluster equals MySQL's table scan |
+| 3 | The documented rejection of naming a `KEY` partition |
+
 ## What remains
 
-- An unidentifiable entry outside the sample, or written between the preflight and the copy, gets the value in the global settings (`unsampled_virtual_entry_gets_global_settings.py`).
+- If the only index has a prefix of the virtual column itself, SQL cannot read its entries. One outside the preflight's sample may get the value in the global settings (`prefix_of_virtual_column_gets_global_settings.py`).
+  Without a key, a lookup for each row would be quadratic in the rows that share a prefix.
 - A session's own `lc_time_names` still costs an index scan for each 4,096 rows. The values are right.
 - After over 2,000 zero results of a generated `STR_TO_DATE`, a rollback under writes compares that table in its freeze. Rollbacks with a million rows took 2.7 s, and 6.4 s with an index on the column.
   A much larger table would time out.

@@ -23,6 +23,7 @@ def replicate_zero_dates(primary: Server) -> list[list[tuple]]:
 
 def scenario() -> None:
     expected, actual = replicate_zero_dates(MySQL()), replicate_zero_dates(Cluster(1).nodes[0])
+    expect(expected[2] != expected[3], f"the replica of MySQL has the row of its primary under NO_ZERO_DATE: {expected}")
     expect(actual == expected and actual[0] == actual[1], f"MySQL and its replica have {expected}, and the cluster and its replica {actual}")
 
 
