@@ -36,7 +36,7 @@ A migration from each version loaded and streamed such tables, cut over, wrote t
   which is how such a column arises. A recopy would follow ordinary DDL on MySQL 8. The stream instead reads the column from the source, with one query for each such statement.
 - **`AUTO_INCREMENT`.** The counter now ends just before the next value of the series. Nothing changes for the increment 1. MySQL 5.7 can return a smaller value after a decrease.
 - **Error 1713.** An expression counts as a virtual column. The misses were unexpected: InnoDB logs a value on the page whole, even if ten bytes of it are indexed.
-- **`FLOAT` as text.** A column has 12 characters, and a `DOUBLE` column 24. MySQL 5.7 has no limit. Following the source's version would make index keys depend on a variable, so the cluster follows 8.4.
+- **`FLOAT` as text.** A column has 12 characters, and a `DOUBLE` column 24. MySQL 5.7 has no limit. Index keys must not depend on a variable, so they follow 8.4.
 
 ## Undefined in MySQL
 
@@ -50,9 +50,47 @@ Three forms of `? / ?`, and its scale as seconds, give Transload's result in MyS
 The test of stateful calls is as strict as its script, which allowed error 1235. joined_write_plans.txt was weaker in two ways. It counted one of three triggers, and now counts all.
 It ran the first deletion only with a hint, and did not show that MySQL has two results. mysql_write_depends_on_plan_or_cache.py runs it without one, and tries every order in MySQL.
 
+## Second check
+
+A third person closed the differences above, and tested the fixes of the first check.
+
+**Stateful calls in derived tables.** 29 derived queries ran with a counting function and with `RAND(8)`, in 16 forms of writes.
+Of the 928 statements, 690 are now equal and 180 get error 1235. The other 58 evaluate the call in the select list or order of groups.
+
+| Form | Outcome |
+|---|---|
+| In the select list of `GROUP BY` | Undefined. MySQL calls it for each row, but for each group under `SQL_BIG_RESULT`, as the cluster does. mysql_write_depends_on_plan_or_cache.py shows both. |
+| An alias that `HAVING` reads | Error 1235. No tried plan of MySQL makes one call for each result row. |
+| Groups that are sorted by a function with side effects | Error 1235. The guess that an index would give one call for each group was wrong. |
+| `LIMIT` or `ORDER BY` over a materialized table, in an `INSERT` | Fixed: the table is stored first. |
+| `LIMIT` over such a table with side effects, and a filter or join | Error 1235. MySQL pushes the filter down, so storing all rows would give other values. This also rejects some that had agreed, 11 of them joins. |
+| A merged column in `ON DUPLICATE KEY UPDATE` | Fixed: the call repeats for each duplicate. Error 1235 stays for a join, a sort, a query of the target, an item that reads a column, and a `RAND` that is not inserted. |
+
+**Index expressions.** 100 expressions, and 9 forms over 27 column types, were compared with 8.4. `SUBSTR` ignored its start, `QUOTE` added two characters,
+a binary concatenation counted characters, and a `DOUBLE(M,D)` counted M instead of 22. The last gave `SUBSTR(price, -12)` the length 0, which an index rejects since 637b8e9.
+Constants of an index were not checked, so every comparison with an invalid date was accepted, not only `NULLIF`. index_expression_types.txt has the limits.
+MySQL underestimates `REPLACE`. Copying that everywhere made `CREATE TABLE ... SELECT` truncate values, so only the validation of an index copies it.
+
+**`FLOAT` as text** now follows `transload_mysql_version`. MySQL 8.0.21 has no limit either. The first release with one is unknown; 8.0.22 is assumed.
+On 400 values, 17 of 19 forms equal 5.7.20, including generated and indexed virtual columns, and two get error 1235. Under an older version, a query does not use
+a functional index on such text.
+
+**Tests of the first check's fixes.**
+
+| Subject | Result |
+|---|---|
+| Hidden defaults beside a 637b8e9 member | All members agree, and the feature starts after the upgrade (hidden_default_in_rolling_upgrade.py) |
+| Six sessions with changing series, rollbacks and three killed leaders | No repetition in at least 12,000 IDs (auto_increment_series_across_leaders.py) |
+| 200 `AUTO_INCREMENT` histories | 4 differ, all at the end of a `TINYINT`; 3 only in the error number |
+| Histories after `DROP DEFAULT` | The run timed out. Its first 7 differences had a nullable column. |
+| Error 1713 on 91 tables of up to 60 columns | 27 changes fail on both sides, and none only in MySQL. Two fail only here; both update all 60 columns, of which 10 are indexed. |
+| replay_alters_create_select_definition.py without `NO_ZERO_DATE` | As strict: release 443ddc7 fails all three comparisons, and MySQL gives error 1067 for the former statement |
+
 ## What remains
 
 - The load loses a hidden default, as a dump does. `OPTIMIZE TABLE` was not changed to add one. If a lagging stream finds the column renamed, the cutover asks for a recopy.
-- Index expressions with `REPLACE`, `QUOTE`, `CONCAT_WS` or a negative `SUBSTR` get another length, so either side may reject one near the limit. Only MySQL rejects `NULLIF(datetime, '')` there.
+- dropped_default_and_last_ids_differ.py has two cases of a nullable column after `DROP DEFAULT`, and one of a nearly exhausted series.
+- An index on a `REPLACE` whose result exceeds MySQL's estimate accepts the row, where strict MySQL gives error 3907. The reverse stream applied such rows.
+- An integer variable accepts `1.0`, as in 637b8e9. MySQL gives error 1232.
 - The undo bound ignores functional indexes without entries, and was measured only with 16 KiB pages.
 - A generated `TIMESTAMP NOT NULL` that computes NULL gets error 1048, as in 8.4, also after a takeover from 5.7.

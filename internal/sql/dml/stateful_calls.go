@@ -17,6 +17,8 @@ var (
 		"store the rows of the subquery in an earlier statement")
 	errStatefulColumn = sqlerror.NewUnsupported("a write that reads a derived column with RAND(seed), or a stored function with side effects, " +
 		"more than once; give the derived table a LIMIT")
+	errStatefulLimit = sqlerror.NewUnsupported("a write with LIMIT over a filtered or joined derived table that calls a stored function with side effects; " +
+		"give the derived table a LIMIT")
 	errStatefulGroupOrder = sqlerror.NewUnsupported("a write that sorts groups by a stored function with side effects; group the rows in a derived table")
 	errStatefulAlias      = sqlerror.NewUnsupported("a write whose HAVING reads a select list item with RAND(seed), or a stored function with side effects; " +
 		"compute the item in a derived table with a LIMIT")
@@ -42,10 +44,13 @@ func validateStatefulCalls(query plan.Node, values []plan.Expression) (err error
 	}
 	visitNode := func(node plan.Node) {
 		addMergedStatefulColumns(statefulColumns, node)
-		if isHavingWithStatefulAlias(node) {
+		switch {
+		case isHavingWithStatefulAlias(node):
 			err = errStatefulAlias
-		} else if sortsGroupsByEffects(node) {
+		case sortsGroupsByEffects(node):
 			err = errStatefulGroupOrder
+		case limitsFilteredEffects(node):
+			err = errStatefulLimit
 		}
 		for _, root := range plan.ListExpressions(node) {
 			expression.Visit(root, visitExpression)
@@ -99,7 +104,7 @@ func sortsGroupsByEffects(node plan.Node) (hasEffects bool) {
 		return false
 	}
 	for {
-		hasEffects = hasEffects || slices.ContainsFunc(plan.ListExpressions(node), func(e plan.Expression) bool { return expression.Contains(e, isCallWithEffects) })
+		hasEffects = hasEffects || hasCallWithEffects(node)
 		switch node = plan.ListInputs(node)[0]; node.(type) {
 		case *plan.Project, *plan.Filter:
 		case *plan.Group:
@@ -108,6 +113,33 @@ func sortsGroupsByEffects(node plan.Node) (hasEffects bool) {
 			return false
 		}
 	}
+}
+
+func hasCallWithEffects(node plan.Node) bool {
+	return slices.ContainsFunc(plan.ListExpressions(node), func(e plan.Expression) bool { return expression.Contains(e, isCallWithEffects) })
+}
+
+// limitsFilteredEffects reports whether node is a LIMIT that would skip side effects of a filtered or joined table which MySQL
+// materializes.
+func limitsFilteredEffects(node plan.Node) bool {
+	limit, isLimit := node.(*plan.Limit)
+	return isLimit && streamsFilteredEffects(limit.Input, false)
+}
+
+func streamsFilteredEffects(node plan.Node, isFiltered bool) (hasEffects bool) {
+	switch node := node.(type) {
+	case *plan.Project:
+	case *plan.Filter, *plan.Join:
+		isFiltered = true
+	case *plan.Derived:
+		if isFiltered && node.Shared != nil && !node.Shared.IsMerged && !node.IsStoredOnce() {
+			plan.VisitNodes(node, func(inner plan.Node) { hasEffects = hasEffects || hasCallWithEffects(inner) })
+		}
+		return hasEffects
+	default:
+		return false
+	}
+	return slices.ContainsFunc(plan.ListInputs(node), func(input plan.Node) bool { return streamsFilteredEffects(input, isFiltered) })
 }
 
 // materializeStatefulTables keeps the LIMIT and ORDER BY of node from changing the stateful calls of a derived table that MySQL

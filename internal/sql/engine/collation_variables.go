@@ -25,17 +25,20 @@ func getCompanion(name string, value any) (companion, companionValue string) {
 	return "", ""
 }
 
+func acceptsCollationID(definition *sysvar.Definition) bool {
+	return strings.HasPrefix(definition.Name, "character_set_") || strings.Contains(definition.Name, "collation_")
+}
+
 // resolveCollationID returns the assignment by name that is equivalent to one of a collation's ID, as mysqlbinlog writes it, to a
 // character set or collation variable. It returns any other assignment unchanged.
 func resolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*sysvar.Definition, sqlvalue.Value) {
-	isCharacterSet := strings.HasPrefix(definition.Name, "character_set_")
 	id, isNumber := expression.ToUnsigned(value.Datum)
 	collation := catalog.Collation(id)
-	if !isCharacterSet && !strings.Contains(definition.Name, "collation_") || !isNumber || value.Type.Class() != sqlvalue.ClassInteger || id > math.MaxUint16 || !collation.IsSupported() {
+	if !acceptsCollationID(definition) || !isNumber || value.Type.Class() != sqlvalue.ClassInteger || id > math.MaxUint16 || !collation.IsSupported() {
 		return definition, value
 	}
 	name := collation.Name()
-	if isCharacterSet {
+	if strings.HasPrefix(definition.Name, "character_set_") {
 		if companion, _ := getCompanion(definition.Name, collation.CharsetName()); companion != "" {
 			definition = sysvar.Lookup(companion)
 		} else {

@@ -46,6 +46,7 @@ func TestWriteWithUnknownCallCountIsRejected(t *testing.T) {
 		"UPDATE t JOIN (SELECT id, RAND(8) AS r FROM u) d USING (id) SET x = r WHERE r > 0.5",
 		"INSERT INTO t SELECT n + 2, n FROM (SELECT get_next() AS n FROM u) d",
 		"INSERT INTO t SELECT id + 2, get_next() AS n FROM u HAVING n > 0",
+		"INSERT INTO t SELECT id + 2, n FROM (SELECT DISTINCT id, get_next() AS n FROM u) d WHERE id > 0 LIMIT 1",
 		"INSERT INTO t SELECT x + 2, get_next() AS n FROM u GROUP BY x ORDER BY n",
 		"UPDATE t JOIN (SELECT x AS id, RAND(8) AS r FROM u GROUP BY x HAVING r > 0.3) d USING (id) SET x = r",
 		"INSERT INTO t SELECT id, 0 FROM (SELECT id, RAND(8) AS r FROM u) d ON DUPLICATE KEY UPDATE x = r",

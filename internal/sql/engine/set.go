@@ -93,6 +93,8 @@ func convertVariable(ctx *expression.Context, definition *sysvar.Definition, val
 		return nil, nil
 	} else if value.IsNull() {
 		return nil, sysvar.NewWrongValueError(definition.Name, "NULL")
+	} else if class := value.Type.Class(); acceptsCollationID(definition) && (class == sqlvalue.ClassDecimal || class == sqlvalue.ClassDouble) {
+		return nil, &sqlerror.Error{Number: 1232, SQLState: "42000", Message: "Incorrect argument type to variable '" + definition.Name + "'"}
 	}
 	text, err := expression.ToText(ctx, value.Datum, value.Type)
 	if err != nil {
