@@ -11,3 +11,7 @@
 **Test.** `test/repro/regression/restored_cluster_writes_to_old_source.py`.
 
 **Cost.** None.
+
+**A race remained.** On a busy machine the test failed in one of six runs. The server UUID changes only with the restored cluster's first commit.
+A source that reconnected before that commit passed the check, and then received the restored cluster's writes. A request for the binlog now waits
+for the new identity. Delaying only that commit did not reproduce the loss: the dump must also begin after it. With two failpoints the test fails in five of five runs without the fix. The other reader of the record outside an epoch, the proxy, already checked the identity.

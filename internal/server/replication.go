@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/binlogserver"
@@ -51,11 +52,12 @@ func (c *connection) dumpBinlog(ctx context.Context, command []byte) error {
 	c.process.begin("Binlog Dump GTID", "")
 	config := &c.server.config
 	target := replica{connection: c}
-	var err error
-	if config.PrepareReplica != nil {
-		target.convertEvent, err = config.PrepareReplica(config.Pipeline.Machine().State(), c.login.User)
+	state, err := config.Pipeline.WaitForIdentity(ctx)
+	if err == nil && config.PrepareReplica != nil {
+		target.convertEvent, err = config.PrepareReplica(state, c.login.User)
 	}
 	if err == nil {
+		failpoint.Trigger("before-binlog-dump")
 		err = config.Binlog.Dump(ctx, command, target)
 	}
 	if _, isForReplica := sqlerror.As(err); isForReplica {

@@ -11,8 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -137,6 +140,7 @@ func (e *Epoch) ensureIdentity() error {
 	if e.State().ClusterID == clusterID {
 		return nil
 	}
+	failpoint.Trigger("before-identity")
 	transaction := &logentry.Transaction{Identity: logentry.NewIdentity(clusterID, e.State().Identity)}
 	if e.State().Catalog.TableCount() == 0 {
 		version := statemachine.FunctionsVersion
@@ -152,6 +156,20 @@ func (e *Epoch) ensureIdentity() error {
 func (p *Pipeline) HasFormerIdentity(state *statemachine.State) bool {
 	clusterID := p.log.ClusterID()
 	return clusterID != "" && clusterID != state.ClusterID
+}
+
+// WaitForIdentity returns the first state for which HasFormerIdentity is false. An earlier one looks like that of the original cluster.
+func (p *Pipeline) WaitForIdentity(ctx context.Context) (state *statemachine.State, err error) {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = poll.WaitUntil(ctx, func() error {
+		if state = p.machine.State(); p.HasFormerIdentity(state) {
+			return ErrNoQuorum
+		}
+		return nil
+	})
+	return state, err
 }
 
 // Machine returns the state machine.

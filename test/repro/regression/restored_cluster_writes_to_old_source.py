@@ -1,4 +1,5 @@
 """The old source applies no write of a cluster that is restored at the address of the original."""
+import os
 import shutil
 import subprocess
 import time
@@ -20,6 +21,16 @@ def scenario() -> None:
     restored = Cluster(1, start=False) if IS_CONTROL else cluster
     node = restored.nodes[0]
     subprocess.run([TRANSLOAD, "restore", *node.command[2:], "--input", backup], check=True, capture_output=True)
+    # In a binary with failpoints, the source requests the binlog before the commit of the new identity, and the dump begins after it.
+    os.environ["TRANSLOAD_FAILPOINT_DIRECTORY"] = str(DIRECTORY)
+    failpoints = "before-identity", "before-binlog-dump"
+    for name in failpoints:
+        (DIRECTORY / name).write_text("wait")
+    node.start()
+    for name in failpoints:
+        time.sleep(3)
+        for suffix in "", ".waiting":
+            (DIRECTORY / (name + suffix)).unlink(missing_ok=True)
     restored.start()
     node.query("UPDATE d.accounts SET balance = balance + 1")
     time.sleep(15)
