@@ -154,6 +154,8 @@ type binder struct {
 	changesRows bool
 	// writes also includes INSERT. buffersResult is SQL_BUFFER_RESULT.
 	writes, buffersResult bool
+	// isTableDefinition says that the values may be stored in an index, so the version of MySQL must not change them.
+	isTableDefinition bool
 }
 
 // Bind binds a query, INSERT, UPDATE or DELETE. database is the default database, or empty.
@@ -181,7 +183,7 @@ func Bind(ctx *expression.Context, environment Environment, database string, tre
 
 // BindRowExpression binds an expression of the definition of table, such as that of a generated column.
 func BindRowExpression(ctx *expression.Context, environment Environment, table *catalog.Table, tree ast.Expression) (bound plan.RowExpression, err error) {
-	s := scope{binder: &binder{ctx: ctx, environment: environment}, database: table.Database, block: &block{}, clause: clauseSelect}
+	s := scope{binder: &binder{ctx: ctx, environment: environment, isTableDefinition: true}, database: table.Database, block: &block{}, clause: clauseSelect}
 	err = catchFailure(func() {
 		reference := &Reference{Relation: Relation{Table: table}, Database: table.Database, Name: table.Name}
 		s.visible = newNamespace(s.bindStoredTable(&ast.Table{}, reference))

@@ -20,6 +20,7 @@ type block struct {
 	items []*item
 	// innerJoinConditions has the conjuncts of the inner joins that are bound so far.
 	innerJoinConditions []plan.Expression
+	outerJoins          []*plan.Join
 
 	hasGroupBy, hasRollup bool
 	keys                  []plan.Definition

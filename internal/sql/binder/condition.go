@@ -26,9 +26,7 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 		}
 	}
 	for i, conjunct := range conjuncts {
-		if conjuncts[i] = must(expression.NewCondition(s.ctx, conjunct)); !s.ctx.ComparesJSONConditions() {
-			conjuncts[i] = expression.Replace(conjuncts[i], s.convertJSONCondition)
-		}
+		conjuncts[i] = must(expression.NewCondition(s.ctx, s.convertJSONCondition(conjunct)))
 	}
 	if position == clauseOn {
 		return conjuncts
@@ -37,7 +35,7 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 	if position == clauseHaving {
 		return conjuncts
 	}
-	if s.block.isQuery {
+	if s.roundSimplifiedJoins(conjuncts); s.block.isQuery {
 		s.roundLookupTimes(conjuncts, s.visible.tables)
 	} else {
 		conjuncts = s.addStorableTextConditions(conjuncts, s.visible.tables)
@@ -45,12 +43,14 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 	return s.addLookupConditions(conjuncts, s.visible.tables)
 }
 
-// convertJSONCondition returns nil unless e is the truth value of a JSON value, and then that of its conversion to a number.
-func (b *binder) convertJSONCondition(e plan.Expression) plan.Expression {
-	if !isCallOf(e, "truth") || e.Operands()[0].Type().Class() != sqlvalue.ClassJSON {
-		return nil
+var logicalFunctions = []string{ast.OperatorAnd, ast.OperatorOr, ast.OperatorNot, "xor", "is true", "is false"}
+
+// convertJSONCondition converts a JSON condition to a number if the version of MySQL does.
+func (b *binder) convertJSONCondition(condition plan.Expression) plan.Expression {
+	if b.ctx.ComparesJSONConditions() || b.isTableDefinition || condition.Type().Class() != sqlvalue.ClassJSON {
+		return condition
 	}
-	return b.newCall("truth", b.newCall("+", e.Operands()[0], newInteger(0)))
+	return b.newCall("+", condition, newInteger(0))
 }
 
 func appendConjuncts(conjuncts []plan.Expression, e plan.Expression) []plan.Expression {

@@ -1,6 +1,8 @@
 package binder
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/builtin"
@@ -75,6 +77,12 @@ func (s *scope) bindOperand(e ast.Expression) (plan.Expression, *column) {
 }
 
 func (b *binder) newCall(name string, operands ...plan.Expression) plan.Expression {
+	if !b.ctx.ComparesJSONConditions() && slices.Contains(logicalFunctions, name) {
+		operands = slices.Clone(operands)
+		for i, operand := range operands {
+			operands[i] = b.convertJSONCondition(operand)
+		}
+	}
 	return must(expression.NewCall(b.ctx, name, operands...))
 }
 
@@ -112,6 +120,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	case ast.OperatorEqual, ast.OperatorNotEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater,
 		ast.OperatorGreaterOrEqual:
 		s.inlineFoldedSubquery(e, operands)
+		s.convertComparedVariable(operands)
 		return must(expression.NewComparison(s.ctx, expression.Comparison(e.Name), operands[0], operands[1]))
 	case ast.OperatorIn:
 		return must(expression.NewInList(s.ctx, operands[0], operands[1:]))

@@ -102,9 +102,13 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 	}
 	if node.Kind == ast.InnerJoin {
 		s.block.innerJoinConditions = append(s.block.innerJoinConditions, join.Conditions...)
+		s.roundSimplifiedJoins(join.Conditions)
 		if s.roundFloatConditions(join.Conditions); s.block.isQuery {
 			s.roundLookupTimes(join.Conditions, s.visible.tables)
 		}
+	} else {
+		s.block.outerJoins = append(s.block.outerJoins, join)
+		s.roundOuterJoinEqualities(join.Conditions)
 	}
 	join.Conditions = s.addLookupConditions(join.Conditions, innerTables)
 	return joinOperand{s.visible, join}

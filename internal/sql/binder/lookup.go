@@ -268,7 +268,14 @@ func (s *scope) roundLookupTimes(conditions []plan.Expression, tables []*table) 
 			continue
 		}
 		operands := slices.Clone(condition.Operands())
-		if value := &operands[1-keyIndex]; min((*value).Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale &&
+		value := &operands[1-keyIndex]
+		variable, isParameter := (*value).(*expression.Parameter)
+		isVariable := isParameter && variable.IsProgramVariable()
+		if isVariable && !s.ctx.FoldsComparedConstants() { // MySQL 5.7 tests the condition again.
+			continue
+		}
+		// The mark also tells builtin.Comparator to convert a text variable to a TIME.
+		if (min((*value).Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale || isVariable && variable.Type().Kind.IsText()) &&
 			!slices.ContainsFunc(l.listEquatedColumns(key), func(c *column) bool { return !l.isReadByEqualityLookup(c, *value) }) {
 			*value = expression.RoundToColumn(*value, key.Type)
 			conditions[i] = s.newCall(ast.OperatorEqual, operands...)

@@ -50,6 +50,30 @@ func (b *binder) roundFloatConditions(conditions []plan.Expression) {
 	}
 }
 
+// roundOuterJoinEqualities converts the operands that MySQL propagates as constants in the ON clause of an outer join.
+// Those are in the equalities among the conjuncts, except for a string that is not a parameter.
+func (b *binder) roundOuterJoinEqualities(conditions []plan.Expression) {
+	for i, condition := range conditions {
+		if isCallOf(condition, ast.OperatorEqual) && !slices.ContainsFunc(condition.Operands(), func(e plan.Expression) bool {
+			parameter, isParameter := e.(*expression.Parameter)
+			return e.Type().Kind.IsString() && (!isParameter || !parameter.IsPlaceholder)
+		}) {
+			b.roundFloatConditions(conditions[i : i+1])
+		}
+	}
+}
+
+// roundSimplifiedJoins calls roundFloatConditions for each outer join that conditions turn into an inner join.
+func (s *scope) roundSimplifiedJoins(conditions []plan.Expression) {
+	for _, join := range slices.Backward(s.block.outerJoins) {
+		nullable := expression.NewColumnSet(join.Right.Columns()...)
+		if slices.ContainsFunc(conditions, func(e plan.Expression) bool { return new(dependencies).rejectsNulls(e, nullable, false) }) {
+			s.roundFloatConditions(join.Conditions)
+			conditions = slices.Concat(conditions, join.Conditions)
+		}
+	}
+}
+
 // roundFloatOperands returns condition with that conversion in each of its comparisons.
 func (b *binder) roundFloatOperands(condition plan.Expression) plan.Expression {
 	return expression.Replace(condition, func(e plan.Expression) plan.Expression {
@@ -82,5 +106,5 @@ func (b *binder) roundFloatOperands(condition plan.Expression) plan.Expression {
 // isLiteralValue reports whether e is a literal, or the parameter by which the plan cache has replaced one.
 func isLiteralValue(e plan.Expression) bool {
 	parameter, isParameter := e.(*expression.Parameter)
-	return isFoldedOperand(e) && (!isParameter || !parameter.IsPlaceholder && !e.Type().IsColumn)
+	return isFoldedOperand(e) && (!isParameter || !parameter.IsPlaceholder && !parameter.IsProgramVariable())
 }

@@ -3,6 +3,7 @@ package binder
 import (
 	"cmp"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -33,6 +34,18 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 		s.recordVariableAccess()
 	}
 	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name])
+}
+
+// convertComparedVariable takes the two operands of a comparison. Before 8.0.22, MySQL treats a user variable that the statement
+// does not assign as a constant, and so compares all digits of its text with a BIGINT column.
+func (s *scope) convertComparedVariable(operands []plan.Expression) {
+	for i, operand := range operands {
+		variable, isVariable := operand.(*expression.UserVariable)
+		if other := operands[1-i]; isVariable && !s.ctx.DerivesParameterTypes() && !variable.IsAssigned && variable.Type().Kind.IsText() &&
+			!expression.IsRow(other) && other.Type().IsColumn && other.Type().Kind == catalog.KindBigInt {
+			operands[i] = convertText(variable, exactNumberType, false)
+		}
+	}
 }
 
 func (s *scope) bindVariableAssignment(assignment *ast.VariableAssignment) plan.Expression {

@@ -24,6 +24,10 @@ type Comparator struct {
 	isInIntegerList bool
 	// isInTimeList marks one of several constants beside a TIME column. If one is no time, MySQL misreads the others.
 	isInTimeList bool
+	// hasDateVariable says that the constant is a text variable of a stored program beside a date column. MySQL ignores its invalid suffix.
+	hasDateVariable bool
+	// acceptsInvalidDate says that a constant that is no date causes only a warning.
+	acceptsInvalidDate bool
 }
 
 // Operand is a value in the form in which it is compared.
@@ -59,13 +63,21 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if left.Type.IsColumn && left.Type.Kind == catalog.KindTime && right.isResolvable() && right.Type.Class() == sqlvalue.ClassDateTime {
 		return m, sqlerror.NewUnsupported("comparing a TIME column with a constant date")
 	}
+	if settings.DerivesParameterTypes() && (left.isDecimalParameter() || right.isDecimalParameter()) { // It has the largest scale.
+		m.general = m.general.WithoutTolerance()
+	}
 	m.general.DateText = getDateTextRule(left, right)
 	m.general.TruncatesTextToDate = slices.Contains(comparisonOperators, operation) && (castsToDate(left, right) || castsToDate(right, left))
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
 	}
 	kind, isText := left.Type.Kind, right.Type.Class() == sqlvalue.ClassString
+	isTextVariable := isText && right.IsProgramVariable && settings.DerivesParameterTypes()
+	if isTextVariable && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
+		m.hasDateVariable, m.acceptsInvalidDate = left.Type.IsColumn, operation != "=" || !left.Type.IsColumn
+	}
 	switch {
+	case isTextVariable && kind == catalog.KindTime && right.Type.RoundedTo == nil && operation != "case of": // An index lookup converts it.
 	case right.HasFromClause && kind != catalog.KindBigInt: // MySQL converts a subquery's value only for an index lookup.
 	case kind == catalog.KindDecimal && isText:
 		m.general, err = settings.NewComparison(operation, left.Type, left.Type)
@@ -80,6 +92,10 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 		m.inColumnType, err = settings.NewComparison(operation, left.Type, left.Type)
 	}
 	return m, err
+}
+
+func (a *Argument) isDecimalParameter() bool {
+	return a.IsParameter && a.Type.Class() == sqlvalue.ClassDecimal
 }
 
 var comparisonOperators = []string{"=", "<>", "<=>", "<", "<=", ">", ">="}
@@ -153,7 +169,22 @@ func (m *Comparator) Prepare(c *sqlvalue.Context, v sqlvalue.Value) Operand {
 			return Operand{&m.inColumnType, converted}
 		}
 	}
-	return Operand{&m.general, m.general.Convert(c, v)}
+	return Operand{&m.general, m.general.Convert(c, m.convertDateVariable(c, v))}
+}
+
+// convertDateVariable returns v, or the date that its text starts with if hasDateVariable.
+func (m *Comparator) convertDateVariable(c *sqlvalue.Context, v sqlvalue.Value) sqlvalue.Value {
+	if !m.hasDateVariable || v.IsNull() {
+		return v
+	}
+	converted := v
+	c.Try(func(lenient *sqlvalue.Context) {
+		lenient.Mode.AllowInvalidDates = true
+		if date, isValid := lenient.ToComparedDateTime(v, sqlvalue.DateTextLiteral); isValid {
+			converted = value{Type: m.general.Type.With(func(t *sqlvalue.Type) { t.RoundedTo = v.Type.RoundedTo }), Datum: date}
+		}
+	})
+	return converted
 }
 
 func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) (converted sqlvalue.Datum, fits bool) {
@@ -255,11 +286,12 @@ func (c *Call) isInvalidTimeText(index int) bool {
 
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
-	v := c.get(index)
+	v := m.convertDateVariable(&c.Context, c.get(index))
 	if m.isInTimeList && c.isInvalidTimeText(index) {
 		c.Refuse("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
 	}
-	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter {
+	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter &&
+		!m.acceptsInvalidDate && (!m.hasDateVariable || c.function.isCondition) {
 		rule := m.general.DateText
 		if !c.function.isCondition {
 			rule = sqlvalue.DateTextComputed

@@ -36,6 +36,8 @@ type Argument struct {
 	ReadsClock bool
 	// IsParameter marks a placeholder of a prepared statement.
 	IsParameter bool
+	// IsProgramVariable marks a variable of a stored program.
+	IsProgramVariable bool
 	// IsUserVariable is true for @name, whose coercibility does not depend on its value.
 	IsUserVariable bool
 	// MayChangeType marks a user variable that the statement assigns, or a CASE that may return one, or a TIME as a DATETIME.

@@ -73,6 +73,18 @@ func TestConditionsFollowMySQL57(t *testing.T) {
 	}
 }
 
+// The expected values are those of MySQL 5.7.20.
+func TestOperandsFollowMySQL57(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 50720")
+	client := engine.Connect(t)
+	client.MustExecute("CREATE TABLE t (big BIGINT, flag JSON, at DATETIME, KEY (at)); INSERT INTO t VALUES (9007199254740992, 'false', '2024-01-01'); " +
+		"SET @next = '9007199254740993'; CREATE PROCEDURE count_rows(v VARCHAR(30)) SELECT COUNT(*) FROM t WHERE at = v")
+	client.RequireRows("SELECT NOT flag, flag IS TRUE, flag OR 0, big = @next, big < @next FROM t", "1,0,0,0,1")
+	client.RequireRows("CALL count_rows('2024-01-01 00:00:00.4')", "0")
+}
+
 func TestMalformedParameterFailsOnlyIfStored(t *testing.T) {
 	t.Parallel()
 	client := enginetest.Start(t).Connect(t)

@@ -38,23 +38,33 @@ func (s *Session) checkDDLTableLocks(statement *ddl.Classification) error {
 }
 
 // requireParentLocks checks the parents of new foreign keys. MySQL 8 needs their locks, which LOCK TABLES also takes
-// for the tables that share a foreign key with a table that it locks for writing.
+// for the tables that share a foreign key with a table that it locks for writing, or that a cascade from one changes.
 func (s *Session) requireParentLocks(parents []ddl.Name) error {
 	if ddl.IsMySQL57(s.values.MySQLVersion) {
 		return nil
 	}
 	schema := s.engine.config.Pipeline.Machine().State().Catalog
-	references := func(child, parent ddl.Name) bool {
-		table := schema.Table(child.Database, child.Name)
-		return table != nil && slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool {
-			return key.ReferencedDatabase == parent.Database && key.ReferencedTable == parent.Name
-		})
+	var written []*catalog.Table
+	for _, lock := range s.lockedTables {
+		if table := schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {
+			written = append(written, table)
+		}
+	}
+	isLocked, isCascadeTarget := map[*catalog.Table]bool{}, map[*catalog.Table]bool{}
+	for i := 0; i < len(written); i++ {
+		for _, key := range written[i].ForeignKeys {
+			if parent := schema.Table(key.ReferencedDatabase, key.ReferencedTable); parent != nil {
+				isLocked[parent] = true
+			}
+		}
+		for _, reference := range schema.ReferencingForeignKeys(written[i]) {
+			if isLocked[reference.Child] = true; reference.ForeignKey.ChangesChild() && !isCascadeTarget[reference.Child] {
+				written, isCascadeTarget[reference.Child] = append(written, reference.Child), true
+			}
+		}
 	}
 	return s.requireTableLocks(slices.DeleteFunc(slices.Clone(parents), func(parent ddl.Name) bool {
-		return slices.ContainsFunc(s.lockedTables, func(lock txn.TableLock) bool {
-			locked := ddl.Name{Database: lock.Database, Name: lock.Name}
-			return lock.Exclusive && (references(locked, parent) || references(parent, locked))
-		})
+		return isLocked[schema.Table(parent.Database, parent.Name)]
 	}), false)
 }
 

@@ -107,7 +107,7 @@ func DescribeArguments(operands ...Expression) ([]builtin.Argument, error) {
 			// A stored function or trigger may also assign another kind of value during the statement.
 			argument.MayChangeType = argument.IsUserVariable && (operand.IsAssigned || argument.Type.IsNumber())
 		case *Parameter:
-			argument.IsParameter = operand.IsPlaceholder
+			argument.IsParameter, argument.IsProgramVariable = operand.IsPlaceholder, operand.IsProgramVariable()
 		case *Call:
 			argument.Known, argument.IsComputed, argument.ReadsClock = operand.known, argument.IsConstant, operand.Function.ReadsClock
 			argument.ReadsInvalidDate, argument.MayChangeType, argument.FunctionName = operand.readsInvalidDate, operand.Function.MayChangeType, operand.Name

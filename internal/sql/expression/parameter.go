@@ -22,6 +22,9 @@ type Parameter struct {
 	IsPlaceholder bool
 }
 
+// IsProgramVariable reports whether p is neither a placeholder nor a literal.
+func (p *Parameter) IsProgramVariable() bool { return !p.IsPlaceholder && p.ValueType.IsColumn }
+
 // Type implements Expression.
 func (p *Parameter) Type() *sqlvalue.Type { return p.ValueType }
 

@@ -37,6 +37,10 @@ const (
 	contextIntegerOperand
 	// contextSignedOperand is contextComparedInteger for CAST to SIGNED.
 	contextSignedOperand
+	// contextDecimalOperand is contextDecimal for the operand of FLOOR and CEILING.
+	contextDecimalOperand
+	// contextDoubleOperand makes a string a DOUBLE, even if a DECIMAL could hold it.
+	contextDoubleOperand
 	// contextSeconds converts only an integer or a DECIMAL, to a DECIMAL with microseconds.
 	contextSeconds
 	// These are contextInteger for the operands of a quotient; see markQuotients.
@@ -45,7 +49,7 @@ const (
 	// These are contextDecimal and contextDouble for the operands of a quotient. They also convert an integer or a DECIMAL.
 	contextDecimalQuotient
 	contextDoubleQuotient
-	// contextUnconverted keeps the operands of a quotient in the types that the client sent.
+	// contextUnconverted keeps the operands of a quotient in the classes that the client sent.
 	contextUnconverted
 )
 
@@ -150,6 +154,9 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 	case "round", "truncate", "format":
 		return contextDecimal, c.operandList[:1]
 	case "from_unixtime", "sec_to_time":
+		if isUntypedQuotient(c.operandList[0]) {
+			return contextDecimal, c.operandList[:1]
+		}
 		return contextSeconds, slices.DeleteFunc([]Expression{c.operandList[0]}, func(e Expression) bool { return !isPlaceholder(e) })
 	case "hour", "minute", "second", "microsecond", "time":
 		return contextDateOrTime, c.operandList
@@ -186,7 +193,7 @@ func hasUnsignedOperand(operands []Expression) bool {
 
 // integerOperandIndexes has the operands that a function reads as integers. MySQL rounds a string parameter there, but truncates a literal.
 var integerOperandIndexes = map[string][]int{
-	"cast as unsigned": {0}, "&": {0, 1}, "|": {0, 1}, "^": {0, 1}, "<<": {1}, ">>": {1},
+	"<<": {1}, ">>": {1},
 	"left": {1}, "right": {1}, "substring": {1, 2}, "substr": {1, 2}, "mid": {1, 2}, "substring_index": {2}, "insert": {1, 2}, "locate": {2},
 	"repeat": {1}, "space": {0}, "lpad": {1}, "rpad": {1}, "elt": {0}, "make_set": {0}, "export_set": {0, 4}, "conv": {1, 2}, "inet_ntoa": {0},
 	"regexp_instr": {2, 3, 4}, "regexp_substr": {2, 3}, "regexp_replace": {3, 4}, "round": {1}, "truncate": {1}, "format": {1},
@@ -210,7 +217,11 @@ func (f *Facts) recordParameterContexts(c *Call) {
 	case "nullif":
 		f.recordComparedTimes(c.operandList)
 	case "char":
-		f.setContext(contextIntegerOperand, c.operandList)
+		f.recordIntegerOperands(contextIntegerOperand, c.operandList)
+	case "cast as unsigned":
+		f.setContext(contextIntegerOperand, c.operandList[:1])
+	case "&", "|", "^":
+		f.recordBitOperands(c.operandList)
 	case "cast as year":
 		f.setContext(contextTruncatedInteger, c.operandList)
 	case "cast as signed":
@@ -225,7 +236,9 @@ func (f *Facts) recordParameterContexts(c *Call) {
 		f.recordComparedTimes(compared)
 	case "+ interval", "- interval":
 		if unit := c.Function.Arguments()[2].Known; unit != nil && slices.Contains(integerUnits, unit.Datum) {
-			f.setContext(contextComparedInteger, c.operandList[1:2])
+			f.recordIntegerOperands(contextComparedInteger, c.operandList[1:2])
+		} else if unit != nil && unit.Datum == "second" && isUntypedQuotient(c.operandList[1]) {
+			f.setContext(contextDecimal, c.operandList[1:2])
 		}
 	}
 	if width := len(c.operandList) / 2; strings.HasPrefix(c.Name, RowCallPrefix) {
@@ -237,17 +250,62 @@ func (f *Facts) recordParameterContexts(c *Call) {
 	}
 	for _, index := range integerOperandIndexes[c.Name] {
 		if index < len(c.operandList) {
-			f.setContext(contextIntegerOperand, c.operandList[index:index+1])
+			f.recordIntegerOperands(contextIntegerOperand, c.operandList[index:index+1])
 		}
 	}
-	if (c.Name == "&" || c.Name == "|" || c.Name == "^") && slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().Kind == catalog.KindBit }) {
-		f.setContext(contextTruncatedInteger, c.operandList)
-	}
+	f.recordIntegerParts(c)
 	context, peers := deriveParameterContext(c)
 	if f.setContext(context, peers); context == contextInteger && c.Name != "div" && !hasUnsignedOperand(peers) {
 		f.markQuotients(contextQuotient, peers)
 	}
 	f.recordQuotientContexts(c)
+}
+
+// recordIntegerOperands is for operands that a function rounds to integers.
+func (f *Facts) recordIntegerOperands(context parameterContext, operands []Expression) {
+	f.setContext(context, operands)
+	for i, operand := range operands {
+		if isPlaceholder(operand) {
+			f.recordUse(operands[i:i+1], useNumber)
+		}
+	}
+}
+
+// recordIntegerParts makes FLOOR(?) and CEILING(?) exact numbers if c expects those, or has them beside one.
+func (f *Facts) recordIntegerParts(c *Call) {
+	isIntegerPart := func(e Expression) bool {
+		call, isCall := e.(*Call)
+		return isCall && (call.Name == "floor" || call.Name == "ceiling") && isPlaceholder(call.operandList[0])
+	}
+	if !slices.ContainsFunc(c.operandList, isIntegerPart) {
+		return
+	}
+	peers := listPeerOperands(c.Name, c.operandList)
+	if context, _ := deriveParameterContext(c); peers == nil && (context == contextDecimal || context == contextSeconds) {
+		peers = c.operandList[:1]
+	} else if context := getNumericContext(slices.DeleteFunc(slices.Clone(peers), isIntegerPart)); context != contextInteger && context != contextDecimal {
+		return
+	}
+	for _, peer := range peers {
+		if isIntegerPart(peer) {
+			f.setContext(contextDecimalOperand, peer.Operands())
+		}
+	}
+}
+
+// recordBitOperands gives a placeholder among the two operands of a bit operator the type of the other one.
+func (f *Facts) recordBitOperands(operands []Expression) {
+	for i, other := range []Expression{operands[1], operands[0]} {
+		switch t, operand := other.Type(), operands[i:i+1]; {
+		case listUntypedPlaceholders(other) != nil, t.Kind.IsInteger(), t.Kind == catalog.KindDecimal:
+			f.setContext(contextIntegerOperand, operand)
+		case t.Kind == catalog.KindBit, t.Kind == catalog.KindYear:
+			f.setContext(contextTruncatedInteger, operand)
+		case t.Class() == sqlvalue.ClassDouble:
+			f.setContext(contextDoubleOperand, operand)
+		}
+		f.recordBitOperandUse(operands[i], other)
+	}
 }
 
 // RecordWindowFunction notes the contexts of the value and the default of LAG and LEAD, which share one type.

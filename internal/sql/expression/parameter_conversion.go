@@ -66,13 +66,16 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 
 // versionDependentContexts change the value or its text, and so convert nothing unless sqlvalue.Settings.DerivesParameterTypes.
 var versionDependentContexts = []parameterContext{
-	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextSeconds,
-	contextQuotient, contextStoredQuotient, contextDecimalQuotient, contextDoubleQuotient,
+	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextDecimalOperand, contextDoubleOperand, contextSeconds,
+	contextQuotient, contextStoredQuotient, contextDecimalQuotient, contextDoubleQuotient, contextUnconverted,
 }
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
-	case c == contextUnconverted, !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
+	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
+	case v.Type.Class() == sqlvalue.ClassDecimal && (c == contextUnconverted || c == contextQuotient || c == contextStoredQuotient):
+		return contextDecimalQuotient.convertQuotientOperand(state, v)
+	case c == contextUnconverted:
 	case c == contextDecimalQuotient, c == contextDoubleQuotient:
 		return c.convertQuotientOperand(state, v)
 	case c == contextSeconds:
@@ -106,12 +109,14 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
 	case !isString:
 		return v, true
-	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDouble:
+	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDecimalOperand, c == contextDouble:
 		return c.convertToNumber(state, v)
 	case c == contextTruncatedInteger && (strings.HasPrefix(v.Datum.(string), "-") || !strings.ContainsAny(v.Datum.(string), ".eE")):
 		return contextUnsigned.convertToNumber(state, v)
 	case c == contextTruncatedInteger:
 		return truncateToInteger(state, v)
+	case c == contextDoubleOperand:
+		return contextDoubleQuotient.convertQuotientOperand(state, v)
 	case c == contextIntegerOperand:
 		return contextUnsigned.convertComparedNumber(state, v)
 	case c == contextComparedInteger, c == contextSignedOperand:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -17,6 +18,10 @@ const (
 	useNumber parameterUse = iota
 	// useCompared is an operand that is compared with a string. A number of any class compares with that as a DOUBLE.
 	useCompared
+	// useBitOperand is an operand of a bit operator beside a BIT or text. After any number, a string is converted to a number.
+	useBitOperand
+	// useYearBitOperand is useBitOperand beside a YEAR, where an earlier integer changes nothing.
+	useYearBitOperand
 	// useAnyType is any other operand.
 	useAnyType
 )
@@ -58,6 +63,19 @@ func (f *Facts) recordParameterUses(c *Call) {
 		use = useCompared
 	}
 	f.recordUse(c.operandList, use)
+}
+
+func (f *Facts) recordBitOperandUse(operand, other Expression) {
+	if invalid, isInvalid := operand.(*InvalidParameter); isInvalid {
+		operand = &invalid.Parameter
+	}
+	switch kind := other.Type().Kind; {
+	case !isPlaceholder(operand) || isPlaceholder(other):
+	case kind == catalog.KindYear:
+		f.recordUse([]Expression{operand}, useYearBitOperand)
+	case kind == catalog.KindBit, kind.IsText():
+		f.recordUse([]Expression{operand}, useBitOperand)
+	}
 }
 
 func (f *Facts) recordUse(operands []Expression, use parameterUse) {
@@ -136,10 +154,12 @@ func (h *ParameterHistory) Convert(state *State, facts *Facts, parameters []sqlv
 		v, class := parameters[index], h.classes[index]
 		switch {
 		case v.IsNull() || class <= getNumericClass(parameters[index]):
-		case class == sqlvalue.ClassDouble && (use == useNumber || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
+		case class == sqlvalue.ClassDouble && (use != useAnyType || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDouble(v), Type: sqlvalue.TypeDouble}
 		case class == sqlvalue.ClassDecimal && v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDecimal(v), Type: decimalParameterTypes[0]}
+		case (use == useBitOperand || use == useYearBitOperand && class == sqlvalue.ClassDecimal) && v.Type.Kind.IsText() && state.DerivesParameterTypes():
+			converted[index] = sqlvalue.Value{Datum: state.ToDecimal(v), Type: decimalParameterTypes[sqlvalue.MaxScale]}
 		case use == useAnyType:
 			return nil, sqlerror.NewUnsupported("a string for parameter %d, which was a number in an earlier execution; prepare the statement again", index+1)
 		}
