@@ -61,7 +61,7 @@ The record does not identify 8.0.17 to 8.0.21, so those clusters still need `SET
   `TestMySQLContradictsItself`: six unrelated rows change MySQL's result.
 - `agreesWithTimeIndex` uses an index that Transload's table has too, but it compared only rows. It now also compares column types.
 
-## What remains
+## What remained after the first check
 
 In the last seed, these numbers of 2,500 cases differ in rows or in success: `BIGINT` 25, `FLOAT(8,2)` 49, `DOUBLE(10,2)` 406, `DATETIME` 62, `TIME` 128, utf8mb3 12.
 So do 91 of the 1,708 parameter cases. Samples were classified, not every case.
@@ -72,3 +72,47 @@ So do 91 of the 1,708 parameter cases. Samples were classified, not every case.
 - Program variables showed no regression, and 69 older differences. The sampled ones have a `VARCHAR` variable beside a `BIGINT`, `TIME` or `DATETIME`, or that outer join.
 - `migrate check` uses the cluster's version, so it also warns of `? / ?` for a source of 8.0.21.
 - Seven attempts did not reproduce the accepted aliases that docs/compatibility.md mentions. Warnings, error numbers, column lengths, name case and `user_variables_by_thread` were not changed.
+
+## Second check
+
+A third person generated neighbours of those cases, and tried the first check's own fixes. Each statement went to MySQL, to 637b8e9, and to single nodes
+with and without the change. The first generators were not kept, so the sixteen regressions were rebuilt from their descriptions.
+
+| Generator, against 8.4.2 | Cases | Differed before | Differ now |
+|---|---|---|---|
+| Quotients, bit operands, sequences of parameter types | 797 | 95 | 45 |
+| `FLOAT(M,D)` in outer joins, program variables, `TIME` parameters | 346 | 100 | 21 |
+| Program definitions, `LOCK TABLES`, JSON conditions, lookups in joins | 230 | 5 | 4 |
+| The same against 5.7.20 | 230 | 24 | 7 |
+| Neighbours of the new fixes: triggers, other operators, zero dates, `FLOOR(?)` | 680 | Not run | 16 |
+
+Fixed:
+
+- Text beside a bit operator takes the type of the other operand. Rounding it beside a `YEAR`, `DOUBLE` or string was a regression.
+- So was rounding `'2.5'` up in `LEFT(name, ?)` after an execution with a `DOUBLE`.
+- So was error 1100 for a new foreign key whose parent `LOCK TABLES` reaches through a cascade.
+- So was, for 5.7, rounding a program variable in a lookup of times.
+- A `DECIMAL` parameter has 30 decimals. That explains both its comparison with a `FLOAT(M,D)` and the text of its quotient.
+- The `ON` clause of an outer join converts only equalities to a `FLOAT(M,D)`, and no string literal. If the join becomes an inner join, it converts all.
+- A text variable of a program is compared with a `TIME` as text, and may have a suffix beside a date column.
+- For 5.7, JSON operands of logical operators are numbers in every clause, and a user variable is compared exactly with a `BIGINT`.
+
+`TestMySQLContradictsItself` has nine more pairs for differences that depend on a plan, on statistics, on earlier executions or on an equivalent spelling.
+
+### What failed
+
+- Error 1235 for every truncated quotient, as in `CEIL(? / ?)`, raised the rejections from 8 to 38 of 797 and lowered the differences to 15. It was dropped:
+  MySQL gives the exact result once it has prepared the statement again, and page counts that work in 637b8e9 would have failed.
+- Giving `FLOOR(?)` every context of its neighbours converted its parameter to a date in `IFNULL(FLOOR(?), day)`. It now takes only exact numbers.
+- Reading a date variable by the rules of a parameter ignored `NO_ZERO_DATE`. With the previous mistake and that of `CASE`, it caused 68 regressions in 645 neighbours.
+- Dropping error 1525 for 5.7 left 104 of 288 comparisons different, now with other rows instead of an error. MySQL 5.7 seems to compare such a constant as text. That was reverted.
+
+### Changed function values
+
+4,224 expressions over eleven column types were evaluated by 637b8e9 and by this version. Only `IN`, `CASE`, `BETWEEN` and `IF` differed, each within an entry of `functionChanges`.
+A row comparison needs no entry, because a generated column cannot have one (error 3764).
+
+### What remains
+
+- Against 5.7.20, 193 of the 680 neighbours differ, and 25 against 8.0.21. None agreed in 637b8e9. Most sampled ones are error 1525. Transload follows 8.4 there.
+- `CREATE TEMPORARY TABLE ... LIKE` accepts a template that is locked only under an alias. MySQL gives error 1100.

@@ -73,6 +73,8 @@ func TestMySQLContradictsItself(t *testing.T) {
 			"CALL a('')", "CALL b('')"},
 		{"fraction in a BIGINT lookup", "UPDATE t SET big = id; CREATE INDEX searched ON t (big); SET @v = '1.4'",
 			"SELECT id FROM t WHERE big = @v", "SELECT id FROM t IGNORE INDEX (searched) WHERE big = @v"},
+		{"invalid day in BETWEEN", "CREATE PROCEDURE a(v TEXT) DELETE FROM t WHERE at BETWEEN v AND v; CREATE PROCEDURE b(v TEXT) DELETE FROM t WHERE at >= v AND at <= v",
+			"CALL a('2024-02-30')", "CALL b('2024-02-30')"},
 		{"text of a sum", "DO 0", "SELECT CONCAT(SUM(price)) FROM t", "SELECT CONCAT(SUM(price)) FROM t GROUP BY n"},
 		{"shifted parameter", "SET @v = '3'; PREPARE a FROM 'SELECT ? << 1 AS n'", "EXECUTE a USING @v", "SELECT @v << 1 AS n"},
 		{"largest unsigned parameter", "SET @v = '18446744073709551615'; PREPARE a FROM 'SELECT CAST(? AS UNSIGNED) AS n'",

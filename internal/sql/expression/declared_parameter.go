@@ -19,7 +19,7 @@ func (f *Facts) RecordPlaceholders(root Expression) {
 // HasIntegerOperand reports whether the type of an integer placeholder affects that of an expression.
 func (p ParameterContexts) HasIntegerOperand() bool {
 	for _, context := range p {
-		if context == contextInteger || context == contextUnsigned {
+		if context == contextInteger || context == contextUnsigned || context == contextUnsignedQuotient {
 			return true
 		}
 	}
@@ -31,7 +31,7 @@ func (p ParameterContexts) HasIntegerOperand() bool {
 func (p ParameterContexts) ListDeclaredTypes(parameterCount int) []wire.Type {
 	types := slices.Repeat([]wire.Type{wire.TypeVarChar}, parameterCount)
 	for index := range types {
-		if context := p[index]; context == contextUnsigned {
+		if context := p[index]; context == contextUnsigned || context == contextUnsignedQuotient {
 			types[index] = wire.TypeUint64
 		} else if slices.Contains([]parameterContext{contextInteger, contextComparedInteger, contextIntegerOperand, contextQuotient, contextStoredQuotient}, context) {
 			types[index] = wire.TypeInt64

@@ -49,6 +49,8 @@ const (
 	// These are contextDecimal and contextDouble for the operands of a quotient. They also convert an integer or a DECIMAL.
 	contextDecimalQuotient
 	contextDoubleQuotient
+	// contextUnsignedQuotient is contextUnsigned for the operands of a quotient.
+	contextUnsignedQuotient
 	// contextUnconverted keeps the operands of a quotient in the classes that the client sent.
 	contextUnconverted
 )
@@ -275,7 +277,8 @@ func (f *Facts) recordIntegerOperands(context parameterContext, operands []Expre
 func (f *Facts) recordIntegerParts(c *Call) {
 	isIntegerPart := func(e Expression) bool {
 		call, isCall := e.(*Call)
-		return isCall && (call.Name == "floor" || call.Name == "ceiling") && isPlaceholder(call.operandList[0])
+		return isCall && (call.Name == "floor" || call.Name == "ceiling") &&
+			len(call.operandList[0].Operands()) == 0 && listUntypedPlaceholders(call.operandList[0]) != nil
 	}
 	if !slices.ContainsFunc(c.operandList, isIntegerPart) {
 		return

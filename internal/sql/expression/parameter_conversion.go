@@ -73,9 +73,12 @@ var versionDependentContexts = []parameterContext{
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
 	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
-	case v.Type.Class() == sqlvalue.ClassDecimal && (c == contextUnconverted || c == contextQuotient || c == contextStoredQuotient):
+	case v.Type.Class() == sqlvalue.ClassDecimal && state.DerivesParameterTypes() &&
+		(c == contextUnconverted || c == contextUnsignedQuotient || c == contextQuotient || c == contextStoredQuotient):
 		return contextDecimalQuotient.convertQuotientOperand(state, v)
 	case c == contextUnconverted:
+	case c == contextUnsignedQuotient:
+		return contextUnsigned.convertValue(state, v)
 	case c == contextDecimalQuotient, c == contextDoubleQuotient:
 		return c.convertQuotientOperand(state, v)
 	case c == contextSeconds:

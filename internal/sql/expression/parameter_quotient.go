@@ -52,6 +52,8 @@ func (f *Facts) recordQuotientContexts(c *Call) {
 		switch context := f.Contexts[listUntypedPlaceholders(operand)[0].Index]; {
 		case context == contextDecimal:
 			f.setContext(contextDecimalQuotient, c.operandList[i:i+1])
+		case context == contextUnsigned, context == contextTruncatedInteger:
+			f.setContext(contextUnsignedQuotient, c.operandList[i:i+1])
 		case context == contextDouble:
 			f.setContext(contextDoubleQuotient, c.operandList[i:i+1])
 		case (context == contextNone || context == contextDoubleQuotient) && c.Type().Class() != sqlvalue.ClassDouble:
