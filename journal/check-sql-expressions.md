@@ -84,13 +84,15 @@ with and without the change. The first generators were not kept, so the sixteen 
 | `FLOAT(M,D)` in outer joins, program variables, `TIME` parameters | 346 | 100 | 21 |
 | Program definitions, `LOCK TABLES`, JSON conditions, lookups in joins | 230 | 5 | 4 |
 | The same against 5.7.20 | 230 | 24 | 7 |
-| Neighbours of the new fixes: triggers, other operators, zero dates, `FLOOR(?)` | 680 | Not run | 16 |
+| Neighbours of the new fixes: triggers, other operators, zero dates, `FLOOR(?)` | 680 | Not run | 18 |
+| Writes with an invalid user variable as an integer key | 36 | 6 | 2 |
 
 Fixed:
 
 - Text beside a bit operator takes the type of the other operand. Rounding it beside a `YEAR`, `DOUBLE` or string was a regression.
 - So was rounding `'2.5'` up in `LEFT(name, ?)` after an execution with a `DOUBLE`.
 - So was error 1100 for a new foreign key whose parent `LOCK TABLES` reaches through a cascade.
+- So was the missing error 1292 of `DELETE ... WHERE bigint_key > @v` for `'77x'` and an empty range.
 - So was, for 5.7, rounding a program variable in a lookup of times.
 - A `DECIMAL` parameter has 30 decimals. That explains both its comparison with a `FLOAT(M,D)` and the text of its quotient.
 - The `ON` clause of an outer join converts only equalities to a `FLOAT(M,D)`, and no string literal. If the join becomes an inner join, it converts all.
@@ -114,5 +116,7 @@ A row comparison needs no entry, because a generated column cannot have one (err
 
 ### What remains
 
+- Six cases agreed before this check and now give MySQL's result for another history or spelling. Three send `'x'` to `FLOOR(?)` after a `DOUBLE`.
+  Three are a `DELETE` with `BETWEEN` of an invalid date variable, which deletes nothing instead of failing.
 - Against 5.7.20, 193 of the 680 neighbours differ, and 25 against 8.0.21. None agreed in 637b8e9. Most sampled ones are error 1525. Transload follows 8.4 there.
 - `CREATE TEMPORARY TABLE ... LIKE` accepts a template that is locked only under an alias. MySQL gives error 1100.

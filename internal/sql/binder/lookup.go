@@ -200,10 +200,12 @@ func (l lookupScope) deriveExactRange(condition plan.Expression) plan.Expression
 	if !l.comparesBigIntAsDouble(call) {
 		return call
 	}
+	// A strict write fails for an invalid bound even if its range is empty, but not for an invalid key that finds no row.
+	warns := !l.block.isQuery && l.ctx.DerivesParameterTypes() && !isCallOf(call, ast.OperatorEqual, ast.OperatorNullSafeEqual, ast.OperatorIn)
 	operands := slices.Clone(call.Operands())
 	for i, operand := range operands {
 		if isComparedAsDouble(operand) {
-			operands[i] = expression.NewCached(convertText(operand, exactNumberType, false)) // A later assignment does not move the range.
+			operands[i] = expression.NewCached(convertText(operand, exactNumberType, warns)) // A later assignment does not move the range.
 		}
 	}
 	return l.newCall(call.Name, operands...)
