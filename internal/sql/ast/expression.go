@@ -67,6 +67,8 @@ type ColumnName struct {
 	expression
 	Table Name
 	Name  string
+	// Offset is that of the first identifier in the statement's text.
+	Offset int
 }
 
 // Scope says which kind of variable a name denotes.

@@ -178,6 +178,8 @@ type Join struct {
 	Left, Right       TableExpression
 	On                Expression
 	Using             []string
+	// Start and End are the offsets of the keyword NATURAL and of the end of Right. Other joins have neither.
+	Start, End int
 }
 
 // JSONTable is JSON_TABLE(document, path COLUMNS (...)) AS alias.

@@ -96,6 +96,9 @@ func (s *scope) bindName(name *ast.ColumnName) (plan.Expression, *column) {
 	case found.item != nil:
 		return s.readItem(found.level, found.item), found.item.column
 	case found.column != nil:
+		if observer := s.getNameObserver(); observer != nil && name.Table.Name == "" && found.column.table.name != "" && (s.clause != clauseHaving || s.isInAggregate) {
+			observer.ObserveColumn(name, found.column.table.name)
+		}
 		return s.readColumn(found.level, found.column), found.column
 	case name.Table.Name != "" && len(s.visible.tables) == 0 && s.outer == nil:
 		fail(sqlerror.UnknownTable, "Unknown table '%s' in %s", name.Table.Name, s.clause)

@@ -51,10 +51,14 @@ func (b definitionBinder) listFields(view *catalog.Object, text string) ([]*wire
 	return b.listQueryFields(view, query)
 }
 
-func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query) (fields []*wire.Field, err error) {
+func (b definitionBinder) useViewSettings(view *catalog.Object) {
 	b.session.SetCurrentDatabase(view.DefaultDatabase)
 	b.session.variables["sql_mode"] = view.SQLMode
 	b.session.refreshSettings()
+}
+
+func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query) (fields []*wire.Field, err error) {
+	b.useViewSettings(view)
 	err = b.run(func() error {
 		bound, err := b.session.describeQuery(b.ctx, query)
 		if err == nil {
@@ -67,7 +71,8 @@ func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query
 
 // ExpandWildcards implements schemachange.Evaluator.
 func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog, view *catalog.Object) string {
-	body, binder := view.Body, e.engine.newDefinitionBinder(ctx, schema)
+	binder := e.engine.newDefinitionBinder(ctx, schema)
+	body := binder.qualifyNames(view)
 	for _, wildcard := range slices.Backward(parser.ListWildcards(body, parser.ParseMode(view.SQLMode, schema.NameCase))) {
 		// A wildcard stays if its tables do not bind alone, as in a recursive or lateral reference.
 		fields, err := binder.listQueryFields(view, wildcard.Query)

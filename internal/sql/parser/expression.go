@@ -317,7 +317,7 @@ func (c *cursor) parseColumnName() *ast.ColumnName {
 }
 
 func (c *cursor) continueColumnName(first string) *ast.ColumnName {
-	column := &ast.ColumnName{Name: first}
+	column := &ast.ColumnName{Name: first, Offset: c.Previous.Offset}
 	for dotCount := 0; dotCount < 2 && c.Accept("."); dotCount++ {
 		column.Table = ast.Name{Database: column.Table.Name, Name: c.foldName(column.Name)}
 		column.Name = c.parseIdentifier()

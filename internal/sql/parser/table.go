@@ -33,9 +33,11 @@ func (c *cursor) continueJoins(left ast.TableExpression, tableCount int) ast.Tab
 		if tableCount++; tableCount > maxJoinTableCount {
 			c.Fail(sqlerror.New(sqlerror.TooManyTables, "Too many tables; MySQL can only use %d tables in a join", maxJoinTableCount))
 		}
+		start := c.Token.Offset
 		join := c.parseJoinOperator()
 		join.Left, join.Right = left, c.parseTableFactor()
 		if left = join; join.Natural {
+			join.Start, join.End = start, c.Previous.EndOffset()
 			continue
 		}
 		// In a JOIN b JOIN c ON x ON y, the right operand extends to the second ON.

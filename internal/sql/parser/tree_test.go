@@ -21,6 +21,12 @@ func parseWithoutPositions(t *testing.T, text string, mode Mode) ast.Statement {
 		switch node := node.(type) {
 		case *ast.Literal:
 			node.Offset = 0
+		case *ast.ColumnName:
+			node.Offset = 0
+		case *ast.Insert:
+			for _, column := range node.Columns {
+				column.Offset = 0
+			}
 		case *ast.Select:
 			for i, item := range node.Items {
 				node.Items[i] = ast.SelectItem{Value: item.Value, Table: item.Table}

@@ -1,0 +1,29 @@
+package binder
+
+import "github.com/transload/transload/internal/sql/ast"
+
+// NameObserver is an Environment that is told how the names in the statement's own text are resolved, possibly more than once.
+type NameObserver interface {
+	// ObserveColumn gets a name without a qualifier, and the name or alias of its table.
+	ObserveColumn(name *ast.ColumnName, tableName string)
+	// ObserveNaturalJoin gets the columns that join equates.
+	ObserveNaturalJoin(join *ast.Join, columnNames []string)
+}
+
+// getNameObserver returns nil within a view.
+func (s *scope) getNameObserver() NameObserver {
+	if observer, isObserver := s.environment.(NameObserver); isObserver && len(s.views) == 0 {
+		return observer
+	}
+	return nil
+}
+
+func (s *scope) reportEquatedColumns(join *ast.Join, columns []*column) {
+	if observer := s.getNameObserver(); observer != nil && join.Natural {
+		var names []string
+		for _, equated := range columns {
+			names = append(names, equated.Name)
+		}
+		observer.ObserveNaturalJoin(join, names)
+	}
+}

@@ -1,0 +1,70 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
+)
+
+// MySQL stores a view with resolved names. A column that a table gets later must not hide another one, or take part in a NATURAL JOIN.
+
+// nameQualifier is a binder.NameObserver that collects the edits which make each resolution explicit.
+type nameQualifier struct {
+	*environment
+	edits map[lexer.Edit]bool
+}
+
+// ObserveColumn implements binder.NameObserver.
+func (q nameQualifier) ObserveColumn(name *ast.ColumnName, tableName string) {
+	q.edits[lexer.NewInsertion(name.Offset, catalog.QuoteIdentifier(tableName)+".")] = true
+}
+
+// ObserveNaturalJoin implements binder.NameObserver.
+func (q nameQualifier) ObserveNaturalJoin(join *ast.Join, columnNames []string) {
+	condition := " ON TRUE "
+	if len(columnNames) > 0 {
+		condition = " USING (" + catalog.JoinIdentifiers(columnNames, ", ") + ")"
+	}
+	q.edits[lexer.Edit{Start: join.Start, End: join.Start + len("NATURAL")}] = true
+	q.edits[lexer.NewInsertion(join.End, condition)] = true
+}
+
+// qualifyNames returns the body of view with the edits of nameQualifier. It keeps one that has a single table or does not bind.
+func (b definitionBinder) qualifyNames(view *catalog.Object) string {
+	const maxNameLength = 64
+	mode := parser.ParseMode(view.SQLMode, b.session.GetNameCase())
+	original, edits, err := b.resolveNames(view, view.Body, mode)
+	if err != nil || len(edits) == 0 || len(slices.DeleteFunc(original.References, func(use *binder.Reference) bool { return len(use.EnclosingViews) > 0 })) < 2 {
+		return view.Body
+	}
+	body := parser.RestoreItemNames(view.Body, lexer.ApplyEdits(view.Body, edits), mode)
+	qualified, _, err := b.resolveNames(view, body, mode)
+	// A view generates the name of a column with a long text.
+	hasSameName := func(a, b binder.Column) bool {
+		return a.Name == b.Name || utf8.RuneCountInString(a.Name) > maxNameLength
+	}
+	if err != nil || (qualified.DeferredError == nil) != (original.DeferredError == nil) || !slices.EqualFunc(original.Columns, qualified.Columns, hasSameName) {
+		return view.Body
+	}
+	return body
+}
+
+func (b definitionBinder) resolveNames(view *catalog.Object, text string, mode parser.Mode) (bound *binder.Statement, edits []lexer.Edit, err error) {
+	query, err := parser.ParseQuery(text, mode)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.useViewSettings(view)
+	qualifier := nameQualifier{&environment{session: b.session, ctx: b.ctx, target: &queryPlan{query: query}}, map[lexer.Edit]bool{}}
+	err = b.run(func() (err error) {
+		bound, err = binder.Bind(b.ctx, qualifier, b.session.database, query.GetTree())
+		return err
+	})
+	return bound, slices.Collect(maps.Keys(qualifier.edits)), err
+}
