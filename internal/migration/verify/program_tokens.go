@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -87,7 +88,10 @@ func replaceExistsColumns(query, sqlMode string) string {
 
 // listQueryTokens takes the result of source.Conn.ExpandQuery. It omits introducers, and the qualifiers that depend on the default database.
 func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
-	tokens := listTokens(strings.Join(blocks, "\n"), "ANSI_QUOTES")
+	var tokens []textToken
+	for index, block := range blocks {
+		tokens = append(tokens, removeExpressionAliases(listTokens(block, "ANSI_QUOTES"), index < len(blocks)-1)...)
+	}
 	namesCharacterSet := slices.ContainsFunc(listTokens(view.Body, view.SQLMode), func(token textToken) bool { return token.is("charset") || token.is("set") })
 	for index := 0; index < len(tokens); index++ {
 		token, next := tokens[index], tokens[min(index+1, len(tokens)-1)]
@@ -103,6 +107,26 @@ func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 		case token.kind != lexer.Word || !strings.HasPrefix(token.text, "_"):
 			kept = append(kept, token)
 		}
+	}
+	return kept
+}
+
+var nonWordPattern = regexp.MustCompile(`[^\pL\w$]`)
+
+// removeExpressionAliases omits the aliases of subqueries that look like expressions. The cluster adds those when it qualifies names.
+func removeExpressionAliases(tokens []textToken, isSubquery bool) (kept []textToken) {
+	depth := 0
+	for index, token := range tokens {
+		switch {
+		case token.is("("):
+			depth++
+		case token.is(")"):
+			depth--
+		case (isSubquery || depth > 0) && index > 0 && tokens[index-1].is("as") && token.kind == lexer.QuotedIdentifier && nonWordPattern.MatchString(token.text):
+			kept = kept[:len(kept)-1]
+			continue
+		}
+		kept = append(kept, token)
 	}
 	return kept
 }

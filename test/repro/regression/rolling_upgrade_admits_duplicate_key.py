@@ -31,7 +31,7 @@ def scenario() -> None:
     with contextlib.suppress(pymysql.IntegrityError, pymysql.OperationalError):
         first.query("SET innodb_lock_wait_timeout = 1", INSERT.format(2))
     upgrade_node(cluster, last)
-    for clause in "FORCE INDEX (is_false) WHERE is_false >= 0", "":  # The first query waits for the rebuild.
+    for clause in "FORCE INDEX (is_false) WHERE is_false >= 0", "":
         rows = first.query(f"SELECT id, is_false, IF(flag, 0, 1) FROM d.t {clause} ORDER BY id")
         expect(rows == [(1, 1, 1)], f"(id, column, expression) = {rows}")
 
