@@ -156,7 +156,6 @@ func (s *scope) equateColumns(join *ast.Join, preserved, other namespace) (colum
 		columns, conditions = append(columns, candidate), append(conditions, s.newCall(ast.OperatorEqual, candidate.read(), partner.read()))
 		candidate.isCommon, isEquated[candidate], isEquated[partner] = true, true, true
 	}
-	s.reportEquatedColumns(join, columns)
 	remaining := slices.DeleteFunc(slices.Concat(preserved.columns, other.columns), func(c *column) bool { return isEquated[c] })
 	return append(columns, remaining...), conditions
 }

@@ -6,8 +6,6 @@ import "github.com/transload/transload/internal/sql/ast"
 type NameObserver interface {
 	// ObserveColumn gets a name without a qualifier, and the name or alias of its table.
 	ObserveColumn(name *ast.ColumnName, tableName string)
-	// ObserveNaturalJoin gets the columns that join equates.
-	ObserveNaturalJoin(join *ast.Join, columnNames []string)
 }
 
 // getNameObserver returns nil within a view.
@@ -16,14 +14,4 @@ func (s *scope) getNameObserver() NameObserver {
 		return observer
 	}
 	return nil
-}
-
-func (s *scope) reportEquatedColumns(join *ast.Join, columns []*column) {
-	if observer := s.getNameObserver(); observer != nil && join.Natural {
-		var names []string
-		for _, equated := range columns {
-			names = append(names, equated.Name)
-		}
-		observer.ObserveNaturalJoin(join, names)
-	}
 }

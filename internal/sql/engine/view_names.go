@@ -3,9 +3,11 @@ package engine
 import (
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -25,14 +27,27 @@ func (q nameQualifier) ObserveColumn(name *ast.ColumnName, tableName string) {
 	q.edits[lexer.NewInsertion(name.Offset, catalog.QuoteIdentifier(tableName)+".")] = true
 }
 
-// ObserveNaturalJoin implements binder.NameObserver.
-func (q nameQualifier) ObserveNaturalJoin(join *ast.Join, columnNames []string) {
-	condition := " ON TRUE "
-	if len(columnNames) > 0 {
-		condition = " USING (" + catalog.JoinIdentifiers(columnNames, ", ") + ")"
+// expandNaturalJoins returns the edits that give each NATURAL JOIN of view its condition. A join stays if an operand does not bind alone.
+func (b definitionBinder) expandNaturalJoins(view *catalog.Object, mode parser.Mode) (edits []lexer.Edit) {
+	for _, join := range parser.ListNaturalJoins(view.Body, mode) {
+		leftFields, leftError := b.listQueryFields(view, join.Query)
+		rightFields, rightError := b.listQueryFields(view, join.Right)
+		if leftError != nil || rightError != nil {
+			continue
+		}
+		var commonNames []string
+		for _, left := range leftFields {
+			if slices.ContainsFunc(rightFields, func(right *wire.Field) bool { return strings.EqualFold(left.Name, right.Name) }) {
+				commonNames = append(commonNames, left.Name)
+			}
+		}
+		condition := " ON TRUE "
+		if len(commonNames) > 0 {
+			condition = " USING (" + catalog.JoinIdentifiers(commonNames, ", ") + ")"
+		}
+		edits = append(edits, lexer.Edit{Start: join.Start, End: join.Start + len("NATURAL")}, lexer.NewInsertion(join.End, condition))
 	}
-	q.edits[lexer.Edit{Start: join.Start, End: join.Start + len("NATURAL")}] = true
-	q.edits[lexer.NewInsertion(join.End, condition)] = true
+	return edits
 }
 
 // qualifyNames returns the body of view with the edits of nameQualifier. It keeps one that has a single table or does not bind.
@@ -40,6 +55,7 @@ func (b definitionBinder) qualifyNames(view *catalog.Object) string {
 	const maxNameLength = 64
 	mode := parser.ParseMode(view.SQLMode, b.session.GetNameCase())
 	original, edits, err := b.resolveNames(view, view.Body, mode)
+	edits = append(edits, b.expandNaturalJoins(view, mode)...)
 	if err != nil || len(edits) == 0 || len(slices.DeleteFunc(original.References, func(use *binder.Reference) bool { return len(use.EnclosingViews) > 0 })) < 2 {
 		return view.Body
 	}

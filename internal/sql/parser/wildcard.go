@@ -12,10 +12,21 @@ type Wildcard struct {
 	Start, End int
 	// Query selects only the wildcard from the same tables, with the common table expressions that are in scope.
 	Query *ast.Query
+	// Right is set only by ListNaturalJoins.
+	Right *ast.Query
 }
 
 // ListWildcards returns the wildcards of the query in text, in the order of their offsets. It returns none for an invalid query.
 func ListWildcards(text string, mode Mode) []Wildcard {
+	return slices.DeleteFunc(listImplicitColumns(text, mode), func(found Wildcard) bool { return found.Right != nil })
+}
+
+// ListNaturalJoins is ListWildcards for each NATURAL JOIN, with the offsets of ast.Join. Query and Right select the columns of its operands.
+func ListNaturalJoins(text string, mode Mode) []Wildcard {
+	return slices.DeleteFunc(listImplicitColumns(text, mode), func(found Wildcard) bool { return found.Right == nil })
+}
+
+func listImplicitColumns(text string, mode Mode) []Wildcard {
 	query, err := ParseQuery(text, mode)
 	if err != nil {
 		return nil
@@ -44,6 +55,11 @@ func appendWildcards(wildcards []Wildcard, root ast.Node, scopes []*ast.With) []
 		}
 	}
 	ast.Walk(root, func(node ast.Node) bool {
+		if join, isJoin := node.(*ast.Join); isJoin && join.Natural {
+			found := newWildcard(ast.SelectItem{Start: join.Start, End: join.End}, []ast.TableExpression{join.Left}, scopes)
+			found.Right = newWildcard(ast.SelectItem{}, []ast.TableExpression{join.Right}, scopes).Query
+			wildcards = append(wildcards, found)
+		}
 		_, isQuery := node.(ast.QueryExpression)
 		if isQuery && node != root && !isDefinition[node] {
 			wildcards = appendWildcards(wildcards, node, scopes)
