@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // channel is a replication channel on the source.
@@ -31,7 +32,7 @@ func (c channel) remove(ctx context.Context) error {
 }
 
 func ignoreMissingChannel(err error) error {
-	if source.GetErrorNumber(err) == errorNoSuchChannel {
+	if source.GetErrorNumber(err) == sqlerror.ReplicaChannelDoesNotExist {
 		return nil
 	}
 	return err

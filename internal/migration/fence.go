@@ -21,12 +21,6 @@ const controlLock = "'transload.control'"
 // transactionCacheIdleTime separates reads of INNODB_TRX, a cache that is refreshed only after 100 ms without a reader.
 const transactionCacheIdleTime = 120 * time.Millisecond
 
-// MySQL error numbers.
-const (
-	// errorNotConvertible comes from INNODB_TRX while any statement has a supplementary character.
-	errorNotConvertible = 3854
-)
-
 // controlSession is the only way in which a leader changes the source. It holds controlLock, it has
 // confirmed leadership, phase and attempt after taking the lock, and it never reconnects. A successor
 // kills it before it acts, so a leader that was paused at any point finds its connection closed.
@@ -235,7 +229,7 @@ func (s controlSession) drainXATransactions(ctx context.Context) error {
 			"trx_rows_modified > 0 OR (trx_mysql_thread_id = CONNECTION_ID() AND trx_query LIKE '%%%d%%')", time.Now().UnixNano()))
 		if source.IsAccessDenied(err) {
 			return fmt.Errorf("%w; the source runs XA transactions, so grant PROCESS and CONNECTION_ADMIN to the source account", err)
-		} else if err != nil && source.GetErrorNumber(err) != errorNotConvertible {
+		} else if err != nil && source.GetErrorNumber(err) != sqlerror.CannotConvertString {
 			return err
 		}
 		if err == nil && len(rows) == 1 && rows[0][1] == "0" {
@@ -263,7 +257,7 @@ func (s controlSession) waitForRecoveredXATransactions(ctx context.Context) erro
 			rows, err = s.Query(ctx, "SELECT 1 FROM information_schema.INNODB_TRX WHERE trx_mysql_thread_id = 0 AND trx_rows_modified > 0")
 			if count = len(rows); source.IsAccessDenied(err) {
 				return nil // The cutover still finds those that the stream has seen.
-			} else if source.GetErrorNumber(err) == errorNotConvertible {
+			} else if source.GetErrorNumber(err) == sqlerror.CannotConvertString {
 				count, err = 1, nil
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -104,7 +105,7 @@ func (t *term) readBacklogStart(ctx context.Context, current record) time.Time {
 	defer backlog.Close()
 	for {
 		switch transaction, err := backlog.Next(); {
-		case source.GetErrorNumber(err) == binlog.ErrorNumberFatal:
+		case source.GetErrorNumber(err) == sqlerror.BinlogReadFailed:
 			return current.StartedAt // The transaction is purged.
 		case err != nil:
 			return time.Time{}

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -56,9 +57,8 @@ func (t *term) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
 
 // recordLoginFailure notes whether err shows that the source was running while the leader could not see its transactions.
 func (t *term) recordLoginFailure(err error) {
-	const serverShutdown = 1053
 	number, monitor := source.GetErrorNumber(err), t.lagMonitor.Load()
-	if monitor != nil && number != 0 && number != serverShutdown && !t.streamProgress.Measure().IsConnected {
+	if monitor != nil && number != 0 && number != sqlerror.ServerShutdown && !t.streamProgress.Measure().IsConnected {
 		monitor.hasLostAccess.Store(true)
 	}
 }

@@ -38,7 +38,6 @@ const (
 
 // MySQL error numbers.
 const (
-	errorNoSuchChannel          = 3074
 	errorSourceRefusedIO        = "13114"
 	errorSourceRefusedIOMySQL57 = "1236"
 	errorTLSConnection          = "2026"

@@ -35,7 +35,7 @@ func PrepareReplica(state *statemachine.State, user string) (convertEvent func([
 	case err != nil:
 		return nil, err
 	case current.Reverse == nil || current.isFromBackup(state):
-		return nil, sqlerror.New(binlog.ErrorNumberFatal, "This cluster has no reverse stream")
+		return nil, sqlerror.New(sqlerror.BinlogReadFailed, "This cluster has no reverse stream")
 	case current.SourceIsMySQL57:
 		return binlog.ConvertForMySQL57, nil
 	default:

@@ -39,7 +39,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_STMT_RESET:
 		return c.acknowledge(c.prepared.reset(arguments))
 	case mysql.COM_STMT_FETCH:
-		return sqlerror.New(1421, "The statement has no open cursor.")
+		return sqlerror.New(sqlerror.StatementHasNoOpenCursor, "The statement has no open cursor.")
 	case mysql.COM_PING:
 		return c.acknowledge(c.checkLocks())
 	case mysql.COM_INIT_DB:
@@ -63,7 +63,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_BINLOG_DUMP, mysql.COM_BINLOG_DUMP_GTID:
 		return c.dumpBinlog(ctx, payload)
 	}
-	return sqlerror.New(1047, "Unknown command")
+	return sqlerror.New(sqlerror.UnknownCommand, "Unknown command")
 }
 
 // acknowledge writes OK unless err is not nil.
@@ -228,7 +228,7 @@ func (c *connection) setOption(arguments []byte) error {
 	case bytes.Equal(arguments, []byte{1, 0}):
 		c.login.Capabilities &^= wire.Capabilities(mysql.CLIENT_MULTI_STATEMENTS)
 	default:
-		return sqlerror.New(1047, "Unknown command")
+		return sqlerror.New(sqlerror.UnknownCommand, "Unknown command")
 	}
 	return wire.WriteEnd(c.writer, c.login.Capabilities, wire.Completion{Status: c.getStatusFlags()})
 }

@@ -78,7 +78,7 @@ type connection struct {
 
 func (s *Server) refuseConnection() *sqlerror.Error {
 	s.refusedConnectionCount.Add(1)
-	return sqlerror.New(1040, "Too many connections")
+	return sqlerror.New(sqlerror.TooManyConnections, "Too many connections")
 }
 
 func (s *Server) serveClient(socket net.Conn) {
@@ -176,7 +176,7 @@ func (c *connection) readReservedPacket(maxSize int, reserve func(size int) erro
 	payload, err := c.reader.ReadReservedPacket(maxSize, reserve)
 	c.writer.Sequence = c.reader.Sequence + 1
 	if errors.Is(err, wire.ErrPacketTooLarge) {
-		err = sqlerror.New(1153, "Got a packet bigger than 'max_allowed_packet' bytes, or than an eighth of the node's memory budget")
+		err = sqlerror.New(sqlerror.NetPacketTooLarge, "Got a packet bigger than 'max_allowed_packet' bytes, or than an eighth of the node's memory budget")
 	}
 	if err != nil {
 		return nil, fatalError{err}

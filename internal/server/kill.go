@@ -72,7 +72,7 @@ func (s *session) kill(ctx context.Context, connectionID uint64, queryOnly bool)
 	case killDone:
 		return ctx.Err() // A session that kills its own statement gets error 1317.
 	case killDenied:
-		return sqlerror.New(1095, "You are not owner of thread %d", connectionID)
+		return sqlerror.New(sqlerror.KillDenied, "You are not owner of thread %d", connectionID)
 	}
 	return sqlerror.New(sqlerror.NoSuchThread, "Unknown thread id: %d", connectionID)
 }

@@ -37,7 +37,7 @@ func (s *session) parseLocalStatement(cursor lexer.Cursor) (parsed localStatemen
 			if token := cursor.Advance(); token.Kind != lexer.String {
 				err = newSyntaxError("the name of a channel")
 			} else if name := token.Unquote(lexer.Mode{}); name != "" {
-				err = sqlerror.New(3074, "Replica channel '%.64s' does not exist.", name)
+				err = sqlerror.New(sqlerror.ReplicaChannelDoesNotExist, "Replica channel '%.64s' does not exist.", name)
 			}
 		}
 	case cursor.Accept("SHOW", "PROCESSLIST"):

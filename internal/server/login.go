@@ -177,7 +177,7 @@ func (c *connection) authenticate(set *accounts.Set, login wire.Login, isCurrent
 	expectsSwitch := login.Capabilities.Has(mysql.CLIENT_PLUGIN_AUTH) && login.Plugin == accounts.NativePlugin && len(response) == 0 && len(account.Credential) > 0
 	if login.Plugin != account.Plugin || expectsSwitch {
 		if !login.Capabilities.Has(mysql.CLIENT_PLUGIN_AUTH) {
-			return nil, sqlerror.New(1251, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
+			return nil, sqlerror.New(sqlerror.NotSupportedAuthMode, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
 		}
 		var err error
 		if response, err = c.exchange(wire.EncodeAuthSwitch(account.Plugin, c.nonce)); err != nil {
@@ -211,12 +211,12 @@ func (c *connection) authenticate(set *accounts.Set, login wire.Login, isCurrent
 		}
 		return nil, sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s' (using password: %s)", login.User, c.address, usingPassword)
 	case account.Locked:
-		return nil, sqlerror.New(3118, "Access denied for user '%s'@'%s'. Account is locked.", login.User, c.address)
+		return nil, sqlerror.New(sqlerror.AccountHasBeenLocked, "Access denied for user '%s'@'%s'. Account is locked.", login.User, c.address)
 	case c.credential != nil && len(account.Credential) == 0:
 		// MySQL logs an empty password like an expired one, so the source decides. On the cluster, passwordExpired still applies.
 	case c.server.hasExpiredPassword(account) && !login.Capabilities.Has(mysql.CLIENT_CAN_HANDLE_EXPIRED_PASSWORDS) &&
 		c.server.config.Engine.GetGlobalNumber("disconnect_on_expired_password") != 0:
-		return nil, sqlerror.New(1862, "Your password has expired. To log in you must change it using a client that supports expired passwords.")
+		return nil, sqlerror.New(sqlerror.MustChangePasswordLogin, "Your password has expired. To log in you must change it using a client that supports expired passwords.")
 	}
 	return account, nil
 }

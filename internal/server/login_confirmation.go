@@ -21,7 +21,7 @@ func (c *connection) checkLoginRestrictions(ctx context.Context, parsed *stateme
 		if account := set.Lookup(c.process.Account); account != nil && !c.server.hasExpiredPassword(account) {
 			c.passwordExpired = false
 		} else if !changesPassword {
-			return sqlerror.New(1820, "You must reset your password using ALTER USER statement before executing this statement.")
+			return sqlerror.New(sqlerror.MustChangePassword, "You must reset your password using ALTER USER statement before executing this statement.")
 		}
 	}
 	if err := c.confirmLogin(ctx, c.selectConfirmation(parsed)); err != nil {

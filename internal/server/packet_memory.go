@@ -53,5 +53,5 @@ func (c *connection) releasePacketMemory() {
 }
 
 func newPacketMemoryError() error {
-	return sqlerror.New(1041, "Out of memory: the large statements and long data of this node's clients exceed %d MiB; nothing was executed", packetMemoryLimit>>20)
+	return sqlerror.New(sqlerror.OutOfResources, "Out of memory: the large statements and long data of this node's clients exceed %d MiB; nothing was executed", packetMemoryLimit>>20)
 }

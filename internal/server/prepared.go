@@ -34,7 +34,7 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 	server := c.server
 	if len(c.prepared.byID) >= maxPreparedPerConnection || server.preparedCount.Load() >= maxPreparedPerNode ||
 		server.preparedSize.Load()+int64(len(encoded)) > maxPreparedTextPerNode {
-		return sqlerror.New(1461, "Can't create more prepared statements: the limits are %d for a connection, and %d with %d MiB of text for a node",
+		return sqlerror.New(sqlerror.MaxPreparedStatementCountReached, "Can't create more prepared statements: the limits are %d for a connection, and %d with %d MiB of text for a node",
 			maxPreparedPerConnection, maxPreparedPerNode, maxPreparedTextPerNode>>20)
 	}
 	text := c.getTextDecoder().decodeStatements(string(encoded))
@@ -47,7 +47,7 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 	var parameterTypes []wire.Type
 	if parsed := prepared.statement.engine; parsed != nil {
 		if prepared.parameters.Count = parsed.ParameterCount; parsed.ParameterCount > math.MaxUint16 {
-			return sqlerror.New(1390, "Prepared statement contains too many placeholders")
+			return sqlerror.New(sqlerror.TooManyPlaceholders, "Prepared statement contains too many placeholders")
 		}
 		if fields, err = c.describeStatement(ctx, prepared.statement); err != nil {
 			return err
@@ -118,7 +118,7 @@ func (p *preparedStatements) find(decoder *wire.Decoder) (*preparedStatement, er
 	if prepared := p.byID[id]; prepared != nil {
 		return prepared, nil
 	}
-	return nil, sqlerror.New(1243, "Unknown prepared statement handler (%d)", id)
+	return nil, sqlerror.New(sqlerror.UnknownStatementHandler, "Unknown prepared statement handler (%d)", id)
 }
 
 func (p *preparedStatements) appendLongData(arguments []byte, maxPacketSize int) {
@@ -132,7 +132,7 @@ func (p *preparedStatements) appendLongData(arguments []byte, maxPacketSize int)
 	case index >= prepared.parameters.Count:
 		prepared.longDataErr = sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to mysqld_stmt_send_long_data")
 	case p.longDataSize+len(data) > maxPacketSize:
-		prepared.longDataErr = sqlerror.New(1153, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes, or an eighth of the node's memory budget")
+		prepared.longDataErr = sqlerror.New(sqlerror.NetPacketTooLarge, "The long data of this connection's parameters exceeds 'max_allowed_packet' bytes, or an eighth of the node's memory budget")
 	case !p.server.packetMemory.TryAcquire(int64(len(data))):
 		prepared.longDataErr = newPacketMemoryError()
 	default:

@@ -43,7 +43,6 @@ func (s *Server) recordConnection(account *accounts.Account) error {
 
 // checkConnectionLimits takes the number of connections that the account has on this node, with the new one.
 func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCount int) error {
-	const tooManyUserConnections = 1203
 	limit := cmp.Or(account.MaxConnections, s.config.Engine.GetGlobalNumber("max_user_connections"))
 	if connectionCount <= limit {
 		connectionCount += s.reportUsage(newUsageReport(usageConnectionCount, account)).ConnectionCount
@@ -54,7 +53,7 @@ func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCoun
 	case account.MaxConnections > 0:
 		return accounts.NewResourceError(account, "max_user_connections", limit)
 	}
-	return sqlerror.New(tooManyUserConnections, "User %s already has more than 'max_user_connections' active connections", account.User)
+	return sqlerror.New(sqlerror.TooManyUserConnections, "User %s already has more than 'max_user_connections' active connections", account.User)
 }
 
 // checkStatementLimits counts a statement against the hourly limits of the account.

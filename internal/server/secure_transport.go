@@ -8,13 +8,11 @@ import (
 	"github.com/transload/transload/internal/sql/engine"
 )
 
-const errorSecureTransportRequired = 3159
-
 // checkSecureTransport enforces require_secure_transport. As in MySQL, it applies to logins, not to open sessions.
 func (c *connection) checkSecureTransport() error {
 	value := c.server.config.Pipeline.Machine().State().Record(engine.SettingRecordPrefix + "require_secure_transport")
 	if c.tls != nil || slices.Contains([]string{"", "0", "off", "false"}, strings.ToLower(string(value))) {
 		return nil
 	}
-	return sqlerror.New(errorSecureTransportRequired, "Connections using insecure transport are prohibited while --require_secure_transport=ON.")
+	return sqlerror.New(sqlerror.SecureTransportRequired, "Connections using insecure transport are prohibited while --require_secure_transport=ON.")
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -19,7 +20,7 @@ func TestRequireSecureTransportRefusesUnencryptedLogins(t *testing.T) {
 	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{setting}}))
 
 	_, err = tryConnect(t, server.root)
-	require.EqualValues(t, errorSecureTransportRequired, sqlclient.GetErrorNumber(err))
+	require.EqualValues(t, sqlerror.SecureTransportRequired, sqlclient.GetErrorNumber(err))
 	requireOutcome(t, 0, open, "DO 1")
 	server.root.TrustsLoopback = true
 	connect(t, server.root, "DO 1")

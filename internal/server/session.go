@@ -217,7 +217,7 @@ func (s *session) hasLostLocks() bool { return s.engine.HasLostLocks() }
 func (s *session) recoverPanic(err *error) {
 	if cause := recover(); cause != nil {
 		s.server.logPanic(cause)
-		*err = sqlerror.New(1815, "Internal error; the node's log has the details")
+		*err = sqlerror.New(sqlerror.InternalError, "Internal error; the node's log has the details")
 	}
 }
 

@@ -163,7 +163,7 @@ func (d textDecoder) decodeParameter(value wire.Value) (wire.Value, error) {
 	case isExact:
 		return wire.NewValue(wire.TypeVarChar, []byte(converted)), nil
 	case !d.keepsBytes():
-		return value, sqlerror.New(1300, "Invalid %s character string", d.client.CharsetName())
+		return value, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string", d.client.CharsetName())
 	case d.connection == catalog.CollationBinary:
 		return wire.NewValue(wire.TypeVarBinary, value.Text), nil
 	}

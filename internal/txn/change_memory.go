@@ -51,7 +51,7 @@ func (m *changeMemory) reservePrivate(changes *changeSet) error {
 	}
 	if limit := privateBudgetFactor * max(m.budget, preferredSpillMemory); m.privateUsed.Add(missing) > limit {
 		m.privateUsed.Add(-missing)
-		return sqlerror.New(3170, "Memory capacity of %d bytes for the open transactions of this node exceeded. Retry later, or raise the node's memory budget", limit)
+		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the open transactions of this node exceeded. Retry later, or raise the node's memory budget", limit)
 	}
 	changes.privateMemory += missing
 	return nil

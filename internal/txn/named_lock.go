@@ -46,7 +46,7 @@ func (s *Session) AcquireNamedLock(ctx context.Context, name string, timeout tim
 	key := getNamedLockKey(name)
 	held := s.namedLocks[key]
 	if held == nil && len(s.namedLocks) >= maxNamedLockCount {
-		return false, sqlerror.New(1206, "A session cannot hold more than %d named locks", maxNamedLockCount)
+		return false, sqlerror.New(sqlerror.LockTableFull, "A session cannot hold more than %d named locks", maxNamedLockCount)
 	}
 	if timeout < 0 {
 		timeout = math.MaxInt64

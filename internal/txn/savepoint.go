@@ -58,7 +58,7 @@ func (t *Transaction) RollbackTo(mark Mark) {
 func (t *Transaction) findSavepoint(name string) (int, error) {
 	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
 	if position < 0 {
-		return 0, sqlerror.New(1305, "SAVEPOINT %s does not exist", name)
+		return 0, sqlerror.New(sqlerror.RoutineDoesNotExist, "SAVEPOINT %s does not exist", name)
 	}
 	return position, nil
 }

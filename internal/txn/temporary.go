@@ -63,7 +63,7 @@ func (t *Transaction) openTemporaryTable(definition *catalog.Table) (*TemporaryT
 	if table := t.options.Session.FindTemporaryTable(definition); t.err != nil || table != nil && table.definition == definition {
 		return table, t.err
 	}
-	return nil, sqlerror.New(1137, "Can't reopen table: '%s'", definition.Name)
+	return nil, sqlerror.New(sqlerror.CannotReopenTable, "Can't reopen table: '%s'", definition.Name)
 }
 
 func (t *Transaction) getTemporaryRow(definition *catalog.Table, primaryKey []byte) ([]byte, error) {

@@ -140,7 +140,7 @@ func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table,
 // CheckCreatedTable rejects a write to table after AddCreatedTable of another one.
 func (t *Transaction) CheckCreatedTable(table *catalog.Table) error {
 	if t.createdTable != nil && table != t.createdTable {
-		return sqlerror.New(1746, "Can't update table '%s' while '%s' is being created.", table.Name, t.createdTable.Name)
+		return sqlerror.New(sqlerror.CannotUpdateTableInCreateTableSelect, "Can't update table '%s' while '%s' is being created.", table.Name, t.createdTable.Name)
 	}
 	return nil
 }

@@ -81,9 +81,8 @@ var (
 // IsRefusal reports whether err, from planning text, would fail a statement that has succeeded on the source. A missing object
 // may be temporary or the result of later DDL, so it counts only if it is one of the server's own.
 func IsRefusal(err error, text string) bool {
-	const noSuchRoutine, wrongValueCount, unknownTable, noSuchKey = 1305, 1136, 1109, 1176
 	failure, isAnswer := sqlerror.As(err)
-	if isAnswer && slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, noSuchRoutine, wrongValueCount, unknownTable, noSuchKey}, failure.Number) {
+	if isAnswer && slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, sqlerror.RoutineDoesNotExist, sqlerror.WrongValueCountOnRow, sqlerror.UnknownTable, sqlerror.UnknownKey}, failure.Number) {
 		return systemSchemaPattern.MatchString(text)
 	}
 	return isAnswer

@@ -48,17 +48,13 @@ func IsCausedByDDL(err error) bool {
 // IsTransient reports whether the operation that returned err may succeed on a new connection
 // without an operator's action.
 func IsTransient(err error) bool {
-	const (
-		sessionWasKilled         = 3169
-		clientInteractionTimeout = 4031
-	)
 	if number := GetErrorNumber(err); number != 0 {
 		switch number {
 		case mysql.ER_CON_COUNT_ERROR, mysql.ER_SERVER_SHUTDOWN, mysql.ER_ABORTING_CONNECTION, mysql.ER_NET_READ_ERROR,
 			mysql.ER_NET_READ_INTERRUPTED, mysql.ER_NET_ERROR_ON_WRITE, mysql.ER_NET_WRITE_INTERRUPTED,
 			mysql.ER_TOO_MANY_USER_CONNECTIONS, mysql.ER_USER_LIMIT_REACHED, sqlerror.LockWaitTimeout, sqlerror.Deadlock,
 			sqlerror.QueryInterrupted, sqlerror.OptionPrevents, sqlerror.TableDefinitionStale,
-			sqlerror.QueryTimeout, sessionWasKilled, clientInteractionTimeout:
+			sqlerror.QueryTimeout, sqlerror.SessionWasKilled, sqlerror.ClientInteractionTimeout:
 			return true
 		}
 		return false

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -233,13 +234,11 @@ var ErrXARecoverDenied = errors.New("the account lacks XA_RECOVER_ADMIN")
 
 // CountPreparedXA returns the number of prepared XA transactions.
 func (c *Conn) CountPreparedXA(ctx context.Context) (int, error) {
-	// MySQL reports the missing privilege as XAER_RMERR.
-	const resourceManagerError = 1401
 	if !c.Capabilities().HasXA {
 		return 0, nil
 	}
 	rows, err := c.Query(ctx, "XA RECOVER")
-	if IsAccessDenied(err) || GetErrorNumber(err) == resourceManagerError {
+	if IsAccessDenied(err) || GetErrorNumber(err) == sqlerror.XAResourceManager {
 		return 0, ErrXARecoverDenied
 	}
 	return len(rows), err

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // ErrDefinitionChanged means that DDL ran after the snapshot on something that was read from it.
@@ -169,7 +170,7 @@ func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subjec
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if GetErrorNumber(w.err) == binlog.ErrorNumberFatal {
+		if GetErrorNumber(w.err) == sqlerror.BinlogReadFailed {
 			// A new snapshot has a new position. The stream that applies rows reports a lasting cause.
 			return fmt.Errorf("watch for DDL: %s: %w", w.err.Error(), ErrRetry)
 		}

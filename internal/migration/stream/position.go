@@ -9,8 +9,8 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // restartRemedy ends the message of a failure that only a new load repairs.
@@ -33,7 +33,7 @@ func CheckPosition(ctx context.Context, config source.Config, position gtid.Set)
 		return err
 	}
 	return fmt.Errorf("%w (error %d): missing %s. If a replica still has them, run `transload migrate resume --source URL` with its address; "+
-		"otherwise raise the source's binlog retention, %s", ErrPurged, binlog.ErrorNumberFatal, purged.Subtract(position), restartRemedy)
+		"otherwise raise the source's binlog retention, %s", ErrPurged, sqlerror.BinlogReadFailed, purged.Subtract(position), restartRemedy)
 }
 
 // readGTIDSetsAfter returns the source's sets once it has executed applied.
@@ -92,4 +92,4 @@ func (r *resolver) checkServerChange() error {
 	return nil
 }
 
-func isRefusal(err error) bool { return source.GetErrorNumber(err) == binlog.ErrorNumberFatal }
+func isRefusal(err error) bool { return source.GetErrorNumber(err) == sqlerror.BinlogReadFailed }

@@ -87,9 +87,6 @@ func ParseDumpRequest(command []byte) (DumpRequest, error) {
 	return request, nil
 }
 
-// ErrorNumberFatal is the error number with which a source refuses or ends a stream.
-const ErrorNumberFatal = 1236
-
 // ServerError is an error packet in the answer to a dump command.
 type ServerError struct {
 	Number   uint16

@@ -15,6 +15,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -281,7 +282,7 @@ func TestPacketReaderJoinsSplitPacketsAndReportsErrors(t *testing.T) {
 	large := append([]byte{0}, bytes.Repeat([]byte{0xff}, maxPacketSize-1)...)
 	input := slices.Concat(frame(large), frame(nil), frame(large), frame([]byte{0xfe}), frame([]byte{0, 1}), frame([]byte("\xff\xd4\x04#HY000purged")))
 	actual, err := io.ReadAll(NewPacketReader(iotest.HalfReader(bytes.NewReader(input))))
-	require.Equal(t, &ServerError{ErrorNumberFatal, "HY000", "purged"}, err)
+	require.Equal(t, &ServerError{sqlerror.BinlogReadFailed, "HY000", "purged"}, err)
 	require.True(t, bytes.Equal(slices.Concat(large[1:], large[1:], []byte{0xfe, 1}), actual))
 
 	_, err = io.ReadAll(NewPacketReader(bytes.NewReader(frame([]byte{0, 1}))))

@@ -55,13 +55,13 @@ func LookupSQLState(number uint16) string {
 
 // additionalSQLStates holds the states that the protocol library lacks or has from older versions.
 var additionalSQLStates = map[uint16]string{
-	1317: "70100", 1690: "22003", 1701: "42000", 1792: "25006", 1845: "0A000", 1846: "0A000",
-	3020: "2201E", 3037: "22023", 3140: "22032", 3141: "22032", 3143: "42000", 3144: "22032",
-	3146: "22032", 3149: "42000", 3150: "22032", 3151: "22032", 3152: "42000", 3153: "42000",
-	3154: "42000", 3156: "22018", 3157: "22032", 3158: "22032", 3165: "42000", 3548: "SR001", 3753: "42000",
-	3853: "22032", 3966: "22035", 3967: "22034",
-	3516: "22S01", 3616: "22S02", 3617: "22S03", 3726: "22S00", 3731: "22S02", 3732: "22S03",
-	3665: "22035", 3666: "2203F", 3673: "23000",
+	QueryInterrupted: "70100", DataOutOfRange: "22003", TruncateIllegalForeignKey: "42000", CannotExecuteInReadOnlyTransaction: "25006", AlterOperationNotSupported: "0A000", AlterOperationNotSupportedReason: "0A000",
+	InvalidArgumentForLogarithm: "2201E", GISInvalidData: "22023", InvalidJSONText: "22032", InvalidJSONTextInParameter: "22032", InvalidJSONPath: "42000", InvalidJSONCharset: "22032",
+	InvalidTypeForJSON: "22032", InvalidJSONPathWildcard: "42000", JSONValueTooBig: "22032", JSONKeyTooBig: "22032", JSONUsedAsKey: "42000", JSONVacuousPath: "42000",
+	JSONBadOneOrAllArgument: "42000", InvalidJSONValueForCast: "22018", JSONDocumentTooDeep: "22032", JSONDocumentNullKey: "22032", InvalidJSONPathArrayCell: "42000", SRSNotFound: "SR001", FunctionalIndexOnJSONOrGeometryFunction: "42000",
+	InvalidJSONType: "22032", MissingJSONValue: "22035", MultipleJSONValues: "22034",
+	UnexpectedGeometryType: "22S01", LongitudeOutOfRange: "22S02", LatitudeOutOfRange: "22S03", SRSNotGeographic: "22S00", GeometryParameterLongitudeOutOfRange: "22S02", GeometryParameterLatitudeOutOfRange: "22S03",
+	MissingJSONTableValue: "22035", WrongJSONTableValue: "2203F", BadNullErrorNotIgnored: "23000",
 }
 
 // NewNoSuchTable returns the error for a table that does not exist.

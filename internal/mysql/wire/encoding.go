@@ -42,7 +42,9 @@ func (d *Decoder) Err() error {
 	return nil
 }
 
-func newMalformedPacketError() error { return sqlerror.New(1835, "Malformed communication packet.") }
+func newMalformedPacketError() error {
+	return sqlerror.New(sqlerror.MalformedPacket, "Malformed communication packet.")
+}
 
 // ReadBytes reads count bytes.
 func (d *Decoder) ReadBytes(count uint64) []byte {

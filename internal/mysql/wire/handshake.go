@@ -92,7 +92,7 @@ func DecodeLogin(payload []byte) (Login, error) {
 	decoder := NewDecoder(payload)
 	login := Login{Capabilities: Capabilities(decoder.ReadUint(4)) & ServerCapabilities}
 	if !login.Capabilities.Has(mysql.CLIENT_PROTOCOL_41) || !login.Capabilities.Has(mysql.CLIENT_SECURE_CONNECTION) {
-		return login, sqlerror.New(1251, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
+		return login, sqlerror.New(sqlerror.NotSupportedAuthMode, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
 	}
 	decoder.ReadBytes(4) // the client's packet limit
 	login.Collation = uint16(decoder.ReadUint(1))
@@ -110,7 +110,7 @@ func DecodeLogin(payload []byte) (Login, error) {
 		login.Plugin = decoder.readTerminated()
 	}
 	if decoder.Err() != nil {
-		return login, sqlerror.New(1043, "Bad handshake")
+		return login, sqlerror.New(sqlerror.HandshakeError, "Bad handshake")
 	}
 	if login.Capabilities.Has(mysql.CLIENT_CONNECT_ATTRS) {
 		if attributes := decoder.ReadString(); len(attributes) <= maxAttributesSize {

@@ -21,8 +21,7 @@ const (
 	// idleExportDelay leaves a client the time to ask for the diagnostics of its last statement, which an export replaces.
 	idleExportDelay = time.Second
 	// moveTimeout allows for thousands of sessions that move at once.
-	moveTimeout          = 30 * time.Second
-	errorNoSuchSavepoint = 1305
+	moveTimeout = 30 * time.Second
 	// rollbackStatement does not depend on completion_type.
 	rollbackStatement = "ROLLBACK AND NO CHAIN NO RELEASE"
 )

@@ -344,7 +344,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	s.tracked.hasNextTransaction = s.tracked.hasNextTransaction && !isOpen
 	s.tracked.hasEarlySavepoint = s.tracked.hasEarlySavepoint && !isOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT == 0
 	s.tracked.hasLostRowCount = false
-	if s.tracked.mayHaveLostSavepoint && found.namesSavepoint && !found.hasSeveralStatements && sqlerror.HasNumber(err, errorNoSuchSavepoint) {
+	if s.tracked.mayHaveLostSavepoint && found.namesSavepoint && !found.hasSeveralStatements && sqlerror.HasNumber(err, sqlerror.RoutineDoesNotExist) {
 		return s.failMove(s.side, errors.New("it may have had a savepoint that a procedure has set"))
 	}
 	s.tracked.trackUnreportedSavepoint(found, wasOpen, isOpen, s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)

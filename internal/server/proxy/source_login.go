@@ -135,11 +135,10 @@ func (c *sourceConn) sendLogin(tlsConfig *tls.Config, login *Login, nonce []byte
 // selectExtendedCollation applies a collation of COM_CHANGE_USER that exceeds the one byte of a handshake. All of those belong to
 // utf8mb4. A source that does not know the collation ignores it, as it would at login.
 func (c *sourceConn) selectExtendedCollation(ctx context.Context, collation catalog.Collation) error {
-	const unknownCollation = 1273
 	if collation <= math.MaxUint8 || !collation.IsSupported() {
 		return nil
 	}
-	if err := executeStatements(ctx, c, "SET NAMES utf8mb4 COLLATE "+collation.Name()); !sqlerror.HasNumber(err, unknownCollation) {
+	if err := executeStatements(ctx, c, "SET NAMES utf8mb4 COLLATE "+collation.Name()); !sqlerror.HasNumber(err, sqlerror.UnknownCollation) {
 		return err
 	}
 	return nil

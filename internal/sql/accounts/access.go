@@ -45,7 +45,7 @@ func (s *Set) ResolveDefiner(definer Name) (Name, error) {
 	case definer.User == Root.User:
 		return Root, nil
 	}
-	return definer, sqlerror.New(1449, "The user specified as a definer (%s) does not exist", definer)
+	return definer, sqlerror.New(sqlerror.NoSuchDefiner, "The user specified as a definer (%s) does not exist", definer)
 }
 
 func (a *Account) filterGrantedRoles(roles []Name) []Name {
@@ -189,7 +189,7 @@ func (a *Access) CanSeeTable(database, table string) bool {
 // CheckShowTable requires some privilege on the whole table (error 1142), as SHOW CREATE TABLE does.
 func (a *Access) CheckShowTable(database, table string) error {
 	if a.getObjectPrivileges(Object{Level: TableLevel, Database: database, Name: table})&tablePrivileges == 0 {
-		return sqlerror.New(1142, "SHOW command denied to user %s for table '%s'", a.name, table)
+		return sqlerror.New(sqlerror.TableAccessDenied, "SHOW command denied to user %s for table '%s'", a.name, table)
 	}
 	return nil
 }
@@ -229,7 +229,7 @@ func (a *Access) CheckColumns(required Privilege, database, table string, column
 // CheckColumn requires the one privilege required on a column (error 1143).
 func (a *Access) CheckColumn(required Privilege, database, table, column string) error {
 	if required&^a.GetColumnPrivileges(database, table, column) != 0 {
-		return sqlerror.New(1143, "%s command denied to user %s for column '%s' in table '%s'", required, a.name, column, table)
+		return sqlerror.New(sqlerror.ColumnAccessDenied, "%s command denied to user %s for column '%s' in table '%s'", required, a.name, column, table)
 	}
 	return nil
 }
@@ -240,16 +240,16 @@ func (a *Access) CheckRoutine(required Privilege, level Level, database, routine
 	if missing == 0 {
 		return nil
 	}
-	return sqlerror.New(1370, "%s command denied to user %s for routine '%s.%s'", strings.ToLower(missing.String()), a.name, database, routine)
+	return sqlerror.New(sqlerror.RoutineAccessDenied, "%s command denied to user %s for routine '%s.%s'", strings.ToLower(missing.String()), a.name, database, routine)
 }
 
 func (a *Access) newDatabaseError(database string) error {
-	return sqlerror.New(1044, "Access denied for user %s to database '%s'", a.name, database)
+	return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user %s to database '%s'", a.name, database)
 }
 
 func (a *Access) newTableError(missing Privilege, table string) error {
 	if missing == 0 {
 		return nil
 	}
-	return sqlerror.New(1142, "%s command denied to user %s for table '%s'", missing, a.name, table)
+	return sqlerror.New(sqlerror.TableAccessDenied, "%s command denied to user %s for table '%s'", missing, a.name, table)
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/transload/transload/internal/types/binaryjson"
 )
 
-const errorInvalidAttribute = 3982
-
 // userAttributes is the column User_attributes of mysql.user.
 type userAttributes struct {
 	Metadata json.RawMessage `json:"metadata,omitempty"`
@@ -47,7 +45,7 @@ func (p *parser) parseMetadata(isComment bool) accountOption {
 	}
 	patch, isObject := parseObject(text)
 	if p.Err() == nil && !isObject {
-		p.Fail(sqlerror.New(errorInvalidAttribute, "The user attribute must be a valid JSON object"))
+		p.Fail(sqlerror.New(sqlerror.InvalidUserAttributeJSON, "The user attribute must be a valid JSON object"))
 	}
 	return func(account *Account) {
 		current, _ := parseObject([]byte(account.Metadata))

@@ -65,7 +65,7 @@ func (e *editor) checkOrphans(operation string, name Name) error {
 	}
 	for _, object := range e.schema.AllObjects() {
 		if GetDefiner(object) == name {
-			return sqlerror.New(4006, "Operation %s failed for %s as it is referenced as a definer account in a stored %s.", operation, name, strings.ToLower(string(object.Kind)))
+			return sqlerror.New(sqlerror.CannotUserReferencedAsDefiner, "Operation %s failed for %s as it is referenced as a definer account in a stored %s.", operation, name, strings.ToLower(string(object.Kind)))
 		}
 	}
 	return nil

@@ -118,11 +118,11 @@ func (e *editor) rewriteLoggedText(start, end int, replacement string) {
 }
 
 func newOperationError(operation string, name Name) error {
-	return sqlerror.New(1396, "Operation %s failed for %s", operation, name)
+	return sqlerror.New(sqlerror.AccountOperationFailed, "Operation %s failed for %s", operation, name)
 }
 
 func newUnknownRoleError(role Name) error {
-	return sqlerror.New(3523, "Unknown authorization ID %s", role.Quote())
+	return sqlerror.New(sqlerror.UnknownAuthid, "Unknown authorization ID %s", role.Quote())
 }
 
 func formatIdentifiedClause(account *Account) string {

@@ -44,11 +44,11 @@ func (p *parser) parsePrivilegeClause() privilegeClause {
 	}
 	switch {
 	case len(clause.dynamic) > 0 && level != GlobalLevel:
-		p.Fail(sqlerror.New(3619, "Illegal privilege level specified for %s", clause.dynamic[0]))
+		p.Fail(sqlerror.New(sqlerror.IllegalPrivilegeLevel, "Illegal privilege level specified for %s", clause.dynamic[0]))
 	case clause.static&^level.getValidPrivileges() != 0 && level == DatabaseLevel:
 		p.Fail(sqlerror.New(sqlerror.WrongUsage, "Incorrect usage of DB GRANT and GLOBAL PRIVILEGES"))
 	case clause.static&^level.getValidPrivileges() != 0, len(clause.columns) > 0 && level != TableLevel:
-		p.Fail(sqlerror.New(1144, "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"))
+		p.Fail(sqlerror.New(sqlerror.IllegalGrantForTable, "Illegal GRANT/REVOKE command; please consult the manual to see which privileges can be used"))
 	}
 	return clause
 }
@@ -130,7 +130,7 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 	denied := sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need (at least one of) the GRANT OPTION privilege(s) for this operation")
 	for _, name := range clause.dynamic {
 		if !e.replicated && !slices.Contains(dynamicPrivilegeNames, name) {
-			return sqlerror.New(1149, "You have an error in your SQL syntax; %s is not a privilege", name)
+			return sqlerror.New(sqlerror.SyntaxError, "You have an error in your SQL syntax; %s is not a privilege", name)
 		}
 		if !slices.ContainsFunc(e.actor.holders, func(holder *Account) bool { return holder.canGrantDynamic(name) }) {
 			return denied
@@ -173,7 +173,7 @@ func (e *editor) checkObjectExists(clause privilegeClause) error {
 		return e.actor.newDatabaseError(object.Database)
 	case object.Level == ProcedureLevel && e.schema.Object(catalog.ObjectProcedure, object.Database, object.Name) == nil,
 		object.Level == FunctionLevel && e.schema.Object(catalog.ObjectFunction, object.Database, object.Name) == nil:
-		return sqlerror.New(1305, "%s %s does not exist", strings.ToUpper(string(object.Level)), object.Name)
+		return sqlerror.New(sqlerror.RoutineDoesNotExist, "%s %s does not exist", strings.ToUpper(string(object.Level)), object.Name)
 	case object.Level != TableLevel, object.Database == "mysql" && object.Name == "user" && len(clause.columns) == 0:
 	case e.schema.Table(object.Database, object.Name) != nil:
 		for column := range clause.columns {
@@ -232,7 +232,7 @@ func (p *parser) parseGrant() {
 			err = cmp.Or(err, e.checkSystemUser(name))
 		}
 		for index := 0; index < len(names) && err == nil; index++ {
-			err = e.update(names[index], sqlerror.New(1410, "You are not allowed to create a user with GRANT"), func(account *Account) error {
+			err = e.update(names[index], sqlerror.New(sqlerror.CannotCreateUserWithGrant, "You are not allowed to create a user with GRANT"), func(account *Account) error {
 				account.grant(clause, grantOption)
 				return nil
 			})
@@ -284,10 +284,10 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 				return err
 			}
 			if name.User == "" && !e.replicated {
-				return sqlerror.New(3876, "Cannot grant roles to an anonymous user.")
+				return sqlerror.New(sqlerror.CannotGrantRolesToAnonymousUser, "Cannot grant roles to an anonymous user.")
 			}
 			if slices.ContainsFunc((&Set{byName: e.accounts}).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
-				return sqlerror.New(4027, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
+				return sqlerror.New(sqlerror.RoleGrantedToItself, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
 			}
 			if err := e.update(name, newUnknownRoleError(name), func(account *Account) error {
 				if position := account.findRole(role); position >= 0 {

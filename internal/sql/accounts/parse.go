@@ -140,7 +140,7 @@ func (p *parser) parseName() Name {
 		name.Host = strings.ToLower(p.parseHost())
 	}
 	if !utf8.ValidString(name.User+name.Host) || utf8.RuneCountInString(name.User) > maxUserLength || len(name.Host) > maxHostLength {
-		p.Fail(sqlerror.New(1470, "An account name must be UTF-8, with at most %d characters for the user and %d for the host", maxUserLength, maxHostLength))
+		p.Fail(sqlerror.New(sqlerror.WrongStringLength, "An account name must be UTF-8, with at most %d characters for the user and %d for the host", maxUserLength, maxHostLength))
 	}
 	return name
 }

@@ -32,7 +32,7 @@ const cachingSHA2CredentialLength = 70
 func hashPassword(plugin, password string) ([]byte, error) {
 	switch {
 	case len(password) > MaxPasswordLength:
-		return nil, sqlerror.New(1819, "The password has %d bytes, above the limit of %d", len(password), MaxPasswordLength)
+		return nil, sqlerror.New(sqlerror.NotValidPassword, "The password has %d bytes, above the limit of %d", len(password), MaxPasswordLength)
 	case password == "":
 		return nil, nil
 	case plugin == NativePlugin:
@@ -49,7 +49,7 @@ func validateCredential(plugin string, credential []byte) error {
 		(plugin == NativePlugin || len(credential) == cachingSHA2CredentialLength) {
 		return nil
 	}
-	return sqlerror.New(1827, "The password hash doesn't have the expected format.")
+	return sqlerror.New(sqlerror.PasswordFormat, "The password hash doesn't have the expected format.")
 }
 
 // NewDecoyAccount returns an account that no password matches. A connection that names an unknown user

@@ -8,17 +8,6 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-// MySQL's errors about a password change.
-const (
-	errorPasswordReused          = 3638
-	errorRetainsEmptyPassword    = 3878
-	errorWrongCurrentPassword    = 3891
-	errorMissingCurrentPassword  = 3892
-	errorReplacesOtherPassword   = 3893
-	errorRetainsWithOtherPlugin  = 3894
-	errorRetainsWithEmptyPrimary = 3895
-)
-
 // PasswordDefaults are the global variables that apply where an account's PasswordPolicy is DEFAULT.
 type PasswordDefaults struct {
 	LifetimeDays, HistoryLength, ReuseIntervalDays int
@@ -61,12 +50,12 @@ func (e *editor) checkCurrentPassword(account *Account, specification userSpecif
 	switch current := specification.currentPassword; {
 	case e.replicated || !specification.identified:
 	case current != nil && !isOwnAccount:
-		return sqlerror.New(errorReplacesOtherPassword, "Do not specify the current password while changing it for other users.")
+		return sqlerror.New(sqlerror.CurrentPasswordNotRequired, "Do not specify the current password while changing it for other users.")
 	case current != nil && !matchesCredential(account.Plugin, account.Credential, *current):
-		return sqlerror.New(errorWrongCurrentPassword, "Incorrect current password. Specify the correct password which has to be replaced.")
+		return sqlerror.New(sqlerror.IncorrectCurrentPassword, "Incorrect current password. Specify the correct password which has to be replaced.")
 	case current == nil && isOwnAccount && *cmp.Or(account.Policy.RequiresCurrent, &e.session.PasswordDefaults.RequiresCurrent) &&
 		!e.actor.HasGlobal(CreateUser) && e.actor.CheckDatabase(Update, "mysql") != nil:
-		return sqlerror.New(errorMissingCurrentPassword, "Current password needs to be specified in the REPLACE clause in order to change it.")
+		return sqlerror.New(sqlerror.MissingCurrentPassword, "Current password needs to be specified in the REPLACE clause in order to change it.")
 	}
 	return nil
 }
@@ -89,11 +78,11 @@ func (e *editor) setCredential(account *Account, specification userSpecification
 	case err != nil:
 		return err
 	case retains && plugin != account.Plugin:
-		return sqlerror.New(errorRetainsWithOtherPlugin, "Current password can not be retained for user %s because authentication plugin is being changed.", account.Name)
+		return sqlerror.New(sqlerror.PasswordCannotBeRetainedOnPluginChange, "Current password can not be retained for user %s because authentication plugin is being changed.", account.Name)
 	case retains && len(account.Credential) == 0:
-		return sqlerror.New(errorRetainsEmptyPassword, "Empty password can not be retained as second password for user %s.", account.Name)
+		return sqlerror.New(sqlerror.SecondPasswordCannotBeEmpty, "Empty password can not be retained as second password for user %s.", account.Name)
 	case retains && len(credential) == 0:
-		return sqlerror.New(errorRetainsWithEmptyPrimary, "Current password can not be retained for user %s because new password is empty.", account.Name)
+		return sqlerror.New(sqlerror.CurrentPasswordCannotBeRetained, "Current password can not be retained for user %s because new password is empty.", account.Name)
 	case retains:
 		account.SecondaryCredential = account.Credential
 	case plugin != account.Plugin || len(credential) == 0:
@@ -117,7 +106,7 @@ func (e *editor) recordPassword(account *Account, password string) error {
 			break
 		}
 		if matchesCredential(account.Plugin, entry.Credential, password) {
-			return sqlerror.New(errorPasswordReused, "Cannot use these credentials for '%s@%s' because they contradict the password history policy", account.User, account.Host)
+			return sqlerror.New(sqlerror.CredentialsContradictToHistory, "Cannot use these credentials for '%s@%s' because they contradict the password history policy", account.User, account.Host)
 		}
 		history = append(history, entry)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 var testTime = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -32,7 +33,7 @@ func TestConsecutiveFailedLoginsBlockUntilTheLockTimeEnds(t *testing.T) {
 		elapsed         time.Duration
 		expected        uint16
 	}{
-		{false, 0, 0}, {true, 0, 0}, {false, 0, 0}, {false, 0, errorAccountBlocked}, {true, day - 1, errorAccountBlocked}, {true, day, 0},
+		{false, 0, 0}, {true, 0, 0}, {false, 0, 0}, {false, 0, sqlerror.UserAccessDeniedForUserAccountBlockedByPasswordLock}, {true, day - 1, sqlerror.UserAccessDeniedForUserAccountBlockedByPasswordLock}, {true, day, 0},
 	} {
 		err := usage.RecordLogin(account, attempt.isAuthenticated, true, testTime.Add(attempt.elapsed))
 		require.Equal(t, attempt.expected, getErrorNumber(err), "attempt %d", index)

@@ -80,7 +80,7 @@ func (a *Account) revokeRoles(roles ...Name) {
 }
 
 func newNoGrantError(name Name) error {
-	return sqlerror.New(1141, "There is no such grant defined for user '%s' on host '%s'", name.User, name.Host)
+	return sqlerror.New(sqlerror.NonexistingGrant, "There is no such grant defined for user '%s' on host '%s'", name.User, name.Host)
 }
 
 func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
@@ -116,11 +116,11 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 	case clause.object.Level == DatabaseLevel:
 		return newNoGrantError(a.Name)
 	case clause.object.Level != TableLevel:
-		return sqlerror.New(1403, "There is no such grant defined for user '%s' on host '%s' on routine '%s'", a.User, a.Host, clause.object.Name)
+		return sqlerror.New(sqlerror.NonexistingRoutineGrant, "There is no such grant defined for user '%s' on host '%s' on routine '%s'", a.User, a.Host, clause.object.Name)
 	}
 	return a.newNoTableGrantError(clause.object.Name)
 }
 
 func (a *Account) newNoTableGrantError(table string) error {
-	return sqlerror.New(1147, "There is no such grant defined for user '%s' on host '%s' on table '%s'", a.User, a.Host, table)
+	return sqlerror.New(sqlerror.NonexistingTableGrant, "There is no such grant defined for user '%s' on host '%s' on table '%s'", a.User, a.Host, table)
 }

@@ -36,7 +36,7 @@ func (p *parser) parseSetRole() {
 		}
 		for _, role := range named {
 			if keyword == "" && account.findRole(role) < 0 {
-				return nil, sqlerror.New(3530, "%s is not granted to %s", role.Quote(), account.Quote())
+				return nil, sqlerror.New(sqlerror.RoleNotGranted, "%s is not granted to %s", role.Quote(), account.Quote())
 			}
 		}
 		return roles, nil

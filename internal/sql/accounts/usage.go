@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	errorResourceExceeded = 1226
-	errorAccountBlocked   = 3955
-	day                   = 24 * time.Hour
+	day = 24 * time.Hour
 	// unboundedLockDays is PASSWORD_LOCK_TIME UNBOUNDED.
 	unboundedLockDays = -1
 )
@@ -154,7 +152,7 @@ func (u *Usage) RecordLogin(account *Account, isAuthenticated, isCurrent bool, n
 	if lockout.Days != unboundedLockDays {
 		total, remaining = strconv.Itoa(lockout.Days), strconv.Itoa(lockout.Days-int(now.Sub(failed.LockedAt)/day))
 	}
-	return sqlerror.New(errorAccountBlocked, "Access denied for user %s. Account is blocked for %s day(s) (%s day(s) remaining) due to %d consecutive failed logins.",
+	return sqlerror.New(sqlerror.UserAccessDeniedForUserAccountBlockedByPasswordLock, "Access denied for user %s. Account is blocked for %s day(s) (%s day(s) remaining) due to %d consecutive failed logins.",
 		account.Name, total, remaining, lockout.AttemptCount)
 }
 
@@ -231,5 +229,5 @@ func consumeResource(account *Account, resource string, count *int, limit int) e
 
 // NewResourceError returns MySQL's error for an account that has reached its limit of resource.
 func NewResourceError(account *Account, resource string, limit int) error {
-	return sqlerror.New(errorResourceExceeded, "User '%s' has exceeded the '%s' resource (current value: %d)", account.User, resource, limit)
+	return sqlerror.New(sqlerror.UserLimitReached, "User '%s' has exceeded the '%s' resource (current value: %d)", account.User, resource, limit)
 }

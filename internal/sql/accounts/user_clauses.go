@@ -118,7 +118,7 @@ func (e *editor) configureAccount(account *Account, specification userSpecificat
 		option(account)
 	}
 	if account.User == "" && account.PasswordExpired && !e.replicated {
-		return sqlerror.New(3016, "The password for anonymous user cannot be expired.")
+		return sqlerror.New(sqlerror.PasswordExpireAnonymousUser, "The password for anonymous user cannot be expired.")
 	}
 	return e.setCredential(account, specification)
 }

@@ -195,7 +195,7 @@ func (p *parser) parseRenameUser() {
 			}
 			if err := e.update(from, newOperationError("RENAME USER", from), func(account *Account) error {
 				if e.isGrantedAsRole(from) {
-					return sqlerror.New(3532, "Renaming of a role identifier is forbidden")
+					return sqlerror.New(sqlerror.RenameRole, "Renaming of a role identifier is forbidden")
 				}
 				delete(e.accounts, from)
 				account.Name = to
@@ -246,7 +246,7 @@ func (e *editor) setDefaultRoles(name Name, selection roleSelection) error {
 		account.DefaultRoles = slices.Clone(selection.roles)
 		for _, role := range selection.roles {
 			if account.findRole(role) < 0 && !e.replicated {
-				return sqlerror.New(3530, "%s is not granted to %s", role.Quote(), name.Quote())
+				return sqlerror.New(sqlerror.RoleNotGranted, "%s is not granted to %s", role.Quote(), name.Quote())
 			}
 		}
 		if selection.all {

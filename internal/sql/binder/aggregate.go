@@ -3,6 +3,7 @@ package binder
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/expression"
@@ -16,7 +17,7 @@ type groupingCall struct {
 	arguments []plan.Expression
 }
 
-func failInvalidAggregate() { fail(invalidAggregate, "Invalid use of group function") }
+func failInvalidAggregate() { fail(sqlerror.InvalidGroupFunctionUse, "Invalid use of group function") }
 
 // hasAggregateOrWindow ignores subqueries.
 func hasAggregateOrWindow(e ast.Expression) (isFound bool) {
@@ -128,7 +129,7 @@ func (s *scope) bindGrouping(call *ast.Call) plan.Expression {
 	const maxArgumentCount = 64
 	arguments := s.bindExpressions(call.Arguments)
 	if len(arguments) > maxArgumentCount {
-		fail(tooManyGroupingArguments, "Too many arguments for function %s: %d; max allowed is %d.", call.Name, len(arguments), maxArgumentCount)
+		fail(sqlerror.TooManyFunctionArguments, "Too many arguments for function %s: %d; max allowed is %d.", call.Name, len(arguments), maxArgumentCount)
 	}
 	if !s.acceptsAggregate() || s.isInAggregate || !s.block.hasRollup {
 		failInvalidAggregate()

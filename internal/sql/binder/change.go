@@ -53,7 +53,7 @@ func (c *change) addTarget(written, stored *table) {
 	})
 	scan := stored.getScan()
 	if scan.Table.Engine == "ARCHIVE" {
-		c.deferFailure(unsupportedByEngine, "Table storage engine for '%s' doesn't have this option", scan.Table.Name)
+		c.deferFailure(sqlerror.UnsupportedByEngine, "Table storage engine for '%s' doesn't have this option", scan.Table.Name)
 	}
 	scan.Options.Shared, scan.Options.Exclusive, scan.Options.IsUpdated = false, true, c.kind == writeUpdate
 	scan.StoredRow = c.Allocator.NewColumn("stored row", sqlvalue.TypeNull)
@@ -129,7 +129,7 @@ func rejectKeyUpdateConflict(assigned []*column) {
 		}
 		for _, other := range assigned {
 			if other.table != key.table && other.Origin.Table == key.Origin.Table {
-				fail(keyUpdateConflict, "Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'.",
+				fail(sqlerror.MultiUpdateKeyConflict, "Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'.",
 					key.table.name, other.table.name)
 			}
 		}

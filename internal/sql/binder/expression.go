@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/expression"
@@ -174,7 +175,7 @@ func (s *scope) bindCall(call *ast.Call) plan.Expression {
 // bindDefault binds DEFAULT(column). The callers that accept the bare keyword do not pass it here.
 func (s *scope) bindDefault(e *ast.Default) plan.Expression {
 	if e.Column == nil {
-		fail(defaultInValuesQuery, "A VALUES clause cannot use DEFAULT values, unless used as a source in an INSERT statement.")
+		fail(sqlerror.TableValueConstructorCannotHaveDefault, "A VALUES clause cannot use DEFAULT values, unless used as a source in an INSERT statement.")
 	}
 	found := s.visible.requireColumn(e.Column, s.clause)
 	definition := found.definition
@@ -182,7 +183,7 @@ func (s *scope) bindDefault(e *ast.Default) plan.Expression {
 		"DEFAULT(column) for a column without a constant default")
 	refuseIf(definition.Type.Kind == catalog.KindTimestamp && definition.Default.Value != nil, "DEFAULT(column) for a TIMESTAMP column")
 	if definition.Default.Expression != "" {
-		fail(defaultOfExpression, "DEFAULT function cannot be used with default value expressions")
+		fail(sqlerror.DefaultAsValueGenerated, "DEFAULT function cannot be used with default value expressions")
 	}
 	return expression.NewConstant(found.read().Type(), must(s.ctx.Decode(&definition.Type, definition.Default.Value)), "default("+found.value.String()+")")
 }

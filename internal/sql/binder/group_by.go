@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -19,7 +20,7 @@ func (s scope) bindGroupBy(keys []ast.Expression, use queryUse) {
 			b.hasUnselectedKey = b.hasUnselectedKey || selected.column != nil || !b.isSelected(selected.value) && !expression.IsKnownBeforeExecution(selected.value)
 		}
 		if selected.reads(b.aggregateColumns) || selected.reads(b.windowColumns) {
-			fail(wrongGroupKey, "Can't group on '%s'", selected.name)
+			fail(sqlerror.WrongGroupField, "Can't group on '%s'", selected.name)
 		}
 		if selected.column != nil {
 			b.groupedColumns = append(b.groupedColumns, selected.column)
@@ -66,7 +67,7 @@ func (b *block) addGrouping(statement *binder, input plan.Node) plan.Node {
 		keyIndexes := make([]int, len(call.arguments))
 		for j, argument := range call.arguments {
 			if keyIndexes[j] = findExpression(keyValues, argument); keyIndexes[j] < 0 {
-				fail(groupingOfOtherValue, "Argument #%d of GROUPING function is not in GROUP BY", j+1)
+				fail(sqlerror.FieldInGroupingNotGroupBy, "Argument #%d of GROUPING function is not in GROUP BY", j+1)
 			}
 		}
 		definitions[i] = plan.Definition{Column: call.column, Value: expression.NewGrouping(group.RollupLevel, keyIndexes)}

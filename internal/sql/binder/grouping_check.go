@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -58,10 +59,10 @@ func (s *scope) checkGrouping() {
 		switch offender := findUndeterminedColumn(*root, undetermined, isDetermined); {
 		case offender == nil:
 		case b.hasGroupBy:
-			s.deferFailure(columnNotGrouped, "Expression #%d of %s is not in GROUP BY clause and contains nonaggregated column '%s' which is not "+
+			s.deferFailure(sqlerror.WrongFieldWithGroup, "Expression #%d of %s is not in GROUP BY clause and contains nonaggregated column '%s' which is not "+
 				"functionally dependent on columns in GROUP BY clause; this is incompatible with sql_mode=only_full_group_by", index+1, clauseName, offender)
 		default:
-			s.deferFailure(columnNotAggregated, "In aggregated query without GROUP BY, expression #%d of %s contains nonaggregated column '%s'; "+
+			s.deferFailure(sqlerror.MixOfGroupFunctionAndFields, "In aggregated query without GROUP BY, expression #%d of %s contains nonaggregated column '%s'; "+
 				"this is incompatible with sql_mode=only_full_group_by", index+1, clauseName, offender)
 		}
 	})
@@ -106,10 +107,10 @@ func (s *scope) checkDistinctOrder(keys []ast.Order) {
 		switch {
 		case offender == nil:
 		case b.aggregateColumns.Contains(offender.ID):
-			s.deferFailure(sortAggregateNotSelected, "Expression #%d of ORDER BY clause is not in SELECT list, contains aggregate function; "+
+			s.deferFailure(sqlerror.AggregateInOrderNotSelect, "Expression #%d of ORDER BY clause is not in SELECT list, contains aggregate function; "+
 				"this is incompatible with DISTINCT", i+1)
 		default:
-			s.deferFailure(sortColumnNotSelected, "Expression #%d of ORDER BY clause is not in SELECT list, references column '%s' which is not in SELECT list; "+
+			s.deferFailure(sqlerror.FieldInOrderNotSelect, "Expression #%d of ORDER BY clause is not in SELECT list, references column '%s' which is not in SELECT list; "+
 				"this is incompatible with DISTINCT", i+1, offender)
 		}
 	}

@@ -3,6 +3,7 @@ package binder
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -53,7 +54,7 @@ func (i *insertion) listTargetColumns() (listed []*column) {
 	for _, name := range i.syntax.Columns {
 		found := newNamespace(i.destination).requireColumn(name, clauseSelect)
 		if slices.Contains(listed, found) {
-			fail(columnSpecifiedTwice, "Column '%s' specified twice", found.Name)
+			fail(sqlerror.FieldSpecifiedTwice, "Column '%s' specified twice", found.Name)
 		}
 		listed = append(listed, found)
 	}
@@ -72,7 +73,7 @@ func (i *insertion) listTargetColumns() (listed []*column) {
 func (i *insertion) bindColumnList() {
 	destination, bases := i.destination, i.destination.listBaseTables()
 	if len(bases) > 1 && len(i.syntax.Columns) == 0 {
-		fail(joinViewWithoutColumnList, "Can not insert into join view '%s.%s' without fields list", destination.database, destination.name)
+		fail(sqlerror.ViewNoInsertFieldList, "Can not insert into join view '%s.%s' without fields list", destination.database, destination.name)
 	}
 	if destination.isWritableView {
 		isShown := map[*column]bool{nil: true}

@@ -118,7 +118,7 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 func (o joinOperand) markNullSupplied() {
 	for _, supplied := range o.tables {
 		if supplied.isNullSupplied = true; supplied.isRecursive {
-			fail(forbiddenRecursiveJoin, "In recursive query block of Recursive Common Table Expression '%s', the recursive table must neither be in "+
+			fail(sqlerror.CTERecursiveForbiddenJoinOrder, "In recursive query block of Recursive Common Table Expression '%s', the recursive table must neither be in "+
 				"the right argument of a LEFT JOIN, nor be forced to be non-first with join order hints", supplied.name)
 		}
 		for _, c := range supplied.columns {

@@ -31,7 +31,7 @@ func (s *scope) bindJSONTable(node *ast.JSONTable) *table {
 func parseJSONPath(text string) jsonpath.Path {
 	path, err := jsonpath.Parse([]byte(text))
 	if syntaxError, isSyntaxError := errors.AsType[*jsonpath.SyntaxError](err); isSyntaxError {
-		fail(invalidJSONPath, "Invalid JSON path expression. The error is around character position %d.", syntaxError.Offset)
+		fail(sqlerror.InvalidJSONPath, "Invalid JSON path expression. The error is around character position %d.", syntaxError.Offset)
 	}
 	return must(path, err)
 }

@@ -71,7 +71,7 @@ func parseLiteral(ctx *expression.Context, literal *ast.Literal, connection cata
 	case ast.LiteralFloat:
 		number, _ := strconv.ParseFloat(text, 64) // The lexer has checked the syntax.
 		if math.IsInf(number, 0) {
-			return sqlvalue.Value{}, sqlerror.New(illegalNumber, "Illegal double '%.192s' value found during parsing", text)
+			return sqlvalue.Value{}, sqlerror.New(sqlerror.IllegalValueForType, "Illegal double '%.192s' value found during parsing", text)
 		}
 		return sqlvalue.Value{Type: sqlvalue.TypeDouble.With(func(t *sqlvalue.Type) { t.Length = len(text) }), Datum: number}, nil
 	case ast.LiteralName:
@@ -84,7 +84,7 @@ func parseLiteral(ctx *expression.Context, literal *ast.Literal, connection cata
 		if literal.Collation == 0 {
 			text = sqlvalue.ConvertClientText(text, connection)
 		} else if sqlvalue.GetValidLength(text, literal.Collation) < len(text) {
-			return sqlvalue.Value{}, sqlerror.New(invalidCharacterString, "Invalid %s character string: '%.6X'", literal.Collation.CharsetName(), text)
+			return sqlvalue.Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: '%.6X'", literal.Collation.CharsetName(), text)
 		}
 		return newString(text, cmp.Or(literal.Collation, connection)), nil
 	default:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 )
 
@@ -22,7 +23,7 @@ func (s *scope) applyLocks(clauses []ast.Lock) {
 	for _, clause := range clauses {
 		for _, current := range s.findLockedTables(clause.Tables) {
 			if slices.Contains(locked, current) {
-				fail(duplicateTableLock, "Table %s appears in multiple locking clauses.", current.name)
+				fail(sqlerror.DuplicateTableLock, "Table %s appears in multiple locking clauses.", current.name)
 			}
 			current.lock(clause)
 			locked = append(locked, current)
@@ -38,7 +39,7 @@ func (s *scope) findLockedTables(names []ast.Name) (tables []*table) {
 	for _, name := range names {
 		index := slices.IndexFunc(s.visible.tables, func(candidate *table) bool { return candidate.matches(name) })
 		if index < 0 {
-			fail(unresolvedTableLock, "Unresolved table name %s in locking clause.", catalog.QuoteIdentifier(name.Name))
+			fail(sqlerror.UnresolvedTableLock, "Unresolved table name %s in locking clause.", catalog.QuoteIdentifier(name.Name))
 		}
 		tables = append(tables, s.visible.tables[index])
 	}

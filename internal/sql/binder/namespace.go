@@ -205,7 +205,7 @@ func formatColumnName(name *ast.ColumnName) string {
 }
 
 func failAmbiguous(name *ast.ColumnName, position clause) {
-	fail(ambiguousColumn, "Column '%s' in %s is ambiguous", formatColumnName(name), position)
+	fail(sqlerror.AmbiguousColumn, "Column '%s' in %s is ambiguous", formatColumnName(name), position)
 }
 
 func failUnknown(name *ast.ColumnName, position clause) {

@@ -3,6 +3,7 @@ package binder
 import (
 	"cmp"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -23,7 +24,7 @@ func (s scope) bindOrderBy(keys []ast.Order) []expression.SortKey {
 		switch selected := s.findKeyItem(key.Key); {
 		case selected == nil:
 			if bound[i].Value = s.bindSortValue(key.Key); s.block.isGrouped() != isGrouped {
-				fail(aggregateInPlainOrder, "Expression #%d of ORDER BY contains aggregate function and applies to the result of a non-aggregated query", i+1)
+				fail(sqlerror.AggregateOrderNonAggregateQuery, "Expression #%d of ORDER BY contains aggregate function and applies to the result of a non-aggregated query", i+1)
 			}
 		case expression.IsMovable(selected.value):
 			bound[i].Value = selected.value
@@ -68,12 +69,12 @@ func (s scope) bindResultOrder(keys []ast.Order, sorted relation, items []*item)
 		name, isName := key.Key.(*ast.ColumnName)
 		if isName && name.Table.Name != "" && s.outer == nil && s.bindProgramVariable(name) == nil && len(s.visible.listMatches(name)) == 0 &&
 			s.block.findItem(name, s.clause) == nil {
-			fail(tableInGlobalOrder, "Table '%s' from one of the SELECTs cannot be used in global ORDER clause", name.Table.Name)
+			fail(sqlerror.TableNameNotAllowedHere, "Table '%s' from one of the SELECTs cannot be used in global ORDER clause", name.Table.Name)
 		}
 		if index, isPosition := getPosition(key.Key, len(result.columns), s.clause); isPosition {
 			bound[i].Value = result.columns[index].value
 		} else if bound[i].Value = s.bindSortValue(key.Key); len(s.block.aggregates)+len(s.block.windowCalls) > 0 {
-			fail(aggregateInSetOrder, "Expression #%d of ORDER BY contains aggregate function and applies to a UNION, EXCEPT or INTERSECT", i+1)
+			fail(sqlerror.AggregateOrderForUnion, "Expression #%d of ORDER BY contains aggregate function and applies to a UNION, EXCEPT or INTERSECT", i+1)
 		}
 		bound[i].IsDescending = key.Descending
 	}

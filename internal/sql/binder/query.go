@@ -5,6 +5,7 @@ import (
 
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -93,7 +94,7 @@ func (s *scope) bindRowCount(count ast.Expression) plan.Expression {
 	case *ast.ColumnName:
 		variable := s.bindProgramVariable(count)
 		if variable == nil {
-			fail(undeclaredVariable, "Undeclared variable: %s", count.Name)
+			fail(sqlerror.RoutineUndeclaredVariable, "Undeclared variable: %s", count.Name)
 		}
 		// As in MySQL, NULL counts as 0, and a negative number as a large one.
 		return s.newCall("|", s.newCall("ifnull", variable, newInteger(0)), newInteger(0))
@@ -108,7 +109,7 @@ func (s scope) bindValues(query *ast.Values, use queryUse) relation {
 	node, columns := &plan.Values{Rows: make([][]plan.Expression, len(query.Rows))}, make([]Column, len(query.Rows[0]))
 	for rowIndex, row := range query.Rows {
 		if len(row) == 0 {
-			fail(emptyValuesRow, "Each row of a VALUES clause must have at least one column, unless when used as source in an INSERT statement.")
+			fail(sqlerror.TableValueConstructorMustHaveColumns, "Each row of a VALUES clause must have at least one column, unless when used as source in an INSERT statement.")
 		}
 		if len(row) != len(columns) {
 			failValueCount(rowIndex + 1)

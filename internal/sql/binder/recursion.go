@@ -3,6 +3,7 @@ package binder
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -42,19 +43,19 @@ func (s scope) bindRecursion(definition *ast.CommonTable) relation {
 	}), "a reference to a recursive common table expression in a WITH clause of its own definition")
 	union, isOperation := definition.Query.(*ast.SetOperation)
 	if !isOperation || union.Operator != ast.Union {
-		fail(recursionWithoutUnion, "Recursive Common Table Expression '%s' should contain a UNION", definition.Name)
+		fail(sqlerror.CTERecursiveRequiresUnion, "Recursive Common Table Expression '%s' should contain a UNION", definition.Name)
 	}
 	refuseIf(len(union.OrderBy) > 0, "ORDER BY over UNION in recursive Common Table Expression")
 	operands := listUnionOperands(union)
 	isSeed := func(operand unionOperand) bool { return !readsTable(operand.query, definition.Name) }
 	seedCount := slices.IndexFunc(operands, func(operand unionOperand) bool { return !isSeed(operand) })
 	if seedCount <= 0 || slices.ContainsFunc(operands[seedCount:], isSeed) {
-		fail(recursionWithoutSeed, "Recursive Common Table Expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones",
+		fail(sqlerror.CTERecursiveRequiresNonrecursiveFirst, "Recursive Common Table Expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones",
 			definition.Name)
 	}
 	for _, operand := range operands[seedCount:] {
 		if nested, isNested := operand.query.(*ast.SetOperation); isNested && nested.Operator != ast.Union {
-			fail(recursionInIntersection, "Recursive table reference in EXCEPT or INTERSECT operand is not allowed.")
+			fail(sqlerror.CTERecursiveNotUnion, "Recursive table reference in EXCEPT or INTERSECT operand is not allowed.")
 		}
 	}
 	refuseIf(union.All && slices.ContainsFunc(operands[seedCount:], func(operand unionOperand) bool { return operand.isDistinct }),
@@ -95,7 +96,7 @@ func describeRecursion(seed []Column) []Column {
 // readRecursion binds a reference to a common table expression in its own definition.
 func (s *scope) readRecursion(expansion *recursion, alias string) *table {
 	if s.block.recursion != nil || s.blockDepth != expansion.blockDepth {
-		fail(misplacedRecursiveTable, "In recursive query block of Recursive Common Table Expression '%s', the recursive table must be referenced only once, "+
+		fail(sqlerror.CTERecursiveRequiresSingleReference, "In recursive query block of Recursive Common Table Expression '%s', the recursive table must be referenced only once, "+
 			"and not in any subquery", expansion.name)
 	}
 	s.block.recursion = expansion
@@ -110,7 +111,7 @@ func (b *block) checkRecursion(query *ast.Select) {
 		return
 	}
 	if b.isGrouped() || len(b.windowCalls) > 0 {
-		fail(aggregateInRecursion, "Recursive Common Table Expression '%s' can contain neither aggregation nor window functions in recursive query block",
+		fail(sqlerror.CTERecursiveForbidsAggregation, "Recursive Common Table Expression '%s' can contain neither aggregation nor window functions in recursive query block",
 			b.recursion.name)
 	}
 	refuseIf(query.Distinct || len(query.OrderBy) > 0 || query.Limit != nil,

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -86,7 +87,7 @@ func (b *block) showsOuterColumn(selected *item) bool {
 func (s *scope) expandWildcard(qualifier ast.Name) {
 	columns, isQualified := s.visible.columns, qualifier.Name != ""
 	if !isQualified && len(s.visible.tables) == 0 {
-		fail(noTablesUsed, "No tables used")
+		fail(sqlerror.NoTablesUsed, "No tables used")
 	}
 	if isQualified {
 		columns = nil
@@ -96,7 +97,7 @@ func (s *scope) expandWildcard(qualifier ast.Name) {
 			}
 		}
 		if columns == nil {
-			fail(badTable, "Unknown table '%s'", qualifier.Name)
+			fail(sqlerror.BadTable, "Unknown table '%s'", qualifier.Name)
 		}
 	}
 	s.countExpandedNodes(len(columns))
@@ -190,15 +191,15 @@ func (b *block) findItem(name *ast.ColumnName, position clause) *item {
 func (s *scope) readItem(level *scope, selected *item) plan.Expression {
 	if selected.value == nil {
 		refuseIf(s.clause == clauseWindow, "the alias of a later select item in a window")
-		fail(illegalReference, "Reference '%s' not supported (forward reference in item list)", selected.name)
+		fail(sqlerror.IllegalReference, "Reference '%s' not supported (forward reference in item list)", selected.name)
 	}
 	selected.recordReads()
 	b, isBeforeGrouping := level.block, level.isInAggregate || level.clause == clauseGroup
 	switch {
 	case selected.reads(b.windowColumns) && (level != s || s.clause != clauseOrder || s.isInAggregate):
-		fail(misplacedWindowAlias, "You cannot use the alias '%s' of an expression containing a window function in this context.'", selected.name)
+		fail(sqlerror.WindowInvalidWindowFunctionAliasUse, "You cannot use the alias '%s' of an expression containing a window function in this context.'", selected.name)
 	case selected.reads(b.aggregateColumns) && (isBeforeGrouping || level != s && s.clause != clauseHaving):
-		fail(illegalReference, "Reference '%s' not supported (reference to group function)", selected.name)
+		fail(sqlerror.IllegalReference, "Reference '%s' not supported (reference to group function)", selected.name)
 	}
 	// MySQL reads the value of the previous group.
 	refuseIf(level.clause == clauseSelect && b.hasGroupBy && selected.reads(b.aggregateColumns), "the alias of an aggregate in a subquery of the select list")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -22,7 +23,7 @@ func (s scope) bindSetOperation(operation *ast.SetOperation, use queryUse) relat
 
 func requireColumnCount(operand relation, expectedCount int) {
 	if len(operand.columns) != expectedCount {
-		fail(differentColumnCounts, "The used SELECT statements have a different number of columns")
+		fail(sqlerror.WrongNumberOfColumnsInSelect, "The used SELECT statements have a different number of columns")
 	}
 }
 
@@ -86,7 +87,7 @@ func (b *binder) mergeColumnTypes(first, second *sqlvalue.Type) *sqlvalue.Type {
 	case first.IsTimestampColumn() && second.IsTimestampColumn() && first.Scale == second.Scale:
 		return first
 	case merged.Coercibility == sqlvalue.CoercibilityNone:
-		fail(illegalCollationMix, "Illegal mix of collations for operation 'UNION'")
+		fail(sqlerror.CannotAggregateCollations, "Illegal mix of collations for operation 'UNION'")
 	}
 	return merged
 }

@@ -13,7 +13,7 @@ import (
 // MySQL's parser raises the errors of this file, so they also reject the definition of a stored program. They need no catalog.
 
 // targetTypeErrors are those of an unknown character set or collation, and of an invalid scale or precision.
-var targetTypeErrors = []uint16{1115, 1273, 1425, 1426, 1427}
+var targetTypeErrors = []uint16{sqlerror.UnknownCharacterSet, sqlerror.UnknownCollation, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision}
 
 // ValidateTargetType returns nil unless operation is a CAST or COLLATE that is invalid for every operand.
 func ValidateTargetType(ctx *expression.Context, operation *ast.Operation) error {

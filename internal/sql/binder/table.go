@@ -166,7 +166,7 @@ func renameColumns(columns []Column, names []string) []Column {
 		return columns
 	}
 	if len(names) != len(columns) {
-		fail(columnListMismatch, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
+		fail(sqlerror.ViewWrongList, "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts")
 	}
 	columns = slices.Clone(columns)
 	for i, name := range names {
@@ -180,7 +180,7 @@ func requireDistinctNames(columns []Column) []Column {
 	for i := range columns {
 		lowercase := strings.ToLower(columns[i].Name)
 		if isUsed[lowercase] {
-			fail(duplicateColumn, "Duplicate column name '%s'", columns[i].Name)
+			fail(sqlerror.DuplicateFieldName, "Duplicate column name '%s'", columns[i].Name)
 		}
 		isUsed[lowercase] = true
 	}

@@ -20,7 +20,7 @@ const maxColumnNameLength = 64
 var temporaryAlgorithmPattern = regexp.MustCompile(`(?i)^CREATE\s+(OR\s+REPLACE\s+)?ALGORITHM\s*=\s*TEMPTABLE`)
 
 // errorsHiddenInViews are reported as an invalid view.
-var errorsHiddenInViews = []uint16{sqlerror.NoSuchTable, sqlerror.UnknownTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, columnListMismatch}
+var errorsHiddenInViews = []uint16{sqlerror.NoSuchTable, sqlerror.UnknownTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, sqlerror.ViewWrongList}
 
 func parseView(view *catalog.Object, nameCase catalog.NameCase) ast.QueryExpression {
 	query, isQuery := must(parser.ParseQuery(view.Body, parser.ParseMode(view.SQLMode, nameCase))).Tree.(ast.QueryExpression)
@@ -103,10 +103,9 @@ func CheckViewColumns(view *catalog.Object, columns []Column) error {
 
 // CheckColumnNames returns an error if the name of one of columns is invalid in a table or view.
 func CheckColumnNames(columns []Column) error {
-	const wrongColumnName = 1166
 	for _, column := range columns {
 		if !isValidColumnName(column.Name) {
-			return sqlerror.New(wrongColumnName, "Incorrect column name '%.100s'", column.Name)
+			return sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name '%.100s'", column.Name)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -72,9 +73,9 @@ func (t *table) visitWritePath(visit func(*table)) {
 
 func failNotWritable(kind writeKind, name string) {
 	if kind == writeInsert {
-		fail(targetNotInsertable, "The target table %s of the INSERT is not insertable-into", name)
+		fail(sqlerror.NonInsertableTable, "The target table %s of the INSERT is not insertable-into", name)
 	}
-	fail(targetNotUpdatable, "The target table %s of the %s is not updatable", name, kind)
+	fail(sqlerror.NonUpdatableTable, "The target table %s of the %s is not updatable", name, kind)
 }
 
 // requireWritable rejects a table that the given kind of statement cannot change.
@@ -106,12 +107,12 @@ func (t *table) requireWritable(kind writeKind) {
 
 func (t *table) rejectJoinViewDeletion() {
 	if len(t.listBaseTables()) > 1 {
-		fail(deleteFromJoinView, "Can not delete from join view '%s.%s'", t.database, t.reference.Name)
+		fail(sqlerror.ViewDeleteMergeView, "Can not delete from join view '%s.%s'", t.database, t.reference.Name)
 	}
 }
 
 func (t *table) failSeveralBaseTables() {
-	fail(severalTablesOfView, "Can not modify more than one base table through a join view '%s.%s'", t.database, t.reference.Name)
+	fail(sqlerror.ViewMultiUpdate, "Can not modify more than one base table through a join view '%s.%s'", t.database, t.reference.Name)
 }
 
 // findStoredColumn returns the column of a stored table that c shows unchanged through writable views, or nil.
@@ -136,7 +137,7 @@ func (c *column) recordWrite(kind writeKind) *column {
 		}
 	}
 	if stored == nil {
-		fail(columnNotUpdatable, "Column '%s' is not updatable", c.Name)
+		fail(sqlerror.NonUpdatableColumn, "Column '%s' is not updatable", c.Name)
 	}
 	return stored
 }
@@ -164,11 +165,11 @@ func (b *binder) rejectSubqueryOn(references []*Reference, written *table, store
 		case kind == writeInsert && !slices.ContainsFunc(written.listBaseTables(), func(base *table) bool { return base.name == other.scan.Name }):
 			// For INSERT, MySQL accepts the table under another alias.
 		case len(other.EnclosingViews) > 0 && other.EnclosingViews[0] != written.reference.View:
-			b.deferFailure(viewPreventsWrite, "The definition of table '%s' prevents operation %s on table '%s'.", other.EnclosingViews[0].Name, kind, written.name)
+			b.deferFailure(sqlerror.ViewPreventUpdate, "The definition of table '%s' prevents operation %s on table '%s'.", other.EnclosingViews[0].Name, kind, written.name)
 		case len(other.EnclosingViews) == 0 && written.reference.View != nil:
-			b.deferFailure(viewPreventsWrite, "The definition of table '%s' prevents operation %s on table '%s'.", written.name, kind, written.name)
+			b.deferFailure(sqlerror.ViewPreventUpdate, "The definition of table '%s' prevents operation %s on table '%s'.", written.name, kind, written.name)
 		default:
-			b.deferFailure(targetTableRead, "You can't specify target table '%s' for update in FROM clause", written.name)
+			b.deferFailure(sqlerror.UpdateTableUsed, "You can't specify target table '%s' for update in FROM clause", written.name)
 		}
 	}
 }
@@ -190,6 +191,6 @@ func (s *scope) bindAssignedValue(stored *column, value ast.Expression) plan.Exp
 // rejectGeneratedColumn is called for a column that gets a value other than DEFAULT.
 func rejectGeneratedColumn(stored *column) {
 	if stored.definition.Generated != nil {
-		fail(generatedColumnAssigned, "The value specified for generated column '%s' in table '%s' is not allowed.", stored.Name, stored.table.reference.Name)
+		fail(sqlerror.NonDefaultValueForGeneratedColumn, "The value specified for generated column '%s' in table '%s' is not allowed.", stored.Name, stored.table.reference.Name)
 	}
 }

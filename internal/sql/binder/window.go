@@ -13,7 +13,7 @@ import (
 )
 
 func failMisplacedWindow(name string) {
-	fail(misplacedWindow, "You cannot use the window function '%s' in this context.'", name)
+	fail(sqlerror.WindowInvalidWindowFunctionUse, "You cannot use the window function '%s' in this context.'", name)
 }
 
 // bindWindowCall adds the call to its block, and returns the column of its result.
@@ -65,7 +65,7 @@ func (s *scope) bindWindow(definition *ast.Window) (bound plan.WindowCall) {
 	window := s.block.inheritWindow(*definition)
 	bindKey := func(key ast.Expression) plan.Expression {
 		if literal, isLiteral := key.(*ast.Literal); isLiteral && literal.Kind == ast.LiteralInteger {
-			fail(positionInWindow, "Window '%s': ORDER BY or PARTITION BY uses legacy position indication which is not supported, use expression.", window.Name)
+			fail(sqlerror.WindowIllegalOrderBy, "Window '%s': ORDER BY or PARTITION BY uses legacy position indication which is not supported, use expression.", window.Name)
 		}
 		if _, isName := key.(*ast.ColumnName); isName {
 			return s.enterClause(clauseSelect).bindScalar(key) // Only an expression can have an alias in it.
@@ -91,19 +91,19 @@ func (b *block) inheritWindow(window ast.Window) ast.Window {
 		index := slices.IndexFunc(b.windows, func(candidate *ast.Window) bool { return strings.EqualFold(candidate.Name, window.Base) })
 		switch {
 		case index < 0:
-			fail(unknownWindow, "Window name '%s' is not defined.", window.Base)
+			fail(sqlerror.WindowNoSuchWindow, "Window name '%s' is not defined.", window.Base)
 		case count == len(b.windows):
-			fail(circularWindow, "There is a circularity in the window dependency graph.")
+			fail(sqlerror.WindowCircularityInWindowGraph, "There is a circularity in the window dependency graph.")
 		}
 		switch base := b.windows[index]; {
 		case window.IsReference:
 			window = *base
 		case len(window.PartitionBy) > 0:
-			fail(dependentWindowPartitions, "A window which depends on another cannot define partitioning.")
+			fail(sqlerror.WindowNoChildPartitioning, "A window which depends on another cannot define partitioning.")
 		case base.Frame != nil:
-			fail(inheritedWindowFrame, "Window '%s' has a frame definition, so cannot be referenced by another window.", base.Name)
+			fail(sqlerror.WindowNoInheritFrame, "Window '%s' has a frame definition, so cannot be referenced by another window.", base.Name)
 		case len(window.OrderBy) > 0 && len(base.OrderBy) > 0:
-			fail(redefinedWindowOrder, "Window '%s' cannot inherit '%s' since both contain an ORDER BY clause.", window.Name, base.Name)
+			fail(sqlerror.WindowNoRedefineOrderBy, "Window '%s' cannot inherit '%s' since both contain an ORDER BY clause.", window.Name, base.Name)
 		default:
 			window.Base, window.PartitionBy, window.OrderBy = base.Base, base.PartitionBy, slices.Concat(base.OrderBy, window.OrderBy)
 		}
@@ -115,9 +115,9 @@ func (s *scope) bindFrame(window *ast.Window, order []expression.SortKey) expres
 	frame := window.Frame
 	switch {
 	case frame.Start.Kind == ast.UnboundedFollowing:
-		fail(illegalFrameStart, "Window '%s': frame start cannot be UNBOUNDED FOLLOWING.", window.Name)
+		fail(sqlerror.WindowFrameStartIllegal, "Window '%s': frame start cannot be UNBOUNDED FOLLOWING.", window.Name)
 	case frame.End.Kind == ast.UnboundedPreceding:
-		fail(illegalFrameEnd, "Window '%s': frame end cannot be UNBOUNDED PRECEDING.", window.Name)
+		fail(sqlerror.WindowFrameEndIllegal, "Window '%s': frame end cannot be UNBOUNDED PRECEDING.", window.Name)
 	case frame.Start.Kind > frame.End.Kind:
 		fail(sqlerror.IllegalFrame, "Window '%s': frame start or end is negative, NULL or of non-integral type", window.Name)
 	}
@@ -149,7 +149,7 @@ func (s *scope) bindFrameBound(bound ast.FrameBound) *expression.FrameBound {
 func (s *scope) checkNamedWindows() {
 	for i, window := range s.block.windows {
 		if slices.ContainsFunc(s.block.windows[:i], func(earlier *ast.Window) bool { return strings.EqualFold(earlier.Name, window.Name) }) {
-			fail(duplicateWindow, "Window '%s' is defined twice.", window.Name)
+			fail(sqlerror.WindowDuplicateName, "Window '%s' is defined twice.", window.Name)
 		}
 		s.bindWindow(window)
 	}

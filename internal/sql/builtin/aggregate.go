@@ -134,7 +134,7 @@ func (s *doubleSum) GetResult(c *sqlvalue.Context) datum {
 	case s.count == 0:
 		return nil
 	case math.IsInf(s.total, 0) || math.IsNaN(s.total):
-		return c.Fail(1690, "DOUBLE value is out of range in a sum")
+		return c.Fail(sqlerror.DataOutOfRange, "DOUBLE value is out of range in a sum")
 	case s.isAverage:
 		return s.total / s.count
 	default:
@@ -254,7 +254,7 @@ func (g *concatenation) Add(c *sqlvalue.Context, arguments []value) {
 		g.text.WriteString(c.ToString(argument, g.collation))
 	}
 	if g.text.Len() > c.GroupConcatMaxLength {
-		c.Warn(1260, "Row %d was cut by GROUP_CONCAT()", g.rowCount)
+		c.Warn(sqlerror.CutValueGroupConcat, "Row %d was cut by GROUP_CONCAT()", g.rowCount)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/decimal"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -144,7 +145,7 @@ func multiplyDecimals(c *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal {
 
 func (c *Call) warnDivisionByZero() datum {
 	if c.Mode.ErrorForDivisionByZero {
-		c.Warn(1365, "Division by 0")
+		c.Warn(sqlerror.DivisionByZero, "Division by 0")
 	}
 	return nil
 }

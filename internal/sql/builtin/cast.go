@@ -109,11 +109,11 @@ func bindDecimalCast(b *binder) *Function {
 	case precision == 0 && scale == 0:
 		precision = defaultPrecision
 	case precision < scale:
-		b.Fail(1427, "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '').")
+		b.Fail(sqlerror.ScaleExceedsPrecision, "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '').")
 	case precision > sqlvalue.MaxPrecision:
-		b.Fail(1426, "Too-big precision %d specified for 'CAST'. Maximum is %d.", precision, sqlvalue.MaxPrecision)
+		b.Fail(sqlerror.TooBigPrecision, "Too-big precision %d specified for 'CAST'. Maximum is %d.", precision, sqlvalue.MaxPrecision)
 	case scale > sqlvalue.MaxScale:
-		b.Fail(1425, "Too big scale %d specified for column 'CAST'. Maximum is %d.", scale, sqlvalue.MaxScale)
+		b.Fail(sqlerror.TooBigScale, "Too big scale %d specified for column 'CAST'. Maximum is %d.", scale, sqlvalue.MaxScale)
 	}
 	return newCast(sqlvalue.NewDecimal(precision, scale), func(c *Call) datum {
 		number := c.getDecimal(0).Round(int32(scale))
@@ -136,7 +136,7 @@ func (b *binder) getCharacterSet(index int) catalog.Collation {
 		if catalog.IsKnownCollation(name + "_bin") {
 			b.Refuse("the character set %s", name)
 		}
-		b.Fail(1115, "Unknown character set: '%.64s'", name)
+		b.Fail(sqlerror.UnknownCharacterSet, "Unknown character set: '%.64s'", name)
 		return b.Collation
 	}
 	return collation
@@ -155,7 +155,7 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 		}
 	}
 	if length > 0 && b.ToInteger(*b.arguments[1].Known).Bits > uint64(math.MaxUint32/collation.MaxBytesPerCharacter()) {
-		b.Fail(1690, "char(n) value is out of range in 'cast_as_char'")
+		b.Fail(sqlerror.DataOutOfRange, "char(n) value is out of range in 'cast_as_char'")
 	}
 	rule := sqlvalue.TextRule{Collation: collation, Coercibility: sqlvalue.CoercibilityImplicit, IsASCII: collation.CharsetName() == "ascii"}
 	return newCast(rule.NewString(resultLength), func(c *Call) datum {
@@ -168,7 +168,7 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 			c.RefuseMislabeledASCII(c.get(0).Type, original, collation)
 		}
 		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
-			c.Advise(1300, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
+			c.Advise(sqlerror.InvalidCharacterString, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
 			if text = text[:validLength]; c.Mode.Strict {
 				return nil
 			}
@@ -202,11 +202,11 @@ func bindCollate(b *binder) *Function {
 	case !isSupported && catalog.IsKnownCollation(name):
 		return b.refuse("the collation %s", name)
 	case !isSupported:
-		b.Fail(1273, "Unknown collation: '%.64s'", name)
+		b.Fail(sqlerror.UnknownCollation, "Unknown collation: '%.64s'", name)
 		return nil
 	case t.Kind == sqlvalue.KindNull && b.arguments[0].Known == nil: // a parameter without a value
 	case t.Collation != 0 && t.Collation.CharsetName() != collation.CharsetName():
-		b.Fail(1253, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, t.Collation.CharsetName())
+		b.Fail(sqlerror.CollationCharsetMismatch, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, t.Collation.CharsetName())
 	}
 	rule := sqlvalue.TextRule{Collation: collation, Coercibility: sqlvalue.CoercibilityExplicit, IsASCII: t.IsASCII}
 	return newCast(rule.NewString(t.Length), func(c *Call) datum { return c.getText(0) })
@@ -216,7 +216,7 @@ func bindCollate(b *binder) *Function {
 func (b *binder) getScale(index int) int {
 	scale := b.getKnownLength(index, 0)
 	if scale > sqlvalue.MaxTemporalScale {
-		b.Fail(1426, "Too-big precision %d specified for '%s'. Maximum is %d.", scale, b.name, sqlvalue.MaxTemporalScale)
+		b.Fail(sqlerror.TooBigPrecision, "Too-big precision %d specified for '%s'. Maximum is %d.", scale, b.name, sqlvalue.MaxTemporalScale)
 	}
 	return scale
 }
@@ -306,7 +306,7 @@ func bindYearCast(b *binder) *Function {
 // bindUniversalTimeCast binds the operand of CAST(value AT TIME ZONE 'UTC' AS DATETIME).
 func bindUniversalTimeCast(b *binder) *Function {
 	if zone, _ := b.getKnownText(1); !strings.EqualFold(zone, "UTC") && zone != "+00:00" {
-		b.Fail(1298, "Unknown or incorrect time zone: '%.64s'", zone)
+		b.Fail(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", zone)
 	} else if kind := b.types[0].Kind; kind != catalog.KindTimestamp && kind != sqlvalue.KindNull {
 		b.Refuse("AT TIME ZONE of a %s", kind)
 	}

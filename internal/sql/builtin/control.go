@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -37,7 +38,7 @@ var controlDefinitions = map[string]definition{
 // isTrue evaluates an operand of a logical operator. MySQL compares a document with the number 0.
 func (c *Call) isTrue(index int) bool {
 	if document, isJSON := c.get(index).Datum.(*sqlvalue.JSON); isJSON {
-		c.Advise(3986, "Evaluating a JSON value in SQL boolean context does an implicit comparison against JSON integer 0")
+		c.Advise(sqlerror.ImplicitComparisonForJSON, "Evaluating a JSON value in SQL boolean context does an implicit comparison against JSON integer 0")
 		zero := c.ToJSONNode(value{Type: sqlvalue.TypeSigned, Datum: int64(0)})
 		return c.CompareJSON(document.GetRoot(&c.Context), &zero) != 0
 	}

@@ -68,7 +68,7 @@ func (c *Call) getPeriod(name string, index int) int {
 }
 
 func (c *Call) warnDateOverflow() datum {
-	return c.Warn(1441, "Datetime function: datetime field overflow")
+	return c.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: datetime field overflow")
 }
 
 // interval is a count of months or of microseconds; no unit has both.
@@ -101,7 +101,7 @@ func (c *Call) getInterval(u unit, sign int64) (result interval, isValid bool) {
 	case u.first != u.last:
 		text := strings.TrimLeft(c.getUTF8(1), " \t\n\v\f\r")
 		if isNegative = strings.HasPrefix(text, "-"); !result.parseFields(text, u) {
-			c.Warn(1441, "Datetime function: date_add_interval field overflow")
+			c.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: date_add_interval field overflow")
 			return result, false
 		}
 	case u.first == fieldSecond && v.Type.Scale > 0:
@@ -189,7 +189,7 @@ func bindDateAddition(b *binder, sign int64) *Function {
 			if !isValid {
 				return nil
 			} else if added.isTooLarge || max(sum, -sum) > scalar.MaxTime.Microseconds() {
-				return c.Warn(1441, "Datetime function: time field overflow")
+				return c.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: time field overflow")
 			}
 			return sqlvalue.Time(sum) * time.Microsecond
 		})
@@ -265,7 +265,7 @@ func (c *Call) addTime(base sqlvalue.Temporal, sign time.Duration, keepsDate boo
 	}
 	microseconds := sqlvalue.GetMicroseconds(base.Fields) + (sign * added.Duration).Microseconds()
 	if base.Fields, isValid = sqlvalue.ConvertMicroseconds(microseconds); !isValid && microseconds > 0 {
-		c.Warn(1441, "Datetime function: add_time field overflow")
+		c.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: add_time field overflow")
 	}
 	base.HasTime = true
 	return base, isValid && base.Day != 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/decimal"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
@@ -178,7 +179,7 @@ func bindFromDays(*binder) *Function {
 		if date, isInRange := sqlvalue.ConvertMicroseconds(int64(dayNumber) * sqlvalue.MicrosecondsPerDay); isInRange {
 			return sqlvalue.NewDateTime(date)
 		}
-		return c.Warn(1441, "Datetime function: from_days field overflow")
+		return c.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: from_days field overflow")
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -197,7 +198,7 @@ func bindDateParser(b *binder) *Function {
 		isValid := parser.parse(c.getUTF8(1)) && parser.finish(resultType.Kind == catalog.KindTime && !hasDay)
 		if !isValid {
 			c.HasReadInvalidDate = true
-			return c.Warn(1411, "Incorrect datetime value: '%.128s' for function str_to_date", text)
+			return c.Warn(sqlerror.WrongValueForType, "Incorrect datetime value: '%.128s' for function str_to_date", text)
 		}
 		if strings.TrimSpace(parser.rest) != "" {
 			c.WarnTruncated(resultType.Kind.String(), text)

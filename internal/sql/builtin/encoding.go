@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/scalar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -68,7 +69,7 @@ func bindUnhex(b *binder) *Function {
 const messageIncorrectString = "Incorrect string value: '%.128s' for function %s"
 
 func (c *Call) warnIncorrectString(name, text string) datum {
-	return c.Warn(1411, messageIncorrectString, text, name)
+	return c.Warn(sqlerror.WrongValueForType, messageIncorrectString, text, name)
 }
 
 // bindBaseConversion converts from base 10 to fixedBase, or between the bases in the arguments if that is 0.
@@ -199,7 +200,7 @@ func bindSHA2(b *binder) *Function {
 		if newDigest := digests[c.getInt(1)]; newDigest != nil {
 			return computeDigest(newDigest(), c.getBytes(0))
 		}
-		return c.Advise(1583, "Incorrect parameters in the call to native function 'sha2'")
+		return c.Advise(sqlerror.WrongParametersToNativeFunction, "Incorrect parameters in the call to native function 'sha2'")
 	})
 }
 
@@ -218,7 +219,7 @@ func bindRandomBytes(*binder) *Function {
 	return markVolatile(newStrict(newBinaryType(maxLength), func(c *Call) datum {
 		length := c.getInt(0)
 		if length < 1 || length > maxLength {
-			return c.Fail(1690, "length value is out of range in 'random_bytes'")
+			return c.Fail(sqlerror.DataOutOfRange, "length value is out of range in 'random_bytes'")
 		}
 		result := make([]byte, length)
 		_, _ = rand.Read(result) // never fails

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -49,7 +50,7 @@ func defineCipher(apply func(aesCipher, []byte) datum) definition {
 			state := aesCipher{chaining: chaining}
 			switch hasVector := c.count() > vectorIndex; {
 			case chaining == "ecb" && hasVector:
-				c.Advise(1618, "<IV> option ignored")
+				c.Advise(sqlerror.WarningOptionIgnored, "<IV> option ignored")
 			case chaining == "ecb":
 			case !hasVector:
 				return c.Fail(wrongParameterCount, "Incorrect parameter count in the call to native function '%s'", b.name)
@@ -59,7 +60,7 @@ func defineCipher(apply func(aesCipher, []byte) datum) definition {
 				state.vector = []byte(c.getBytes(vectorIndex)[:aes.BlockSize])
 			}
 			if len(c.getBytes(1)) > keySize {
-				c.Advise(3237, "AES key size should be %d bytes length or secure KDF methods hkdf or pbkdf2_hmac should be used", keySize)
+				c.Advise(sqlerror.WarningAESKeySize, "AES key size should be %d bytes length or secure KDF methods hkdf or pbkdf2_hmac should be used", keySize)
 			}
 			state.block = deriveKeyed(c, 1, keySize, func() cipher.Block { return newCipher(c.getBytes(1), keySize) })
 			if data := c.getBytes(0); c.fitsPacket(b.name, len(data)+aes.BlockSize) {

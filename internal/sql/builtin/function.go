@@ -284,7 +284,7 @@ func newBinaryType(length int) *sqlvalue.Type {
 // adviseDeprecated makes each execution of the statement warn of a deprecated feature. The function must have an argument.
 func (b *binder) adviseDeprecated(feature, replacement string) {
 	b.constantChecks = append(b.constantChecks, step{0, func(c *Call, _ int) {
-		c.Advise(1287, "'%s' is deprecated and will be removed in a future release. Please use %s instead", feature, replacement)
+		c.Advise(sqlerror.WarningDeprecatedSyntax, "'%s' is deprecated and will be removed in a future release. Please use %s instead", feature, replacement)
 	}})
 }
 
@@ -406,13 +406,13 @@ func (c *Call) getText(index int) string { return c.ToString(c.get(index), c.fun
 // fitsPacket reports whether a result of size bytes is allowed, and warns if not.
 func (c *Call) fitsPacket(name string, size int) bool {
 	if size > c.MaxPacketSize {
-		c.Warn(1301, "Result of %s() was larger than max_allowed_packet (%d) - truncated", name, c.MaxPacketSize)
+		c.Warn(sqlerror.WarningAllowedPacketOverflowed, "Result of %s() was larger than max_allowed_packet (%d) - truncated", name, c.MaxPacketSize)
 	}
 	return size <= c.MaxPacketSize && c.FitsMemory(size)
 }
 
 func (c *Call) failOutOfRange(typeName string) datum {
-	return c.Fail(1690, "%s value is out of range in '%s'", typeName, c.operands)
+	return c.Fail(sqlerror.DataOutOfRange, "%s value is out of range in '%s'", typeName, c.operands)
 }
 
 func markVolatile(function *Function) *Function {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -50,7 +51,7 @@ func bindUUIDToBinary(*binder) *Function {
 		case c.get(0).IsNull():
 			return nil
 		case !isValid:
-			return c.Fail(1411, messageIncorrectString, c.getUTF8(0), "uuid_to_bin")
+			return c.Fail(sqlerror.WrongValueForType, messageIncorrectString, c.getUTF8(0), "uuid_to_bin")
 		case c.count() == 2 && c.getInteger(1).Bits != 0:
 			return string(slices.Concat(id[6:8], id[4:6], id[:4], id[8:]))
 		default:
@@ -66,7 +67,7 @@ func bindBinaryToUUID(b *binder) *Function {
 		case c.get(0).IsNull():
 			return nil
 		case len(id) != 16:
-			return c.Fail(1411, messageIncorrectString, sqlvalue.FormatBytes(string(id), 32), "bin_to_uuid")
+			return c.Fail(sqlerror.WrongValueForType, messageIncorrectString, sqlvalue.FormatBytes(string(id), 32), "bin_to_uuid")
 		case c.count() == 2 && c.getInteger(1).Bits != 0:
 			id = slices.Concat(id[4:8], id[2:4], id[:2], id[8:])
 		}
@@ -86,7 +87,7 @@ func defineGTIDFunction(getType func(*binder) *sqlvalue.Type, apply func(a, b gt
 			for i := range sets {
 				var err error
 				if sets[i], err = gtid.Parse(c.getUTF8(i)); err != nil {
-					return c.Fail(1772, "Malformed GTID set specification '%.200s'.", c.getUTF8(i))
+					return c.Fail(sqlerror.MalformedGTIDSetSpecification, "Malformed GTID set specification '%.200s'.", c.getUTF8(i))
 				}
 			}
 			return apply(sets[0], sets[1])

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/jsonpath"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -87,13 +88,13 @@ func (c *Call) getJSON(name string, index int) *sqlvalue.JSON {
 		return document
 	}
 	if !v.Type.Kind.IsString() {
-		c.Fail(3146, "Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", index+1, name)
+		c.Fail(sqlerror.InvalidTypeForJSON, "Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", index+1, name)
 		return sqlvalue.NewJSON(node{})
 	}
 	return deriveOnce(c, index, func() *sqlvalue.JSON {
 		document, syntaxError := c.ParseJSON(v)
 		if syntaxError != nil {
-			c.Fail(3141, messageInvalidJSON, index+1, name, syntaxError.Cause, syntaxError.Offset)
+			c.Fail(sqlerror.InvalidJSONTextInParameter, messageInvalidJSON, index+1, name, syntaxError.Cause, syntaxError.Offset)
 		}
 		return document
 	})
@@ -115,9 +116,9 @@ func (c *Call) getPath(index int, mustBeSingular bool) (path jsonpath.Path, isVa
 	path = deriveOnce(c, index, func() jsonpath.Path {
 		parsed, err := jsonpath.Parse([]byte(c.getUTF8(index)))
 		if syntaxError := (*jsonpath.SyntaxError)(nil); errors.As(err, &syntaxError) {
-			c.Fail(3143, "Invalid JSON path expression. The error is around character position %d.", syntaxError.Offset)
+			c.Fail(sqlerror.InvalidJSONPath, "Invalid JSON path expression. The error is around character position %d.", syntaxError.Offset)
 		} else if mustBeSingular && !parsed.IsSingular() {
-			c.Fail(3149, "In this situation, path expressions may not contain the * and ** tokens or an array range.")
+			c.Fail(sqlerror.InvalidJSONPathWildcard, "In this situation, path expressions may not contain the * and ** tokens or an array range.")
 		}
 		return parsed
 	})
@@ -203,9 +204,9 @@ func (c *Call) unquoteNode(n *node) string {
 func (c *Call) requireText(name string) bool {
 	switch t := c.get(0).Type; {
 	case t.Class() != sqlvalue.ClassString:
-		c.Fail(3064, "Incorrect type for argument 1 in function %s.", name)
+		c.Fail(sqlerror.IncorrectType, "Incorrect type for argument 1 in function %s.", name)
 	case t.IsBinaryString():
-		c.Fail(3144, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
+		c.Fail(sqlerror.InvalidJSONCharset, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
 	}
 	return !c.HasFailed()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -42,7 +43,7 @@ func bindJSONSchemaValid(b *binder) *Function {
 func (c *Call) compileJSONSchema(root *node) (schema jsonSchema) {
 	const location = "urn:schema"
 	if root == nil || root.Kind != binaryjson.KindObject {
-		c.Fail(3853, "Invalid JSON type in argument 1 to function json_schema_valid; an object is required.")
+		c.Fail(sqlerror.InvalidJSONType, "Invalid JSON type in argument 1 to function json_schema_valid; an object is required.")
 		return schema
 	}
 	definition := c.decodeJSON(root, func(n *node) bool {

@@ -41,7 +41,7 @@ func bindJSONPretty(b *binder) *Function {
 func (c *Call) getSearchesAll(name string, index int) bool {
 	isAll := strings.EqualFold(c.getUTF8(index), "all")
 	if !isAll && !strings.EqualFold(c.getUTF8(index), "one") {
-		c.Fail(3154, "The oneOrAll argument to %s may take these values: 'one' or 'all'.", name)
+		c.Fail(sqlerror.JSONBadOneOrAllArgument, "The oneOrAll argument to %s may take these values: 'one' or 'all'.", name)
 	}
 	return isAll
 }

@@ -29,7 +29,7 @@ var jsonUpdateDefinitions = map[string]definition{
 // newDocument checks the depth of a result, which also bounds the recursion of later functions.
 func newDocument(c *sqlvalue.Context, root node) datum {
 	if getDepth(&root) > binaryjson.MaxDepth+1 {
-		return c.Fail(3157, "The JSON document exceeds the maximum depth.")
+		return c.Fail(sqlerror.JSONDocumentTooDeep, "The JSON document exceeds the maximum depth.")
 	}
 	return sqlvalue.NewJSON(root)
 }
@@ -46,9 +46,9 @@ func bindJSONArray(*binder) *Function {
 
 func newMember(c *sqlvalue.Context, key, content value) node {
 	if key.IsNull() {
-		c.Fail(3158, "JSON documents may not contain NULL member names.")
+		c.Fail(sqlerror.JSONDocumentNullKey, "JSON documents may not contain NULL member names.")
 	} else if key.Type.IsBinaryString() {
-		c.Fail(3144, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
+		c.Fail(sqlerror.InvalidJSONCharset, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
 	}
 	member := c.ToJSONNode(content)
 	member.Key = []byte(c.ToUTF8(key))
@@ -158,7 +158,7 @@ func (e jsonEdit) assign(inserts, replaces bool) {
 
 func (e jsonEdit) remove() {
 	if len(e.path) == 0 {
-		e.call.Fail(3153, "The path expression '$' is not allowed in this context.")
+		e.call.Fail(sqlerror.JSONVacuousPath, "The path expression '$' is not allowed in this context.")
 	} else if parent, last := e.findParent(); parent != nil {
 		if position, isFound := last.FindChild(parent); isFound {
 			parent.Children = slices.Delete(parent.Children, position, position+1)
@@ -177,7 +177,7 @@ func (e jsonEdit) appendElement() {
 
 func (e jsonEdit) insertElement() {
 	if len(e.path) == 0 || e.path[len(e.path)-1].Kind != jsonpath.StepElement {
-		e.call.Fail(3165, "A path expression is not a path to a cell in an array.")
+		e.call.Fail(sqlerror.InvalidJSONPathArrayCell, "A path expression is not a path to a cell in an array.")
 	} else if parent, last := e.findParent(); parent != nil {
 		if position, _ := last.FindChild(parent); position >= 0 {
 			parent.Children = slices.Insert(parent.Children, position, e.getValue())

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -50,8 +51,8 @@ func bindJSONValue(b *binder) *Function {
 		if v := c.get(0); v.Type.Kind.IsText() && !v.IsNull() {
 			document, syntaxError := c.ParseJSON(v)
 			if syntaxError != nil {
-				c.Advise(3141, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
-				return c.applyResponse(onErrorIndex, 3141, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
+				c.Advise(sqlerror.InvalidJSONTextInParameter, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
+				return c.applyResponse(onErrorIndex, sqlerror.InvalidJSONTextInParameter, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
 			}
 			root = document.GetRoot(&c.Context)
 		} else {
@@ -63,16 +64,16 @@ func bindJSONValue(b *binder) *Function {
 		}
 		switch matches := path.Find(root); {
 		case len(matches) == 0:
-			return c.applyResponse(onEmptyIndex, 3966, "No value was found by 'json_value' on the specified path.")
+			return c.applyResponse(onEmptyIndex, sqlerror.MissingJSONValue, "No value was found by 'json_value' on the specified path.")
 		case len(matches) > 1:
-			return c.applyResponse(onErrorIndex, 3967, "More than one value was found by 'json_value' on the specified path.")
+			return c.applyResponse(onErrorIndex, sqlerror.MultipleJSONValues, "More than one value was found by 'json_value' on the specified path.")
 		case matches[0].Kind == binaryjson.KindNull:
 			return nil
 		default:
 			if result, isValid := c.convertJSONMatch(matches[0]); isValid {
 				return result
 			}
-			return c.applyResponse(onErrorIndex, 3156, "Invalid JSON value for CAST to %s from column json_value at row %d", resultType.Kind, c.RowNumber)
+			return c.applyResponse(onErrorIndex, sqlerror.InvalidJSONValueForCast, "Invalid JSON value for CAST to %s from column json_value at row %d", resultType.Kind, c.RowNumber)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/decimal"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -79,7 +80,7 @@ func defineLogarithm(maximumCount int, base float64) definition {
 					return nil
 				}
 				if operands[i] <= 0 || i == 1 && operands[0] == 1 {
-					return c.Warn(3020, "Invalid argument for logarithm")
+					return c.Warn(sqlerror.InvalidArgumentForLogarithm, "Invalid argument for logarithm")
 				}
 			}
 			if c.count() == 2 {

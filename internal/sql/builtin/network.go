@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -140,7 +141,7 @@ func bindNumberToAddress(b *binder) *Function {
 	return newStrict(b.newASCIIType(31), func(c *Call) datum {
 		number := c.getInteger(0).Bits
 		if number > math.MaxUint32 {
-			return c.Warn(1411, "Incorrect integer value: '%s' for function inet_ntoa", c.getUTF8(0))
+			return c.Warn(sqlerror.WrongValueForType, "Incorrect integer value: '%s' for function inet_ntoa", c.getUTF8(0))
 		}
 		return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(number)))).String()
 	})

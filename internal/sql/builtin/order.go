@@ -43,7 +43,7 @@ func (s step) run(c *Call) {
 }
 
 // valueErrorNumbers are the errors that a function or conversion raises for a value.
-var valueErrorNumbers = []uint16{1210, 1292, 1365, 1366, 1411, 1690, 3141, 3143, 3144, 3146, 3149, 3153, 3156, 3158, 3165, 3686, 3854}
+var valueErrorNumbers = []uint16{sqlerror.WrongArguments, sqlerror.IncorrectValue, sqlerror.DivisionByZero, sqlerror.IncorrectColumnValue, sqlerror.WrongValueForType, sqlerror.DataOutOfRange, sqlerror.InvalidJSONTextInParameter, sqlerror.InvalidJSONPath, sqlerror.InvalidJSONCharset, sqlerror.InvalidTypeForJSON, sqlerror.InvalidJSONPathWildcard, sqlerror.JSONVacuousPath, sqlerror.InvalidJSONValueForCast, sqlerror.JSONDocumentNullKey, sqlerror.InvalidJSONPathArrayCell, sqlerror.RegexpIndexOutOfBounds, sqlerror.CannotConvertString}
 
 // isNull reports whether an argument is NULL. MySQL evaluates the argument only if it derives that it can be NULL, so an
 // argument that fails for its values is refused.

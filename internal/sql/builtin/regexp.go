@@ -22,10 +22,10 @@ var regexpDefinitions = map[string]definition{
 
 // compileErrorNumbers maps ICU's errors to MySQL's.
 var compileErrorNumbers = map[icuregex.CompileErrorCode]uint16{
-	icuregex.InternalError: 3687, icuregex.RuleSyntax: 3688, icuregex.BadEscapeSequence: 3689, icuregex.PropertySyntax: 3685,
-	icuregex.Unimplemented: 3690, icuregex.MismatchedParen: 3691, icuregex.NumberTooBig: 4007, icuregex.BadInterval: 3692,
-	icuregex.MaxLtMin: 3693, icuregex.InvalidBackRef: 3694, icuregex.InvalidFlag: 3900, icuregex.LookBehindLimit: 3695,
-	icuregex.MissingCloseBracket: 3696, icuregex.InvalidRange: 3697, icuregex.PatternTooBig: 3700, icuregex.InvalidCaptureGroupName: 3887,
+	icuregex.InternalError: sqlerror.RegexpInternal, icuregex.RuleSyntax: sqlerror.RegexpRuleSyntax, icuregex.BadEscapeSequence: sqlerror.RegexpBadEscapeSequence, icuregex.PropertySyntax: sqlerror.RegexpIllegalArgument,
+	icuregex.Unimplemented: sqlerror.RegexpUnimplemented, icuregex.MismatchedParen: sqlerror.RegexpMismatchedParen, icuregex.NumberTooBig: sqlerror.RegexNumberTooBig, icuregex.BadInterval: sqlerror.RegexpBadInterval,
+	icuregex.MaxLtMin: sqlerror.RegexpMaxBelowMin, icuregex.InvalidBackRef: sqlerror.RegexpInvalidBackReference, icuregex.InvalidFlag: sqlerror.RegexpInvalidFlag, icuregex.LookBehindLimit: sqlerror.RegexpLookBehindLimit,
+	icuregex.MissingCloseBracket: sqlerror.RegexpMissingCloseBracket, icuregex.InvalidRange: sqlerror.RegexpInvalidRange, icuregex.PatternTooBig: sqlerror.RegexpPatternTooBig, icuregex.InvalidCaptureGroupName: sqlerror.RegexpInvalidCaptureGroupName,
 }
 
 // regexpFunction describes where a function has its optional arguments.
@@ -43,7 +43,7 @@ func newRegexpFunction(b *binder, positionIndex, flagsIndex int) *regexpFunction
 		if slices.ContainsFunc(b.arguments[:2], func(a Argument) bool { return !a.IsConstant && !a.ReadsColumns }) { // MySQL converts a variable.
 			b.Refuse("%s of a binary string and text, one of which comes from a variable", b.name)
 		}
-		b.Fail(3995, "Character set '%s' cannot be used in conjunction with '%s' in call to %s.", b.types[0].Collation.Name(), b.types[1].Collation.Name(), b.name)
+		b.Fail(sqlerror.CharacterSetMismatch, "Character set '%s' cannot be used in conjunction with '%s' in call to %s.", b.types[0].Collation.Name(), b.types[1].Collation.Name(), b.name)
 	} else if (isBinary || b.types[1].IsBinaryString()) && b.name != "regexp_like" {
 		b.Refuse("%s of binary strings", b.name)
 	}
@@ -84,7 +84,7 @@ func (f *regexpFunction) compile(c *Call) *icuregex.Pattern {
 	var compileError *icuregex.CompileError
 	switch {
 	case text == "" || errors.Is(err, icuerrors.ErrIllegalArgument):
-		c.Fail(3685, "Illegal argument to a regular expression.")
+		c.Fail(sqlerror.RegexpIllegalArgument, "Illegal argument to a regular expression.")
 	case errors.As(err, &compileError):
 		c.Fail(compileErrorNumbers[compileError.Code], "Invalid regular expression: %v", err)
 	case err != nil:
@@ -141,9 +141,9 @@ func (f *regexpFunction) startSearch(c *Call, defaultOccurrence int) *search {
 	if f.positionIndex > 0 && f.positionIndex < c.count() {
 		switch s.start = c.getInt(f.positionIndex) - 1; {
 		case s.start < 0 && f.name != "regexp_instr":
-			c.Fail(1583, "Incorrect parameters in the call to native function '%s'", f.name)
+			c.Fail(sqlerror.WrongParametersToNativeFunction, "Incorrect parameters in the call to native function '%s'", f.name)
 		case s.start < 0 || s.start > len(s.text) || s.start == len(s.text) && s.start > 0 && f.name == "regexp_instr":
-			c.Fail(3686, "Index out of bounds in regular expression search.")
+			c.Fail(sqlerror.RegexpIndexOutOfBounds, "Index out of bounds in regular expression search.")
 		case s.start > 0 && f.name != "regexp_instr" && hasContextAssertion(c.getUTF8(1)):
 			// MySQL lets these see the text before the position, which this matcher cannot.
 			c.Refuse("a start position with a pattern that has ^, \\b or a look-behind")
@@ -174,9 +174,9 @@ func (s *search) findNext() bool {
 	isFound, err := s.Find()
 	var matchError *icuregex.MatchError
 	if errors.As(err, &matchError) && matchError.Code == icuregex.StackOverflow {
-		s.call.Fail(3698, "Overflow in the regular expression backtrack stack.")
+		s.call.Fail(sqlerror.RegexpStackOverflow, "Overflow in the regular expression backtrack stack.")
 	} else if err != nil {
-		s.call.Fail(3699, "Timeout exceeded in regular expression match.")
+		s.call.Fail(sqlerror.RegexpTimeOut, "Timeout exceeded in regular expression match.")
 	}
 	return isFound && err == nil
 }
@@ -245,7 +245,7 @@ func bindRegexpReplace(b *binder) *Function {
 			result.WriteString(string(s.text[copiedEnd : s.start+s.Start()]))
 			s.writeReplacement(&result, replacement)
 			if copiedEnd = s.start + s.End(); result.Len() > c.MaxPacketSize {
-				return c.Fail(3684, "The result string is larger than the result buffer.")
+				return c.Fail(sqlerror.RegexpBufferOverflow, "The result string is larger than the result buffer.")
 			}
 		}
 		return c.convertFromUTF8(result.String() + string(s.text[copiedEnd:]))
@@ -265,7 +265,7 @@ func (s *search) writeReplacement(result *strings.Builder, replacement string) {
 		case rest[0] != '$':
 			result.WriteByte(rest[0])
 		case !isDigitAt(i + 1):
-			s.call.Fail(3887, "A capture group has an invalid name.")
+			s.call.Fail(sqlerror.RegexpInvalidCaptureGroupName, "A capture group has an invalid name.")
 		default:
 			i++
 			group := int(replacement[i] - '0')
@@ -273,7 +273,7 @@ func (s *search) writeReplacement(result *strings.Builder, replacement string) {
 				group = group*10 + int(replacement[i+1]-'0')
 			}
 			if group > s.GroupCount() {
-				s.call.Fail(3686, "Index out of bounds in regular expression search.")
+				s.call.Fail(sqlerror.RegexpIndexOutOfBounds, "Index out of bounds in regular expression search.")
 			} else if text, isMatched := s.Group(group); isMatched && s.call.FitsMemory(2*(result.Len()+len(text))) {
 				result.WriteString(text)
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/geometry"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -47,7 +48,7 @@ func bindPoint(*binder) *Function {
 }
 
 func (c *Call) failInvalidGeometry(name string) datum {
-	c.Fail(3037, "Invalid GIS data provided to function %s.", name)
+	c.Fail(sqlerror.GISInvalidData, "Invalid GIS data provided to function %s.", name)
 	return nil
 }
 
@@ -122,10 +123,10 @@ func defineGeometryParser(isText bool, expected geometry.Kind) definition {
 				return c.failInvalidGeometry(name)
 			}
 			if expected != 0 && g.Kind != expected {
-				c.Fail(3516, "WKT value is a geometry of unexpected type %s in %s.", g.Kind, name)
+				c.Fail(sqlerror.UnexpectedGeometryType, "WKT value is a geometry of unexpected type %s in %s.", g.Kind, name)
 			}
 			c.orderAxes(&g, srid, 2)
-			return c.encodeGeometry(name, &g, srid, 3616)
+			return c.encodeGeometry(name, &g, srid, sqlerror.LongitudeOutOfRange)
 		})
 	}}
 }
@@ -158,7 +159,7 @@ func bindSRID(b *binder) *Function {
 		return b.newGeometryReader(sqlvalue.TypeSigned, func(_ *Call, _ *geometry.Geometry, srid uint32) datum { return int64(srid) })
 	}
 	return b.newGeometryReader(geometryType, func(c *Call, g *geometry.Geometry, _ uint32) datum {
-		return c.encodeGeometry("st_srid", g, c.checkSRID(c.getInteger(1).Saturate()), 3731)
+		return c.encodeGeometry("st_srid", g, c.checkSRID(c.getInteger(1).Saturate()), sqlerror.GeometryParameterLongitudeOutOfRange)
 	})
 }
 
@@ -173,10 +174,10 @@ func bindCoordinate(b *binder) *Function {
 		isGeographic := c.checkSRID(int64(srid)) == wgs84SRID
 		switch {
 		case g.Kind != geometry.Point:
-			c.Fail(3516, "POINT value is a geometry of unexpected type %s in %s.", g.Kind, name)
+			c.Fail(sqlerror.UnexpectedGeometryType, "POINT value is a geometry of unexpected type %s in %s.", g.Kind, name)
 			return nil
 		case !isGeographic && name != "st_x" && name != "st_y":
-			c.Fail(3726, "Function %s is only defined for geographic spatial reference systems, but one of its arguments is in SRID %d, which is not geographic.", name, srid)
+			c.Fail(sqlerror.SRSNotGeographic, "Function %s is only defined for geographic spatial reference systems, but one of its arguments is in SRID %d, which is not geographic.", name, srid)
 		}
 		coordinate := g.Points[0][0]
 		if name == "st_latitude" || name == "st_x" && isGeographic || name == "st_y" && !isGeographic {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/convert"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 )
@@ -82,17 +83,16 @@ func (b *tableBuilder) rebuildsInnoDBTable() bool {
 
 // checkMethod rejects the clauses with which a client forbids a table copy, if MySQL needs one.
 func (b *tableBuilder) checkMethod() {
-	const unsupportedMethod = 1846
 	switch algorithm := b.change.Algorithm; {
 	case !b.isCopied || b.old.IsTemporary() && algorithm == "":
 	case (algorithm == "INPLACE" || algorithm == "INSTANT") && b.old.Engine == "MyISAM":
-		b.deferForClient(1845, "ALGORITHM=%s is not supported for this operation. Try ALGORITHM=COPY.", algorithm)
+		b.deferForClient(sqlerror.AlterOperationNotSupported, "ALGORITHM=%s is not supported for this operation. Try ALGORITHM=COPY.", algorithm)
 	case algorithm == "INPLACE" || algorithm == "INSTANT":
-		b.deferForClient(unsupportedMethod, "ALGORITHM=%s is not supported. Reason: the change needs a table copy. Try ALGORITHM=COPY.", algorithm)
+		b.deferForClient(sqlerror.AlterOperationNotSupportedReason, "ALGORITHM=%s is not supported. Reason: the change needs a table copy. Try ALGORITHM=COPY.", algorithm)
 	case b.change.ForbidsLock:
-		b.deferForClient(unsupportedMethod, "LOCK=NONE is not supported. Reason: COPY algorithm requires a lock. Try LOCK=SHARED.")
+		b.deferForClient(sqlerror.AlterOperationNotSupportedReason, "LOCK=NONE is not supported. Reason: COPY algorithm requires a lock. Try LOCK=SHARED.")
 	case b.renamesForeignKeyColumn():
-		b.deferForClient(unsupportedMethod, "ALGORITHM=COPY is not supported. Reason: Columns participating in a foreign key are renamed. Try ALGORITHM=INPLACE.")
+		b.deferForClient(sqlerror.AlterOperationNotSupportedReason, "ALGORITHM=COPY is not supported. Reason: Columns participating in a foreign key are renamed. Try ALGORITHM=INPLACE.")
 	}
 }
 

@@ -86,7 +86,7 @@ func (b *tableBuilder) buildOptions() {
 		case "ENGINE":
 			b.setEngine(option.Value)
 		case "COMMENT":
-			table.Comment = b.limitComment(option.Value, 2048, 1628, "table", table.Name)
+			table.Comment = b.limitComment(option.Value, 2048, sqlerror.TooLongTableComment, "table", table.Name)
 		case "AUTO_INCREMENT":
 			value, _ := strconv.ParseUint(option.Value, 10, 64)
 			b.nextAutoIncrement = &value
@@ -114,9 +114,9 @@ func (b *tableBuilder) setEngine(name string) {
 		(!b.session.isClient() && b.session.hasMode("NO_ENGINE_SUBSTITUTION")):
 		b.refuse("storage engine %s", name)
 	case b.session.hasMode("NO_ENGINE_SUBSTITUTION", "TRADITIONAL"):
-		b.fail(1286, "Unknown storage engine '%s'", name)
+		b.fail(sqlerror.UnknownStorageEngine, "Unknown storage engine '%s'", name)
 	default:
-		b.warn(1286, "Unknown storage engine '%s'", name)
+		b.warn(sqlerror.UnknownStorageEngine, "Unknown storage engine '%s'", name)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 )
 
@@ -69,11 +70,11 @@ func (b *tableBuilder) getConstraintKeyword(name string) string {
 		keywords = append(keywords, "check")
 	}
 	if len(keywords) == 0 {
-		b.fail(3940, "Constraint '%s' does not exist.", name)
+		b.fail(sqlerror.ConstraintNotFound, "Constraint '%s' does not exist.", name)
 		return ""
 	}
 	if len(keywords) > 1 {
-		b.fail(3939, "Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", name)
+		b.fail(sqlerror.MultipleConstraintsWithSameName, "Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", name)
 	}
 	return keywords[0]
 }
@@ -83,7 +84,7 @@ func (b *tableBuilder) buildChecks() {
 	findExisting := func(name string) int {
 		i := findCheck(checks, name)
 		if i < 0 {
-			b.fail(3821, "Check constraint '%s' is not found in the table.", name)
+			b.fail(sqlerror.CheckConstraintNotFound, "Check constraint '%s' is not found in the table.", name)
 		}
 		return i
 	}
@@ -117,7 +118,7 @@ func (b *tableBuilder) buildChecks() {
 	}
 	for _, enforcement := range b.change.CheckEnforcements {
 		if enforcement.Keyword == "constraint" && b.getConstraintKeyword(enforcement.Name) != "check" {
-			b.fail(3950, "Altering constraint enforcement is not supported for the constraint '%s'.", enforcement.Name)
+			b.fail(sqlerror.OutOfMemory, "Altering constraint enforcement is not supported for the constraint '%s'.", enforcement.Name)
 		} else if i := findExisting(enforcement.Name); i >= 0 {
 			checks[i].Enforced = enforcement.Enforced
 		}
@@ -129,10 +130,10 @@ func (b *tableBuilder) buildChecks() {
 func (b *tableBuilder) checkNewCheck(name string, definition *syntax.Check) {
 	expression := definition.Expression
 	if definition.Column != "" && slices.ContainsFunc(expression.Columns, func(column string) bool { return !catalog.EqualNames(column, definition.Column) }) {
-		b.fail(3813, "Column check constraint '%s' references other column.", name)
+		b.fail(sqlerror.ColumnCheckConstraintReferencesOtherColumn, "Column check constraint '%s' references other column.", name)
 	}
 	if !expression.IsBoolean {
-		b.failForClient(3812, "An expression of non-boolean type specified to a check constraint '%s'.", name)
+		b.failForClient(sqlerror.NonBooleanExpressionForCheckConstraint, "An expression of non-boolean type specified to a check constraint '%s'.", name)
 	}
 	b.checkExpression(checkContext, name, expression, false)
 }
@@ -145,7 +146,7 @@ func (p *planner) checkConstraintNames(table *catalog.Table) {
 	for _, other := range p.catalog.Tables(table.Database) {
 		for i, check := range table.Checks {
 			if found := findCheck(other.Checks, check.Name); found >= 0 && (other.ID != table.ID || found != i) {
-				p.fail(3822, "Duplicate check constraint name '%s'.", check.Name)
+				p.fail(sqlerror.CheckConstraintDuplicateName, "Duplicate check constraint name '%s'.", check.Name)
 			}
 		}
 		for i, foreignKey := range table.ForeignKeys {
@@ -153,7 +154,7 @@ func (p *planner) checkConstraintNames(table *catalog.Table) {
 				return catalog.EqualDictionaryKeys(candidate.Name, foreignKey.Name)
 			}
 			if found := slices.IndexFunc(other.ForeignKeys, collides); found >= 0 && (other.ID != table.ID || found != i) {
-				p.fail(1826, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
+				p.fail(sqlerror.ForeignKeyDuplicateName, "Duplicate foreign key constraint name '%s'", foreignKey.Name)
 			}
 		}
 	}

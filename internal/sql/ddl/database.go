@@ -13,7 +13,7 @@ import (
 
 func (p *planner) planDatabase() {
 	name := p.statement.Names[0].Database
-	p.checkName(1102, "database", name)
+	p.checkName(sqlerror.WrongDatabaseName, "database", name)
 	p.checkReplayableFileName(name, 0)
 	if p.result.TargetDatabase = name; p.statement.ClausesStart > 0 {
 		p.binlogEdits = append(p.binlogEdits, lexer.NewInsertion(p.statement.ClausesStart, " "+catalog.QuoteIdentifier(name)))
@@ -28,11 +28,11 @@ func (p *planner) planDatabase() {
 	case action == ActionCreate:
 		p.putDatabase(name, cmp.Or(p.session.ServerCollation, catalog.CollationDefault))
 	case action == ActionAlter && existing == nil:
-		p.fail(3503, "Database '%s' doesn't exist", name)
+		p.fail(sqlerror.NoSuchDatabase, "Database '%s' doesn't exist", name)
 	case action == ActionAlter:
 		p.putDatabase(name, existing.Collation)
 	case existing == nil:
-		p.failUnlessConditional(1008, "Can't drop database '%s'; database doesn't exist", name)
+		p.failUnlessConditional(sqlerror.DatabaseToDropNotFound, "Can't drop database '%s'; database doesn't exist", name)
 	default:
 		p.dropTables(p.catalog.Tables(name))
 		change := catalog.Change{DropDatabases: []string{name}}
@@ -80,7 +80,7 @@ func (p *planner) resolveCollation(clause syntax.CharsetClause, defaultCollation
 		case isSupported:
 			collation = charsetCollation
 		case !slices.Contains(charsetsWithoutWeights, clause.Charset):
-			p.fail(1115, "Unknown character set: '%s'", clause.Charset)
+			p.fail(sqlerror.UnknownCharacterSet, "Unknown character set: '%s'", clause.Charset)
 		case clause.Collation == "":
 			p.refuse("character set %s", clause.Charset)
 		default:
@@ -93,11 +93,11 @@ func (p *planner) resolveCollation(clause syntax.CharsetClause, defaultCollation
 	named, isSupported := catalog.LookupCollation(clause.Collation)
 	switch {
 	case !catalog.IsKnownCollation(clause.Collation):
-		p.fail(1273, "Unknown collation: '%s'", clause.Collation)
+		p.fail(sqlerror.UnknownCollation, "Unknown collation: '%s'", clause.Collation)
 	case !isSupported:
 		p.refuse("collation %s", clause.Collation)
 	case hasCharset && named.CharsetName() != collation.CharsetName():
-		p.fail(1253, "COLLATION '%s' is not valid for CHARACTER SET '%s'", named.Name(), collation.CharsetName())
+		p.fail(sqlerror.CollationCharsetMismatch, "COLLATION '%s' is not valid for CHARACTER SET '%s'", named.Name(), collation.CharsetName())
 	default:
 		return named
 	}

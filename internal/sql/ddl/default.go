@@ -19,7 +19,7 @@ func hasCurrentTimestamp(t *catalog.Type, scale int) bool {
 }
 
 func (p *planner) failInvalidDefault(column *catalog.Column) {
-	p.fail(1067, "Invalid default value for '%s'", column.Name)
+	p.fail(sqlerror.InvalidDefault, "Invalid default value for '%s'", column.Name)
 }
 
 // resolveDefault returns the default of column, or nil if MySQL ignores the clause.
@@ -48,9 +48,9 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 	case column.Type.Kind == catalog.KindBit && literal.Kind == syntax.LiteralBinary && literal.Text == "" && b.session.isClient():
 		b.failInvalidDefault(column)
 	case column.Type.Kind.IsLargeObject() && literal.Text == "":
-		b.failIfStrict(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+		b.failIfStrict(sqlerror.BlobCannotHaveDefault, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case column.Type.Kind.IsLargeObject():
-		b.fail(1101, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
+		b.fail(sqlerror.BlobCannotHaveDefault, "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value", column.Name)
 	case column.Type.Kind.HasLabels() && b.session.isClient() && isInteger(literal.Text) && !slices.Contains(column.Type.Labels, literal.Text):
 		b.failInvalidDefault(column)
 	case column.Type.Kind.HasLabels() && literal.Kind == syntax.LiteralExact:

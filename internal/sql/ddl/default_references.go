@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 	"github.com/transload/transload/internal/sql/lexer"
 )
@@ -53,7 +54,7 @@ func (b *tableBuilder) validateReferencedDefaults() {
 		switch i, oldIndex := b.table.FindColumn(name), b.old.FindColumn(name); {
 		case i < 0 || b.table.Columns[i].Default != nil || !b.session.isStrict() || b.isCreate():
 		case b.assignsDefault(name):
-			b.failForClient(1364, "Field '%s' doesn't have a default value", name)
+			b.failForClient(sqlerror.NoDefaultForField, "Field '%s' doesn't have a default value", name)
 		case oldIndex < 0 || b.old.Columns[oldIndex].Default != nil || !containsName(listReferencedDefaults(b.old), name):
 			b.refuseIfReplayed("DEFAULT(%s) of a column without a default", name)
 		}

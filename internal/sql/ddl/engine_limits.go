@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // The limits of MySQL's storage engines do not apply to this storage. A client's statement must obey
@@ -48,21 +49,21 @@ func (b *tableBuilder) checkEngineLimits() {
 		b.checkInnoDBLimits()
 	case "MyISAM":
 		if slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return sumSizes(b.listPartSizes(index)) > maxMyISAMKeySize }) {
-			b.fail(1071, "Specified key was too long; max key length is %d bytes", maxMyISAMKeySize)
+			b.fail(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", maxMyISAMKeySize)
 		}
 	case "MEMORY":
 		if hasColumn(func(column catalog.Column) bool { return column.Type.Kind.IsLargeObject() }) {
-			b.fail(1163, "The used table type doesn't support BLOB/TEXT columns")
+			b.fail(sqlerror.TableCannotHandleBlob, "The used table type doesn't support BLOB/TEXT columns")
 		}
 	case "CSV":
 		if len(b.indexes) > 0 {
-			b.fail(1069, "Too many keys specified; max 0 keys allowed")
+			b.fail(sqlerror.TooManyKeys, "Too many keys specified; max 0 keys allowed")
 		} else if hasColumn(func(column catalog.Column) bool { return column.Nullable }) {
-			b.fail(1178, "The storage engine for the table doesn't support nullable columns")
+			b.fail(sqlerror.CheckNotImplemented, "The storage engine for the table doesn't support nullable columns")
 		}
 	case "ARCHIVE":
 		if len(b.indexes) > 1 || (len(b.indexes) == 1 && b.table.FindAutoIncrementColumn() < 0) {
-			b.fail(1069, "Too many keys specified; max 1 keys allowed")
+			b.fail(sqlerror.TooManyKeys, "Too many keys specified; max 1 keys allowed")
 		}
 	}
 }
@@ -71,23 +72,23 @@ func (b *tableBuilder) checkEngineLimits() {
 func (b *tableBuilder) checkInnoDBOnlyFeatures() {
 	table := b.table
 	if table.Partitioning != nil {
-		b.fail(1178, "The storage engine for the table doesn't support native partitioning")
+		b.fail(sqlerror.CheckNotImplemented, "The storage engine for the table doesn't support native partitioning")
 	}
 	if table.Engine != b.old.Engine && !b.isCreate() && len(table.ForeignKeys)+len(b.catalog.ReferencingForeignKeys(b.old)) > 0 {
-		b.fail(3776, "Cannot change table's storage engine because the table participates in a foreign key constraint.")
+		b.fail(sqlerror.ForeignKeyCannotChangeEngine, "Cannot change table's storage engine because the table participates in a foreign key constraint.")
 	}
 	if table.Engine != "MyISAM" && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
-		b.fail(3106, "'Specified storage engine' is not supported for generated columns.")
+		b.fail(sqlerror.UnsupportedActionOnGeneratedColumn, "'Specified storage engine' is not supported for generated columns.")
 	}
 	for _, index := range b.indexes {
 		if index.Kind == catalog.IndexFullText && table.Engine != "MyISAM" {
-			b.fail(1214, "The used table type doesn't support FULLTEXT indexes")
+			b.fail(sqlerror.TableCannotHandleFulltext, "The used table type doesn't support FULLTEXT indexes")
 		}
 		for _, part := range index.Parts {
 			if part.Expression != "" || table.Columns[part.Column].IsVirtual() {
-				b.fail(1478, "Table storage engine '%s' does not support the create option 'Index on virtual generated column'", table.Engine)
+				b.fail(sqlerror.IllegalEngineCreateOption, "Table storage engine '%s' does not support the create option 'Index on virtual generated column'", table.Engine)
 			} else if part.Descending {
-				b.fail(1178, "The storage engine for the table doesn't support descending indexes")
+				b.fail(sqlerror.CheckNotImplemented, "The storage engine for the table doesn't support descending indexes")
 			}
 		}
 	}
@@ -96,22 +97,22 @@ func (b *tableBuilder) checkInnoDBOnlyFeatures() {
 func (b *tableBuilder) checkInnoDBLimits() {
 	for _, column := range b.table.Columns {
 		if containsName([]string{"DB_ROW_ID", "DB_TRX_ID", "DB_ROLL_PTR"}, column.Name) {
-			b.fail(1166, "Incorrect column name '%s'", column.Name)
+			b.fail(sqlerror.WrongColumnName, "Incorrect column name '%s'", column.Name)
 		}
 	}
 	if i := findIndex(b.indexes, "GEN_CLUST_INDEX"); i >= 0 {
-		b.fail(1280, "Incorrect index name '%s'", b.indexes[i].Name)
+		b.fail(sqlerror.WrongNameForIndex, "Incorrect index name '%s'", b.indexes[i].Name)
 	}
 	format := b.getOption("ROW_FORMAT")
 	hasValidOptions := slices.Contains([]string{"", "1", "2", "4", "8", "16"}, b.getOption("KEY_BLOCK_SIZE")) &&
 		containsName([]string{"", "'none'", "'zlib'", "'lz4'"}, b.getOption("COMPRESSION"))
 	if !hasValidOptions || format == "FIXED" || (b.getOption("KEY_BLOCK_SIZE") != "" && cmp.Or(format, "COMPRESSED") != "COMPRESSED") {
-		b.deferForClient(1031, "Table storage engine for '%s' doesn't have this option", b.table.Name)
+		b.deferForClient(sqlerror.UnsupportedByEngine, "Table storage engine for '%s' doesn't have this option", b.table.Name)
 	}
 	if format == "COMPACT" || format == "REDUNDANT" {
 		for _, index := range b.indexes {
 			if slices.ContainsFunc(b.listPartSizes(index), func(size int) bool { return size > maxInlinePartSize }) {
-				b.fail(1071, "Specified key was too long; max key length is %d bytes", maxInlinePartSize)
+				b.fail(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", maxInlinePartSize)
 			}
 		}
 	}

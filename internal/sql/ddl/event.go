@@ -12,21 +12,9 @@ import (
 
 const maxEventCommentLength = 2048
 
-// MySQL's error numbers for events.
-const (
-	eventExists           = 1537
-	eventIntervalInvalid  = 1542
-	eventEndsBeforeStarts = 1543
-	eventDisabledInPast   = 1544
-	eventSameName         = 1551
-	eventNotCreatedInPast = 1588
-	eventNotAlteredInPast = 1589
-	eventCommentTooLong   = 3507
-)
-
 // NewUnknownEventError returns error 1539.
 func NewUnknownEventError(name string) error {
-	return sqlerror.New(1539, "Unknown event '%s'", name)
+	return sqlerror.New(sqlerror.EventDoesNotExist, "Unknown event '%s'", name)
 }
 
 // GetEventTimeZone returns the zone of a schedule. It is UTC for a zone that only the source knows.
@@ -38,7 +26,7 @@ func GetEventTimeZone(schedule *catalog.Schedule) *time.Location {
 // putEvent plans CREATE EVENT and ALTER EVENT.
 func (p *planner) putEvent() {
 	s, name := p.statement, p.statement.Names[0]
-	p.checkName(1458, "event", name.Name)
+	p.checkName(sqlerror.RoutineWrongName, "event", name.Name)
 	existing, event := p.catalog.Object(catalog.ObjectEvent, name.Database, name.Name), p.newObject(nil)
 	event.Body, event.Schedule = s.Program.Body, &catalog.Schedule{Status: catalog.EventEnabled, CreatedAt: p.session.Time.Unix()}
 	switch {
@@ -65,7 +53,7 @@ func (p *planner) putEvent() {
 	case !isKept:
 		return
 	case s.Action == ActionCreate && existing != nil:
-		p.failUnlessConditional(eventExists, "Event '%s' already exists", name.Name)
+		p.failUnlessConditional(sqlerror.EventAlreadyExists, "Event '%s' already exists", name.Name)
 		return
 	case s.Table.RenameTo != nil:
 		p.renameEvent(event, *s.Table.RenameTo)
@@ -82,7 +70,7 @@ func (p *planner) applyEventClauses(schedule *catalog.Schedule) (isKept bool) {
 	schedule.Status, schedule.AlteredAt = cmp.Or(clauses.Status, schedule.Status), now
 	schedule.IsPreserved, schedule.Comment = *cmp.Or(clauses.IsPreserved, &schedule.IsPreserved), *cmp.Or(clauses.Comment, &schedule.Comment)
 	if utf8.RuneCountInString(schedule.Comment) > maxEventCommentLength {
-		p.fail(eventCommentTooLong, "The comment of the event exceeds %d characters", maxEventCommentLength)
+		p.fail(sqlerror.UpdatingDictionaryTable, "The comment of the event exceeds %d characters", maxEventCommentLength)
 	}
 	if !clauses.HasSchedule() {
 		return true
@@ -96,13 +84,13 @@ func (p *planner) applyEventClauses(schedule *catalog.Schedule) (isKept bool) {
 	case lastTime >= now || p.session.Origin == OriginDefinition: // The source's scheduler has not reached the event yet.
 	case schedule.IsPreserved && clauses.Status != catalog.EventDisabled && clauses.Status != catalog.EventDisabledOnReplica:
 		schedule.Status = catalog.EventDisabled
-		p.warn(eventDisabledInPast, "Event execution time is in the past. Event has been disabled")
+		p.warn(sqlerror.EventExecutionTimeInThePast, "Event execution time is in the past. Event has been disabled")
 	case schedule.IsPreserved:
 	case p.statement.Action == ActionCreate:
-		p.warn(eventNotCreatedInPast, "Event execution time is in the past and ON COMPLETION NOT PRESERVE is set. The event was dropped immediately after creation.")
+		p.warn(sqlerror.EventCannotCreateInThePast, "Event execution time is in the past and ON COMPLETION NOT PRESERVE is set. The event was dropped immediately after creation.")
 		return false
 	default:
-		p.fail(eventNotAlteredInPast, "Event execution time is in the past and ON COMPLETION NOT PRESERVE is set. The event was not changed. Specify a time in the future.")
+		p.fail(sqlerror.EventCannotAlterInThePast, "Event execution time is in the past and ON COMPLETION NOT PRESERVE is set. The event was not changed. Specify a time in the future.")
 	}
 	return true
 }
@@ -111,11 +99,11 @@ func (p *planner) renameEvent(event *catalog.Object, to Name) {
 	oldKey := event.Key()
 	switch event.Database, event.Name = to.Database, to.Name; {
 	case event.Key() == oldKey:
-		p.fail(eventSameName, "Same old and new event name")
+		p.fail(sqlerror.EventSameName, "Same old and new event name")
 	case p.findDatabase(to.Database) != nil && p.catalog.Object(catalog.ObjectEvent, to.Database, to.Name) != nil:
-		p.fail(eventExists, "Event '%s' already exists", to.Name)
+		p.fail(sqlerror.EventAlreadyExists, "Event '%s' already exists", to.Name)
 	}
-	p.checkName(1458, "event", to.Name)
+	p.checkName(sqlerror.RoutineWrongName, "event", to.Name)
 	p.apply(catalog.Change{DropObjects: []catalog.ObjectKey{oldKey}})
 }
 

@@ -35,7 +35,7 @@ func (p *planner) evaluateSchedule(schedule *catalog.Schedule) {
 	}
 	if clauses.Ends != "" {
 		if schedule.End = p.evaluateTime(clauses.Ends, schedule); schedule.End <= schedule.Start {
-			p.fail(eventEndsBeforeStarts, "ENDS is either invalid or before STARTS")
+			p.fail(sqlerror.EventEndsBeforeStarts, "ENDS is either invalid or before STARTS")
 		}
 	}
 }
@@ -102,7 +102,7 @@ func (p *planner) evaluateInterval(expression, unit string) catalog.Interval {
 	if !isValid || value.IsNull() {
 		p.fail(sqlerror.WrongValue, "Incorrect INTERVAL value: %.128s", expression)
 	} else if interval.Count == 0 || interval.Count > maxIntervalCount {
-		p.fail(eventIntervalInvalid, "INTERVAL is either not positive or too big")
+		p.fail(sqlerror.EventIntervalNotPositiveOrTooBig, "INTERVAL is either not positive or too big")
 	}
 	return interval
 }

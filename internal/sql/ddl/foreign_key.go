@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/convert"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 )
@@ -65,7 +66,7 @@ func (b *tableBuilder) checkReusedForeignKeyNames() {
 	}
 	for _, definition := range b.change.ForeignKeys {
 		if findForeignKey(b.old.ForeignKeys, definition.Name) >= 0 {
-			b.deferForClient(1826, "Duplicate foreign key constraint name '%s'", definition.Name)
+			b.deferForClient(sqlerror.ForeignKeyDuplicateName, "Duplicate foreign key constraint name '%s'", definition.Name)
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (b *tableBuilder) retainForeignKey(old *catalog.ForeignKey) *catalog.Foreig
 	for _, oldPosition := range old.Columns {
 		position := b.findNewPosition(oldPosition)
 		if position < 0 {
-			b.fail(1828, "Cannot drop column '%s': needed in a foreign key constraint '%s'", b.old.Columns[oldPosition].Name, old.Name)
+			b.fail(sqlerror.ForeignKeyColumnCannotDrop, "Cannot drop column '%s': needed in a foreign key constraint '%s'", b.old.Columns[oldPosition].Name, old.Name)
 		}
 		foreignKey.Columns = append(foreignKey.Columns, position)
 	}
@@ -108,7 +109,7 @@ func (b *tableBuilder) renameColumns(oldNames []string) []string {
 func (b *tableBuilder) checkRetainedReference(reference catalog.Reference) {
 	for _, name := range reference.ForeignKey.ReferencedColumns {
 		if oldPosition := b.old.FindColumn(name); oldPosition >= 0 && b.findNewPosition(oldPosition) < 0 {
-			b.fail(1829, "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'", name, reference.ForeignKey.Name, reference.Child.Name)
+			b.fail(sqlerror.ForeignKeyColumnCannotDropChild, "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'", name, reference.ForeignKey.Name, reference.Child.Name)
 		}
 	}
 }
@@ -142,7 +143,7 @@ func (b *tableBuilder) resolveForeignKey(definition *syntax.ForeignKey) *catalog
 		foreignKey.ReferencedColumns = b.listPrimaryKeyColumns(parent)
 	}
 	if len(foreignKey.ReferencedColumns) != len(definition.Columns) {
-		b.fail(1239, "Incorrect foreign key definition for '%s': Key reference and table reference don't match",
+		b.fail(sqlerror.WrongForeignKeyDefinition, "Incorrect foreign key definition for '%s': Key reference and table reference don't match",
 			cmp.Or(definition.Name, "foreign key without name"))
 	}
 	for i, name := range foreignKey.ReferencedColumns {
@@ -184,7 +185,7 @@ func (p *planner) checkForeignKeys(old, table *catalog.Table) {
 				p.validateSelfReference(old, foreignKey)
 			}
 		} else if isNew && !p.session.DisableForeignKeyChecks {
-			p.fail(1824, "Failed to open the referenced table '%s'", foreignKey.ReferencedTable)
+			p.fail(sqlerror.ForeignKeyCannotOpenParent, "Failed to open the referenced table '%s'", foreignKey.ReferencedTable)
 		}
 	}
 	p.checkReferences(old, table)
@@ -200,9 +201,9 @@ func (p *planner) validateSelfReference(old *catalog.Table, foreignKey *catalog.
 	columnIndexes, isFound := old.FindColumns(foreignKey.ReferencedColumns)
 	if !isFound || old.FindIndexStartingWith(columnIndexes) == nil {
 		if p.session.DisableForeignKeyChecks {
-			p.fail(1822, "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'", foreignKey.Name, old.Name)
+			p.fail(sqlerror.ForeignKeyNoIndexParent, "Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'", foreignKey.Name, old.Name)
 		}
-		p.fail(1215, "Cannot add foreign key constraint '%s'; add the index that it references in an earlier statement", foreignKey.Name)
+		p.fail(sqlerror.CannotAddForeignKey, "Cannot add foreign key constraint '%s'; add the index that it references in an earlier statement", foreignKey.Name)
 	}
 }
 
@@ -227,24 +228,24 @@ func (p *planner) checkChild(table *catalog.Table, foreignKey *catalog.ForeignKe
 		column := &table.Columns[position]
 		switch {
 		case setsNull && !column.Nullable:
-			p.fail(1830, "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL", column.Name, foreignKey.Name)
+			p.fail(sqlerror.ForeignKeyColumnNotNull, "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL", column.Name, foreignKey.Name)
 		case column.IsVirtual():
 			p.failVirtualColumn(foreignKey, column.Name)
 		case changesColumn && column.Generated != nil:
-			p.fail(3104, "Cannot define foreign key with a referential action on a generated column.")
+			p.fail(sqlerror.WrongForeignKeyOptionForGeneratedColumn, "Cannot define foreign key with a referential action on a generated column.")
 		}
 		for _, check := range table.Checks {
 			if (changesColumn || setsDefault) && containsName(p.parseStored(check.Expression).Columns, column.Name) {
-				p.fail(3823, "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action.",
+				p.fail(sqlerror.CheckConstraintClauseUsingForeignKeyReferActionColumn, "Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action.",
 					column.Name, check.Name, foreignKey.Name)
 			}
 		}
 		if (changesColumn || foreignKey.OnDelete == catalog.ActionCascade) && p.isInputOfStoredColumn(table, column.Name) {
-			p.fail(1215, "Cannot add foreign key constraint")
+			p.fail(sqlerror.CannotAddForeignKey, "Cannot add foreign key constraint")
 		}
 	}
 	if table.Partitioning != nil {
-		p.fail(1506, "Foreign keys are not yet supported in conjunction with partitioning")
+		p.fail(sqlerror.ForeignKeyOnPartitioned, "Foreign keys are not yet supported in conjunction with partitioning")
 	}
 	if table.FindIndexStartingWith(foreignKey.Columns) == nil {
 		p.failIndexNeeded()
@@ -267,11 +268,11 @@ func (p *planner) isInputOfStoredColumn(table *catalog.Table, columnName string)
 }
 
 func (p *planner) failVirtualColumn(foreignKey *catalog.ForeignKey, columnName string) {
-	p.fail(3733, "Foreign key '%s' uses virtual column '%s' which is not supported.", foreignKey.Name, columnName)
+	p.fail(sqlerror.ForeignKeyCannotUseVirtualColumn, "Foreign key '%s' uses virtual column '%s' which is not supported.", foreignKey.Name, columnName)
 }
 
 func (p *planner) failIndexNeeded() {
-	p.fail(1553, "Cannot drop index '%s': needed in a foreign key constraint", strings.Join(p.statement.Table.DropIndexes, "', '"))
+	p.fail(sqlerror.DropIndexForeignKey, "Cannot drop index '%s': needed in a foreign key constraint", strings.Join(p.statement.Table.DropIndexes, "', '"))
 }
 
 func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table, isNew bool) {
@@ -280,7 +281,7 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 	for i, name := range foreignKey.ReferencedColumns {
 		position := parent.FindColumn(name)
 		if position < 0 {
-			p.fail(3734, "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'",
+			p.fail(sqlerror.ForeignKeyNoColumnParent, "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'",
 				name, foreignKey.Name, parent.Name)
 			return
 		}
@@ -292,17 +293,17 @@ func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table
 			if kind, other := child.Type.Kind, parent.Columns[position].Type.Kind; kind == other && kind == catalog.KindDecimal || kind.IsTemporal() && other.IsTemporal() {
 				p.refuse("a foreign key between columns of different precision or temporal types")
 			}
-			p.fail(3780, "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", child.Name, name, foreignKey.Name)
+			p.fail(sqlerror.ForeignKeyIncompatibleColumns, "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", child.Name, name, foreignKey.Name)
 		}
 		positions = append(positions, position)
 	}
 	switch {
 	case parent.Engine != innoDB && isNew:
-		p.fail(1215, "Cannot add foreign key constraint")
+		p.fail(sqlerror.CannotAddForeignKey, "Cannot add foreign key constraint")
 	case parent.Partitioning != nil:
-		p.fail(1506, "Foreign keys are not yet supported in conjunction with partitioning")
+		p.fail(sqlerror.ForeignKeyOnPartitioned, "Foreign keys are not yet supported in conjunction with partitioning")
 	case isNew && (!hasUniqueKey(parent, foreignKey.ReferencedColumns) || reference.Child.ID == parent.ID && slices.Equal(positions, foreignKey.Columns)):
-		p.fail(6125, "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'",
+		p.fail(sqlerror.ForeignKeyNoUniqueIndexParent, "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'",
 			foreignKey.Name, parent.Name)
 	case parent.FindIndexStartingWith(positions) == nil:
 		p.failIndexNeeded()
@@ -346,14 +347,14 @@ func (b *tableBuilder) checkForeignKeyValues() {
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {
-			b.deferForClient(1832, "Cannot change column '%s': used in a foreign key constraint '%s'", b.table.Columns[foreignKey.Columns[i]].Name, foreignKey.Name)
+			b.deferForClient(sqlerror.ForeignKeyColumnCannotChange, "Cannot change column '%s': used in a foreign key constraint '%s'", b.table.Columns[foreignKey.Columns[i]].Name, foreignKey.Name)
 		}
 	}
 	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
 		positions, _ := b.table.FindColumns(b.renameColumns(reference.ForeignKey.ReferencedColumns))
 		isRetained := reference.Child != b.old || findForeignKey(b.table.ForeignKeys, reference.ForeignKey.Name) >= 0
 		if i := slices.IndexFunc(positions, changes); i >= 0 && isRetained {
-			b.deferForClient(1833, "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s.%s'",
+			b.deferForClient(sqlerror.ForeignKeyColumnCannotChangeChild, "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s.%s'",
 				b.table.Columns[positions[i]].Name, reference.ForeignKey.Name, reference.Child.Database, reference.Child.Name)
 		}
 	}

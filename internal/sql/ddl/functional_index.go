@@ -103,12 +103,10 @@ func (b *tableBuilder) planKeyConditions() {
 
 // functionalIndexErrors maps the error of an index expression to the one that MySQL reports.
 var functionalIndexErrors = map[uint16]sqlerror.Error{
-	sqlerror.IncorrectValue: {Number: 3751, SQLState: "01000", Message: "Data truncated"},
-	sqlerror.DataTruncated:  {Number: 3751, SQLState: "01000", Message: "Data truncated"},
-	sqlerror.OutOfRange:     {Number: 3752, SQLState: "22003", Message: "Value is out of range"},
+	sqlerror.IncorrectValue: {Number: sqlerror.WarningDataTruncatedFunctionalIndex, SQLState: "01000", Message: "Data truncated"},
+	sqlerror.DataTruncated:  {Number: sqlerror.WarningDataTruncatedFunctionalIndex, SQLState: "01000", Message: "Data truncated"},
+	sqlerror.OutOfRange:     {Number: sqlerror.WarningDataOutOfRangeFunctionalIndex, SQLState: "22003", Message: "Value is out of range"},
 }
-
-const invalidJSONForCast = 3156
 
 // jsonDateCastPattern matches the text of a cast from JSON to a date or time.
 var jsonDateCastPattern = regexp.MustCompile(`^cast\(json_extract\(.* as (date|time)[^ ]*$`)
@@ -116,7 +114,7 @@ var jsonDateCastPattern = regexp.MustCompile(`^cast\(json_extract\(.* as (date|t
 // CheckKey returns the error for a client's row, for which an expression of index has raised err or nil.
 func CheckKey(table *catalog.Table, index *catalog.Index, row rowcodec.Row, err error) error {
 	// In an index, MySQL only warns of a JSON value that does not convert.
-	isWarning := sqlerror.HasNumber(err, invalidJSONForCast) || sqlerror.HasNumber(err, sqlerror.IncorrectValue) &&
+	isWarning := sqlerror.HasNumber(err, sqlerror.InvalidJSONValueForCast) || sqlerror.HasNumber(err, sqlerror.IncorrectValue) &&
 		slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return jsonDateCastPattern.MatchString(part.Expression) })
 	if err != nil && !isWarning {
 		return describeKeyError(index, err)

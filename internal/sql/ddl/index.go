@@ -38,7 +38,7 @@ func (b *tableBuilder) buildIndexes() {
 		}
 		indexes = b.addIndex(indexes, oldIndexes, index)
 		if len(indexes) > maxIndexCount {
-			b.fail(1069, "Too many keys specified; max %d keys allowed", maxIndexCount)
+			b.fail(sqlerror.TooManyKeys, "Too many keys specified; max %d keys allowed", maxIndexCount)
 		}
 	}
 	// MySQL ranks an index before a later primary key makes its columns NOT NULL.
@@ -52,9 +52,9 @@ func (b *tableBuilder) buildIndexes() {
 		}
 		if findIndex(indexes, index.Name) < i {
 			if isPrimaryKey(index) {
-				b.fail(1068, "Multiple primary key defined")
+				b.fail(sqlerror.MultiplePrimaryKey, "Multiple primary key defined")
 			}
-			b.fail(1061, "Duplicate key name '%s'", index.Name)
+			b.fail(sqlerror.DuplicateKeyName, "Duplicate key name '%s'", index.Name)
 		}
 		if isPrimaryKey(index) {
 			b.makeColumnsNotNull(index)
@@ -68,7 +68,7 @@ func (b *tableBuilder) buildIndexes() {
 		index.Ordinal = ordinal
 	}
 	if b.indexes = indexes; len(indexes) > 0 && indexes[0].Invisible && b.canBePrimary(indexes[0]) {
-		b.failForClient(3522, "A primary key index cannot be invisible")
+		b.failForClient(sqlerror.PrimaryKeyIndexCannotBeInvisible, "A primary key index cannot be invisible")
 	}
 }
 
@@ -93,7 +93,7 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 	}
 	for _, rename := range b.change.IndexRenames {
 		if catalog.EqualNames(rename.From, catalog.PrimaryKeyName) || catalog.EqualNames(rename.To, catalog.PrimaryKeyName) {
-			b.fail(1280, "Incorrect index name 'PRIMARY'")
+			b.fail(sqlerror.WrongNameForIndex, "Incorrect index name 'PRIMARY'")
 		} else if i := b.findExistingIndex(remaining, rename.From); i >= 0 {
 			b.requireParts(indexes[i])
 			indexes[i].Name, indexes[i].Implicit = rename.To, false
@@ -103,7 +103,7 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 	for _, visibility := range b.change.IndexVisibilities {
 		if i := b.findExistingIndex(remaining, visibility.Name); i >= 0 {
 			if b.requireParts(indexes[i]); remaining[i].Name == b.old.Primary.Name {
-				b.failForClient(3522, "A primary key index cannot be invisible")
+				b.failForClient(sqlerror.PrimaryKeyIndexCannotBeInvisible, "A primary key index cannot be invisible")
 			}
 			indexes[i].Invisible = visibility.Invisible
 		}
@@ -167,11 +167,11 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 	case definition.IsPrimary:
 		index.Name = catalog.PrimaryKeyName
 	case catalog.EqualNames(index.Name, catalog.PrimaryKeyName) || strings.HasSuffix(index.Name, " "):
-		b.fail(1280, "Incorrect index name '%s'", index.Name)
+		b.fail(sqlerror.WrongNameForIndex, "Incorrect index name '%s'", index.Name)
 	}
-	index.Comment = b.limitComment(index.Comment, 1024, 1688, "index", index.Name)
+	index.Comment = b.limitComment(index.Comment, 1024, sqlerror.TooLongIndexComment, "index", index.Name)
 	if len(definition.KeyParts) > maxIndexPartCount {
-		b.fail(1070, "Too many key parts specified; max %d parts allowed", maxIndexPartCount)
+		b.fail(sqlerror.TooManyKeyParts, "Too many key parts specified; max %d parts allowed", maxIndexPartCount)
 		return &index
 	}
 	for _, written := range definition.KeyParts {
@@ -180,16 +180,16 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 			b.failForClient(sqlerror.WrongUsage, "Incorrect usage of spatial/fulltext/hash index and explicit index order")
 		}
 		if written.PrefixLength != syntax.NoLength && definition.Kind == catalog.IndexSpatial {
-			b.failForClient(1089, "Incorrect prefix key; a part of SPATIAL index '%s' cannot have a length", index.Name)
+			b.failForClient(sqlerror.WrongSubKey, "Incorrect prefix key; a part of SPATIAL index '%s' cannot have a length", index.Name)
 		}
 		if written.Expression != nil {
 			b.checkFunctionalPart(definition, written.Expression)
 			index.Kind, part.Expression = catalog.IndexFunctional, written.Expression.Text
 			part.Key = &catalog.ComputedKey{} // It asks resolveFunctionalParts for entries.
 		} else if part.Column = b.table.FindColumn(written.Column); part.Column < 0 {
-			b.fail(1072, "Key column '%s' doesn't exist in table", written.Column)
+			b.fail(sqlerror.KeyColumnDoesNotExist, "Key column '%s' doesn't exist in table", written.Column)
 		} else if slices.ContainsFunc(index.Parts, func(other catalog.IndexPart) bool { return other.Expression == "" && other.Column == part.Column }) {
-			b.fail(1060, "Duplicate column name '%s'", written.Column)
+			b.fail(sqlerror.DuplicateFieldName, "Duplicate column name '%s'", written.Column)
 		} else if definition.Kind == catalog.IndexOrdered {
 			part.PrefixLength = b.resolvePrefixLength(&b.table.Columns[part.Column], written.PrefixLength)
 		}
@@ -199,7 +199,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 		}
 	}
 	if definition.Method == "rtree" && index.Kind != catalog.IndexSpatial {
-		b.failForClient(1687, "A SPATIAL index may only contain a geometrical type column")
+		b.failForClient(sqlerror.SpatialMustHaveGeometryColumn, "A SPATIAL index may only contain a geometrical type column")
 	}
 	if index.Parser != "" && !catalog.EqualNames(index.Parser, "ngram") {
 		b.refuseIfReplayed("the full-text parser %s", index.Parser)
@@ -210,11 +210,11 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 func (b *tableBuilder) checkFunctionalPart(definition *syntax.Index, expression *syntax.Expression) {
 	switch {
 	case definition.IsPrimary:
-		b.fail(3756, "The primary key cannot be a functional index")
+		b.fail(sqlerror.FunctionalIndexPrimaryKey, "The primary key cannot be a functional index")
 	case definition.Kind != catalog.IndexOrdered:
-		b.fail(3759, "Fulltext and spatial functional indexes are not supported.")
+		b.fail(sqlerror.FulltextFunctionalIndex, "Fulltext and spatial functional indexes are not supported.")
 	case expression.IsColumn:
-		b.fail(3762, "Functional index on a column is not allowed. Consider using a regular index instead.")
+		b.fail(sqlerror.FunctionalIndexOnField, "Functional index on a column is not allowed. Consider using a regular index instead.")
 	}
 	b.checkExpression(indexContext, definition.Name, expression, false)
 }
@@ -228,11 +228,11 @@ func (b *tableBuilder) resolvePrefixLength(column *catalog.Column, length int) i
 	case length == syntax.NoLength:
 		return 0
 	case length == 0:
-		b.fail(1391, "Key part '%s' length cannot be 0", column.Name)
+		b.fail(sqlerror.ZeroKeyPartLength, "Key part '%s' length cannot be 0", column.Name)
 	case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || (t.Kind.IsString() && length < t.Length):
 		return length
 	case t.Kind.IsString() && length > t.Length, !t.Kind.IsString() && length*characterSize != t.FixedSize():
-		b.fail(1089, "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, "+
+		b.fail(sqlerror.WrongSubKey, "Incorrect prefix key; the used key part isn't a string, the used length is longer than the key part, "+
 			"or the storage engine doesn't support unique prefix keys")
 	}
 	return 0
@@ -305,10 +305,10 @@ func (b *tableBuilder) makeColumnsNotNull(primary *catalog.Index) {
 		column, definition := &b.table.Columns[part.Column], b.definitions[part.Column]
 		switch {
 		case column.IsVirtual():
-			b.fail(3106, "'Defining a virtual generated column as primary key' is not supported for generated columns.")
+			b.fail(sqlerror.UnsupportedActionOnGeneratedColumn, "'Defining a virtual generated column as primary key' is not supported for generated columns.")
 		case definition != nil && (definition.IsNull || b.session.isClient() && definition.Default != nil &&
 			definition.Default.Literal != nil && definition.Default.Literal.Kind == syntax.LiteralNull):
-			b.fail(1171, "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead")
+			b.fail(sqlerror.PrimaryCannotHaveNull, "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead")
 		}
 		if column.Nullable = false; column.Default != nil && column.Default.IsNull() {
 			column.Default = nil

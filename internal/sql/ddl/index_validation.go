@@ -21,33 +21,33 @@ func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
 		column := &b.table.Columns[part.Column]
 		switch t := &column.Type; {
 		case (index.Kind == catalog.IndexFullText || index.Kind == catalog.IndexSpatial) && column.IsVirtual():
-			b.fail(3106, "'Fulltext or spatial index on virtual generated column' is not supported for generated columns.")
+			b.fail(sqlerror.UnsupportedActionOnGeneratedColumn, "'Fulltext or spatial index on virtual generated column' is not supported for generated columns.")
 		case index.Kind == catalog.IndexSpatial && len(index.Parts) > 1:
-			b.fail(1070, "Too many key parts specified; max 1 parts allowed")
+			b.fail(sqlerror.TooManyKeyParts, "Too many key parts specified; max 1 parts allowed")
 		case index.Kind == catalog.IndexFullText:
 			if !t.Kind.IsText() || t.Collation != b.table.Columns[index.Parts[0].Column].Type.Collation {
-				b.fail(1283, "Column '%s' cannot be part of FULLTEXT index", column.Name)
+				b.fail(sqlerror.BadFulltextColumn, "Column '%s' cannot be part of FULLTEXT index", column.Name)
 			}
 		case index.Kind == catalog.IndexSpatial && t.Kind != catalog.KindGeometry:
-			b.fail(1687, "A SPATIAL index may only contain a geometrical type column")
+			b.fail(sqlerror.SpatialMustHaveGeometryColumn, "A SPATIAL index may only contain a geometrical type column")
 		case index.Kind == catalog.IndexSpatial:
 			if column.Nullable {
-				b.fail(1252, "All parts of a SPATIAL index must be NOT NULL")
+				b.fail(sqlerror.SpatialCannotHaveNull, "All parts of a SPATIAL index must be NOT NULL")
 			}
 		case t.Kind == catalog.KindJSON:
-			b.fail(3152, "JSON column '%s' supports indexing only via generated columns on a specified JSON path.", column.Name)
+			b.fail(sqlerror.JSONUsedAsKey, "JSON column '%s' supports indexing only via generated columns on a specified JSON path.", column.Name)
 		case t.Kind == catalog.KindGeometry, t.Kind == catalog.KindVector:
-			b.fail(3728, "Column '%s' of type %s cannot be part of this index", column.Name, t.Name())
+			b.fail(sqlerror.SpatialUniqueIndex, "Column '%s' of type %s cannot be part of this index", column.Name, t.Name())
 		case t.Kind.IsLargeObject() && part.PrefixLength == 0:
-			b.fail(1170, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
+			b.fail(sqlerror.BlobKeyWithoutLength, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
 		case t.MaxSize() == 0:
-			b.fail(1167, "The used storage engine can't index column '%s'", column.Name)
+			b.fail(sqlerror.WrongKeyColumn, "The used storage engine can't index column '%s'", column.Name)
 		default:
 			keySize += b.limitPartSize(index, part, t)
 		}
 	}
 	if keySize > maxKeySize {
-		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
+		b.failForClient(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", maxKeySize)
 	}
 }
 
@@ -66,16 +66,16 @@ func ValidateFunctionalIndex(table *catalog.Table, index *catalog.Index, resolve
 		case err != nil:
 			return describeKeyError(index, err)
 		case t.Kind == catalog.KindJSON || t.Kind == catalog.KindGeometry:
-			return sqlerror.New(3753, "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.")
+			return sqlerror.New(sqlerror.FunctionalIndexOnJSONOrGeometryFunction, "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.")
 		case t.Kind == catalog.KindText || t.Kind == catalog.KindBlob:
-			return sqlerror.New(3757, "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.")
+			return sqlerror.New(sqlerror.FunctionalIndexOnLOB, "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.")
 		case t.MaxSize() == 0:
-			return sqlerror.New(3761, "The used storage engine cannot index the expression '%s'.", part.Expression)
+			return sqlerror.New(sqlerror.WrongKeyColumnFunctionalIndex, "The used storage engine cannot index the expression '%s'.", part.Expression)
 		}
 		keySize += t.MaxSize()
 	}
 	if keySize > maxKeySize {
-		return sqlerror.New(1071, "Specified key was too long; max key length is %d bytes", maxKeySize)
+		return sqlerror.New(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", maxKeySize)
 	}
 	return nil
 }
@@ -94,10 +94,10 @@ func (b *tableBuilder) limitPartSize(index *catalog.Index, part *catalog.IndexPa
 	if size := cmp.Or(part.PrefixLength, t.Length) * characterSize; size <= limit {
 		return size
 	} else if index.Unique {
-		b.failForClient(1071, "Specified key was too long; max key length is %d bytes", limit)
+		b.failForClient(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", limit)
 		return size
 	}
-	b.failIfStrict(1071, "Specified key was too long; max key length is %d bytes", limit)
+	b.failIfStrict(sqlerror.TooLongKey, "Specified key was too long; max key length is %d bytes", limit)
 	part.PrefixLength = limit / characterSize
 	return part.PrefixLength * characterSize
 }

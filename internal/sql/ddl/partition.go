@@ -17,8 +17,6 @@ const (
 	maxPartitionCount = 8192
 )
 
-const partitionFunctionNotAllowed = 1564
-
 // partitionFunctions are those that MySQL allows in a partitioning expression. None depends on a session variable.
 var partitionFunctions = strings.Fields(`abs ceil ceiling datediff day dayofmonth dayofweek dayofyear extract floor from_days hour microsecond
 	minute mod month quarter second time_to_sec to_days to_seconds unix_timestamp weekday year yearweek`)
@@ -40,7 +38,7 @@ func (b *tableBuilder) buildPartitioning() {
 		b.table.Partitioning = &partitioning
 		b.requirePartitionForRows()
 	} else if change := b.change.PartitionChange; change != nil && b.old.Partitioning == nil {
-		b.fail(1505, "Partition management on a not partitioned table is not possible")
+		b.fail(sqlerror.PartitionManagementOnNonpartitioned, "Partition management on a not partitioned table is not possible")
 	} else if change != nil {
 		b.table.Partitioning = new(*b.old.Partitioning)
 		b.changePartitions(change)
@@ -67,13 +65,13 @@ func (b *tableBuilder) resolvePartitions(partitioning *catalog.Partitioning, def
 	for _, definition := range definitions {
 		partition := definition.Partition
 		if definition.Method == "" && !isHashed(partitioning) {
-			b.fail(1479, "Syntax error: %s PARTITIONING requires definition of VALUES for each partition", partitioning.Method)
+			b.fail(sqlerror.PartitionRequiresValues, "Syntax error: %s PARTITIONING requires definition of VALUES for each partition", partitioning.Method)
 		} else if definition.Method != "" && definition.Method != partitioning.Method {
-			b.fail(1480, "Only %s PARTITIONING can use these VALUES in partition definition", definition.Method)
+			b.fail(sqlerror.PartitionWrongValues, "Only %s PARTITIONING can use these VALUES in partition definition", definition.Method)
 		}
 		for _, tuple := range definition.Tuples {
 			if len(tuple) != max(len(partitioning.Columns), 1) {
-				b.fail(1653, "Inconsistency in usage of column lists for partitioning")
+				b.fail(sqlerror.PartitionColumnList, "Inconsistency in usage of column lists for partitioning")
 			}
 			values := make([]string, len(tuple))
 			for i, expression := range tuple {
@@ -107,13 +105,13 @@ func (b *tableBuilder) resolvePartitionValue(partitioning *catalog.Partitioning,
 		}
 	case literal.Kind == syntax.LiteralNull:
 		if partitioning.Method == "RANGE" {
-			b.fail(1566, "Not allowed to use NULL value in VALUES LESS THAN")
+			b.fail(sqlerror.NullInValuesLessThan, "Not allowed to use NULL value in VALUES LESS THAN")
 		}
 		return "NULL"
 	case literal.Kind == syntax.LiteralExact && !strings.Contains(literal.Text, "."):
 		return literal.Text
 	case partitioning.Expression != "":
-		b.fail(1697, "VALUES value for partition must have type INT")
+		b.fail(sqlerror.ValuesIsNotIntType, "VALUES value for partition must have type INT")
 	case literal.Kind == syntax.LiteralString && strings.HasPrefix(literal.Collation.CharsetName(), "utf8") && literal.Text == strings.ToValidUTF8(literal.Text, ""):
 		return catalog.QuoteString(literal.Text)
 	case literal.Kind == syntax.LiteralString, literal.Kind == syntax.LiteralBinary:
@@ -159,18 +157,18 @@ func (b *tableBuilder) changePartitions(change *syntax.PartitionChange) {
 	partitioning.Partitions = slices.Clone(partitioning.Partitions)
 	isNamed := func(partition catalog.Partition) bool { return containsName(change.Names, partition.Name) }
 	if isHashed(partitioning) && change.Verb == "drop" {
-		b.fail(1512, "DROP PARTITION can only be used on RANGE/LIST partitions")
+		b.fail(sqlerror.OnlyOnRangeListPartition, "DROP PARTITION can only be used on RANGE/LIST partitions")
 	}
 	namedPartitions := listNamedPartitions(partitioning)
 	for i, name := range change.Names {
 		switch {
 		case containsName(change.Names[:i], name) && change.Verb != "truncate":
-			b.failForClient(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
+			b.failForClient(sqlerror.DropPartitionNonExistent, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
 		case slices.Contains(maintenanceVerbs, change.Verb) && findPartition(namedPartitions, name) < 0 && !hasSubpartition(partitioning, name):
-			b.failForClient(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
+			b.failForClient(sqlerror.DropPartitionNonExistent, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
 		case findPartition(partitioning.Partitions, name) >= 0 || len(partitioning.Partitions) == 0:
 		case change.Verb == "drop" || change.Verb == "reorganize":
-			b.fail(1507, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
+			b.fail(sqlerror.DropPartitionNonExistent, "Error in list of partitions to %s", strings.ToUpper(change.Verb))
 		}
 	}
 	switch added := b.resolvePartitions(partitioning, change.Definitions); {
@@ -186,7 +184,7 @@ func (b *tableBuilder) changePartitions(change *syntax.PartitionChange) {
 	case change.Verb == "drop":
 		b.removePartitionRows(isNamed)
 		if partitioning.Partitions = slices.DeleteFunc(partitioning.Partitions, isNamed); len(partitioning.Partitions) == 0 {
-			b.fail(1508, "Cannot remove all partitions, use DROP TABLE instead")
+			b.fail(sqlerror.DropLastPartition, "Cannot remove all partitions, use DROP TABLE instead")
 		}
 	case change.Verb == "reorganize":
 		b.reorganizePartitions(isNamed, added)
@@ -224,11 +222,11 @@ func (b *tableBuilder) resizePartitions(difference int) {
 	partitioning := b.table.Partitioning
 	switch count := max(partitioning.Count, len(partitioning.Partitions), 1) + difference; {
 	case !isHashed(partitioning) && difference < 0:
-		b.fail(1509, "COALESCE PARTITION can only be used on HASH/KEY partitions")
+		b.fail(sqlerror.CoalesceOnlyOnHashPartition, "COALESCE PARTITION can only be used on HASH/KEY partitions")
 	case !isHashed(partitioning):
-		b.fail(1492, "For %s partitions each partition must be defined", partitioning.Method)
+		b.fail(sqlerror.PartitionsMustBeDefined, "For %s partitions each partition must be defined", partitioning.Method)
 	case count < 1:
-		b.fail(1508, "Cannot remove all partitions, use DROP TABLE instead")
+		b.fail(sqlerror.DropLastPartition, "Cannot remove all partitions, use DROP TABLE instead")
 	case len(partitioning.Partitions) == 0 || count > maxPartitionCount:
 		partitioning.Count = count
 	case difference < 0:
@@ -243,7 +241,7 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 	partitioning := b.table.Partitioning
 	first := slices.IndexFunc(partitioning.Partitions, isNamed)
 	if first < 0 {
-		b.fail(1507, "Error in list of partitions to REORGANIZE")
+		b.fail(sqlerror.DropPartitionNonExistent, "Error in list of partitions to REORGANIZE")
 		return
 	}
 	old := *partitioning
@@ -258,11 +256,11 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 		last := first + len(old.Partitions) - (len(partitioning.Partitions) - len(added)) - 1
 		order, isKnown := b.compareBounds(added[len(added)-1].Values[0], old.Partitions[last].Values[0])
 		if slices.ContainsFunc(old.Partitions[last+1:], isNamed) {
-			b.fail(1519, "When reorganizing a set of partitions they must be in consecutive order")
+			b.fail(sqlerror.ConsecutiveReorganizePartitions, "When reorganizing a set of partitions they must be in consecutive order")
 		} else if !isKnown && b.session.isClient() {
 			b.refuse("REORGANIZE PARTITION to the bound %s, which cannot be compared with the earlier one", strings.Join(added[len(added)-1].Values[0], ","))
 		} else if order < 0 || order > 0 && last < len(old.Partitions)-1 {
-			b.failForClient(1520, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")
+			b.failForClient(sqlerror.ReorganizeOutsideRange, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")
 		}
 	}
 }
@@ -284,28 +282,28 @@ func (b *tableBuilder) checkPartitions(partitioning *catalog.Partitioning) {
 		subpartitionCount = max(partitioning.Subpartitioning.Count, 1)
 	}
 	if max(partitioning.Count, len(partitions)) > maxPartitionCount/subpartitionCount {
-		b.fail(1499, "Too many partitions (including subpartitions) were defined")
+		b.fail(sqlerror.TooManyPartitions, "Too many partitions (including subpartitions) were defined")
 		return
 	}
 	if len(partitions) == 0 && !isHashed(partitioning) {
-		b.fail(1492, "For %s partitions each partition must be defined", partitioning.Method)
+		b.fail(sqlerror.PartitionsMustBeDefined, "For %s partitions each partition must be defined", partitioning.Method)
 	}
 	for i, partition := range partitions {
-		if b.checkName(1567, "partition", partition.Name); findPartition(partitions, partition.Name) < i {
-			b.fail(1517, "Duplicate partition name %s", partition.Name)
+		if b.checkName(sqlerror.WrongPartitionName, "partition", partition.Name); findPartition(partitions, partition.Name) < i {
+			b.fail(sqlerror.SameNamePartition, "Duplicate partition name %s", partition.Name)
 		}
 		if partitioning.Method != "RANGE" || i == 0 {
 			continue
 		}
 		previous := partitions[i-1].Values[0]
 		if previous[0] == maxValue && partitioning.Expression != "" {
-			b.fail(1481, "MAXVALUE can only be used in last partition definition")
+			b.fail(sqlerror.PartitionMaxvalue, "MAXVALUE can only be used in last partition definition")
 		} else if order, isKnown := b.compareBounds(previous, partition.Values[0]); isKnown && order >= 0 {
-			b.failForClient(1493, "VALUES LESS THAN value must be strictly increasing for each partition")
+			b.failForClient(sqlerror.RangeNotIncreasing, "VALUES LESS THAN value must be strictly increasing for each partition")
 		}
 	}
 	if partitioning.Method == "LIST" && b.hasEqualListValues() {
-		b.failForClient(1495, "Multiple definition of same constant in list partitioning")
+		b.failForClient(sqlerror.MultipleDefinitionConstantInListPart, "Multiple definition of same constant in list partitioning")
 	}
 }
 
@@ -316,20 +314,20 @@ func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
 	}
 	for i, name := range method.Columns {
 		if containsName(method.Columns[:i], name) {
-			b.fail(1652, "Duplicate partition field name '%s'", name)
+			b.fail(sqlerror.SameNamePartitionField, "Duplicate partition field name '%s'", name)
 		}
 	}
 	isForbidden := func(function string) bool { return !slices.Contains(partitionFunctions, function) }
 	positions := b.checkExpression(partitionContext, b.old.Name, expression, b.change.Partitioning == nil)
 	if b.change.Partitioning != nil && slices.ContainsFunc(expression.Functions, isForbidden) {
-		b.failForClient(partitionFunctionNotAllowed, "This partition function is not allowed")
+		b.failForClient(sqlerror.PartitionFunctionIsNotAllowed, "This partition function is not allowed")
 	}
 	for _, position := range positions {
 		// The partition of a row must not depend on the session that computes it.
 		isTimestamp, convertsZone := b.table.Columns[position].Type.Kind == catalog.KindTimestamp, slices.Contains(expression.Functions, "unix_timestamp")
 		dependsOnZone := isTimestamp != convertsZone && (isTimestamp || len(expression.Columns) == 1)
 		if b.change.Partitioning != nil && method.Expression != "" && !expression.IsColumn && (dependsOnZone || expression.HasDateFunctionOfNonColumn) {
-			b.failForClient(1486, "Constant, random or timezone-dependent expressions in (sub)partitioning function are not allowed")
+			b.failForClient(sqlerror.WrongExpressionInPartitionFunction, "Constant, random or timezone-dependent expressions in (sub)partitioning function are not allowed")
 		}
 		for _, index := range b.indexes {
 			if !index.Unique || slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
@@ -337,7 +335,7 @@ func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
 			}) {
 				continue
 			}
-			b.fail(1503, "A PRIMARY KEY or UNIQUE INDEX must include all columns in the table's partitioning function (prefixed columns are not considered).")
+			b.fail(sqlerror.UniqueKeyNeedAllFieldsInPartitionFunction, "A PRIMARY KEY or UNIQUE INDEX must include all columns in the table's partitioning function (prefixed columns are not considered).")
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
@@ -17,8 +18,6 @@ import (
 
 // MySQL compares the result of a partitioning expression as an integer, and a bound of RANGE COLUMNS or LIST COLUMNS as a value
 // of its column. The catalog keeps both as they were written, and an SQL comparison of those can have another result.
-
-const wrongPartitionValueType = 1654
 
 // listComparedOperands is listPartitionOperands for a comparison with bounds. A YEAR column would equal both 2050 and 50.
 func listComparedOperands(table *catalog.Table) []string {
@@ -64,7 +63,7 @@ func (b *tableBuilder) checkColumnBound(name string, literal *syntax.Literal, bo
 		isValid = isValid && d.Hour == 0 && d.Minute == 0 && d.Second == 0
 	}
 	if !isValid {
-		b.failForClient(wrongPartitionValueType, "Partition column values of incorrect type")
+		b.failForClient(sqlerror.WrongTypeColumnValue, "Partition column values of incorrect type")
 	}
 }
 

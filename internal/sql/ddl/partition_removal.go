@@ -49,27 +49,27 @@ func (b *tableBuilder) planRemoval() {
 // planExchange completes EXCHANGE PARTITION after the partitioned table is planned.
 func (p *planner) planExchange(partitioned *catalog.Table) {
 	if p.getView(p.statement.Names[1]) != nil {
-		p.fail(1177, "Can't open table")
+		p.fail(sqlerror.CheckNoSuchTable, "Can't open table")
 	}
 	other, work := p.findTable(p.statement.Names[1]), p.result.Work
 	switch {
 	case other == nil:
 	case other.ID == partitioned.ID:
-		p.fail(1066, "Not unique table/alias: '%s'", other.Name)
+		p.fail(sqlerror.NonUniqueTable, "Not unique table/alias: '%s'", other.Name)
 	case other.Partitioning != nil:
-		p.fail(1732, "Table to exchange with partition is partitioned: '%s'", other.Name)
+		p.fail(sqlerror.ExchangeTableIsPartitioned, "Table to exchange with partition is partitioned: '%s'", other.Name)
 	case partitioned.Partitioning.Subpartitioning != nil:
-		p.fail(1734, "Subpartitioned table, use subpartition instead of partition")
+		p.fail(sqlerror.PartitionInsteadOfSubpartition, "Subpartitioned table, use subpartition instead of partition")
 	case other.Engine != partitioned.Engine:
-		p.fail(1497, "The mix of handlers in the partitions is not allowed in this version of MySQL")
+		p.fail(sqlerror.MixHandler, "The mix of handlers in the partitions is not allowed in this version of MySQL")
 	case len(other.ForeignKeys)+len(p.catalog.ReferencingForeignKeys(other)) > 0:
-		p.fail(1740, "Table to exchange with partition has foreign key references: '%s'", other.Name)
+		p.fail(sqlerror.PartitionExchangeForeignKey, "Table to exchange with partition has foreign key references: '%s'", other.Name)
 	case !haveSameStructure(partitioned, other):
-		p.fail(1736, "Tables have different definitions")
+		p.fail(sqlerror.TablesDifferentMetadata, "Tables have different definitions")
 	case work == nil || work.Removal == nil || !p.session.includes(GetTableName(other)):
 		p.refuse("EXCHANGE PARTITION of table %s", partitioned.QualifiedName())
 	default:
-		work.Removal.Exchanged, work.Removal.MismatchError = other, sqlerror.New(1737, "Found a row that does not match the partition")
+		work.Removal.Exchanged, work.Removal.MismatchError = other, sqlerror.New(sqlerror.RowDoesNotMatchPartition, "Found a row that does not match the partition")
 		if p.statement.Table.PartitionChange.SkipsValidation {
 			work.Removal.MismatchError = sqlerror.NewUnsupported("EXCHANGE PARTITION with a row that does not match the partition")
 		}

@@ -11,7 +11,7 @@ import (
 // indexable, unless empty, is implied by it and restricts the partitioning column itself.
 func FormatPartitionSelection(table *catalog.Table, names []string) (membership, indexable string, err error) {
 	if table == nil || table.Partitioning == nil {
-		return "", "", sqlerror.New(1747, "PARTITION () clause on non partitioned table")
+		return "", "", sqlerror.New(sqlerror.PartitionClauseOnNonpartitioned, "PARTITION () clause on non partitioned table")
 	}
 	if err := checkPartitionNames(table, names); err != nil {
 		return "", "", err
@@ -33,7 +33,7 @@ func checkPartitionNames(table *catalog.Table, names []string) error {
 		case table.Partitioning.Subpartitioning != nil:
 			return sqlerror.NewUnsupported("selecting the subpartition %s", name)
 		default:
-			return sqlerror.New(1735, "Unknown partition '%s' in table '%s'", name, table.Name)
+			return sqlerror.New(sqlerror.UnknownPartition, "Unknown partition '%s' in table '%s'", name, table.Name)
 		}
 	}
 	if table.Partitioning.Method == "KEY" {

@@ -250,7 +250,7 @@ func (p *planner) findTable(name Name) *catalog.Table {
 	case !p.session.includes(name):
 		p.refuse("a statement that takes table %s.%s from a database that is not migrated", name.Database, name.Name)
 	case p.getView(name) != nil:
-		p.fail(1347, "'%s.%s' is not BASE TABLE", name.Database, name.Name)
+		p.fail(sqlerror.WrongObject, "'%s.%s' is not BASE TABLE", name.Database, name.Name)
 	case p.findDatabase(name.Database) != nil:
 		p.fail(sqlerror.NoSuchTable, "Table '%s.%s' doesn't exist", name.Database, name.Name)
 	}

@@ -41,20 +41,20 @@ func (p *planner) dropPrograms() {
 		switch object := p.catalog.Object(kind, name.Database, name.Name); {
 		case !p.session.includes(name):
 		case slices.Contains(p.statement.Names[:i], name):
-			p.fail(1066, "Not unique table/alias: '%s'", name.Name)
+			p.fail(sqlerror.NonUniqueTable, "Not unique table/alias: '%s'", name.Name)
 		case object != nil:
 			change.DropObjects = append(change.DropObjects, object.Key())
 		case kind == catalog.ObjectView && p.hasTableOrView(name):
-			p.failForClient(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
-			p.failUnlessConditional(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
+			p.failForClient(sqlerror.WrongObject, "'%s.%s' is not VIEW", name.Database, name.Name)
+			p.failUnlessConditional(sqlerror.WrongObject, "'%s.%s' is not VIEW", name.Database, name.Name)
 		case kind == catalog.ObjectView:
-			p.failUnlessConditional(1051, "Unknown table '%s.%s'", name.Database, name.Name)
+			p.failUnlessConditional(sqlerror.BadTable, "Unknown table '%s.%s'", name.Database, name.Name)
 		case kind == catalog.ObjectEvent && !p.statement.IsConditional:
 			p.failWith(NewUnknownEventError(name.Name))
 		case kind == catalog.ObjectTrigger:
-			p.failUnlessConditional(1360, "Trigger does not exist")
+			p.failUnlessConditional(sqlerror.TriggerDoesNotExist, "Trigger does not exist")
 		default:
-			p.failUnlessConditional(1305, "%s %s.%s does not exist", kind, name.Database, name.Name)
+			p.failUnlessConditional(sqlerror.RoutineDoesNotExist, "%s %s.%s does not exist", kind, name.Database, name.Name)
 		}
 	}
 	p.apply(change)
@@ -74,7 +74,7 @@ func (p *planner) newObject(existing *catalog.Object) *catalog.Object {
 			object.DefinerHost = "%"
 		}
 		if utf8.RuneCountInString(object.DefinerUser) > maxUserLength || len(object.DefinerHost) > maxHostLength {
-			p.fail(1470, "String '%.70s' is too long for a user or host name", formatDefiner(object))
+			p.fail(sqlerror.WrongStringLength, "String '%.70s' is too long for a user or host name", formatDefiner(object))
 		}
 		return object
 	}
@@ -113,14 +113,14 @@ func (p *planner) putObjects(objects ...*catalog.Object) {
 
 func (p *planner) putView() {
 	s, program, name := p.statement, &p.statement.Program, p.statement.Names[0]
-	p.checkName(1103, "table", name.Name)
+	p.checkName(sqlerror.WrongTableName, "table", name.Name)
 	var existing *catalog.Object
 	switch mayReplace := program.OrReplace || s.Action == ActionAlter; {
 	case p.hasTableOrView(name) && !mayReplace:
 		p.failUnlessConditional(sqlerror.TableExists, "Table '%s' already exists", name.Name)
 		return
 	case p.catalog.Table(name.Database, name.Name) != nil:
-		p.fail(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
+		p.fail(sqlerror.WrongObject, "'%s.%s' is not VIEW", name.Database, name.Name)
 	case s.Action == ActionAlter:
 		if existing = p.getView(name); existing == nil {
 			p.fail(sqlerror.NoSuchTable, "Table '%s.%s' doesn't exist", name.Database, name.Name)
@@ -175,7 +175,7 @@ func (p *planner) parseObject(object *catalog.Object) *syntax.Program {
 
 func (p *planner) renameView(old *catalog.Object, to Name) {
 	if to.Database != old.Database {
-		p.fail(1450, "Changing schema from '%s' to '%s' is not allowed.", old.Database, to.Database)
+		p.fail(sqlerror.ForbidSchemaChange, "Changing schema from '%s' to '%s' is not allowed.", old.Database, to.Database)
 	}
 	view := *old
 	view.Name = to.Name
@@ -185,9 +185,9 @@ func (p *planner) renameView(old *catalog.Object, to Name) {
 
 func (p *planner) createTrigger() {
 	program, name := &p.statement.Program, p.statement.Names[0]
-	p.checkName(1458, "trigger", name.Name)
+	p.checkName(sqlerror.RoutineWrongName, "trigger", name.Name)
 	if program.Table.Database != name.Database {
-		p.fail(1435, "Trigger in wrong schema")
+		p.fail(sqlerror.TriggerInWrongSchema, "Trigger in wrong schema")
 	}
 	table := p.findTable(program.Table)
 	if table == nil {
@@ -196,7 +196,7 @@ func (p *planner) createTrigger() {
 	// A replica requires the definer even if IF NOT EXISTS makes the statement a no-op.
 	trigger := p.newObject(nil)
 	if p.catalog.Object(catalog.ObjectTrigger, name.Database, name.Name) != nil {
-		p.failUnlessConditional(1359, "Trigger already exists")
+		p.failUnlessConditional(sqlerror.TriggerAlreadyExists, "Trigger already exists")
 		return
 	}
 	p.checkRowReferences(table)
@@ -211,7 +211,7 @@ func (p *planner) createTrigger() {
 	index := len(group)
 	if anchor := cmp.Or(program.Follows, program.Precedes); anchor != "" {
 		if index = slices.IndexFunc(group, func(other *catalog.Object) bool { return strings.EqualFold(other.Name, anchor) }); index < 0 {
-			p.fail(3011, "Referenced trigger '%s' for the given action time and event type does not exist.", anchor)
+			p.fail(sqlerror.ReferencedTriggerDoesNotExist, "Referenced trigger '%s' for the given action time and event type does not exist.", anchor)
 			return
 		}
 		if program.Follows != "" {
@@ -240,11 +240,11 @@ func (p *planner) checkRowReferences(table *catalog.Table) {
 		switch column := c.Peek().Unquote(mode); {
 		case c.Peek().Is("*"): // MySQL takes it as the wildcard of a table.
 		case (row == "OLD" && program.Event == "INSERT") || (row == "NEW" && program.Event == "DELETE"):
-			p.failForClient(1363, "There is no %s row in on %s trigger", row, program.Event)
+			p.failForClient(sqlerror.TriggerNoSuchRowInTrigger, "There is no %s row in on %s trigger", row, program.Event)
 		case isAssigned && row == "OLD":
-			p.failForClient(1362, "Updating of OLD row is not allowed in trigger")
+			p.failForClient(sqlerror.TriggerCannotChangeRow, "Updating of OLD row is not allowed in trigger")
 		case isAssigned && program.Timing == "AFTER":
-			p.failForClient(1362, "Updating of NEW row is not allowed in after trigger")
+			p.failForClient(sqlerror.TriggerCannotChangeRow, "Updating of NEW row is not allowed in after trigger")
 		case table.FindColumn(column) < 0:
 			p.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", column, row)
 		}
@@ -258,14 +258,14 @@ func formatCreateTrigger(trigger *catalog.Object) string {
 
 func (p *planner) createRoutine() {
 	kind, name := p.statement.Object, p.statement.Names[0]
-	p.checkName(1458, "routine", name.Name)
+	p.checkName(sqlerror.RoutineWrongName, "routine", name.Name)
 	program := &p.statement.Program
 	if sql := p.result.BinlogSQL; kind == catalog.ObjectFunction && !program.IsSafeForBinlog {
 		// A replica without log_bin_trust_function_creators requires this declaration, which has no other effect.
 		p.result.BinlogSQL = sql[:program.BodyStart] + " READS SQL DATA " + sql[program.BodyStart:]
 	}
 	if routine := p.newObject(nil); p.catalog.Object(kind, name.Database, name.Name) != nil {
-		p.failUnlessConditional(1304, "%s %s already exists", kind, name.Name)
+		p.failUnlessConditional(sqlerror.RoutineAlreadyExists, "%s %s already exists", kind, name.Name)
 	} else {
 		p.putRoutine(routine, program)
 	}
@@ -275,7 +275,7 @@ func (p *planner) alterRoutine() {
 	kind, name, change := p.statement.Object, p.statement.Names[0], &p.statement.Program
 	old := p.catalog.Object(kind, name.Database, name.Name)
 	if old == nil {
-		p.fail(1305, "%s %s.%s does not exist", kind, name.Database, name.Name)
+		p.fail(sqlerror.RoutineDoesNotExist, "%s %s.%s does not exist", kind, name.Database, name.Name)
 		return
 	}
 	routine, program := *old, p.parseObject(old)

@@ -128,7 +128,7 @@ func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings,
 	limit := getRecordSizeLimit(pageSize)
 	switch {
 	case d.IsInsertOnly && before != nil:
-		return sqlerror.New(1031, "Table storage engine for '%s' doesn't have this option", d.table.Name)
+		return sqlerror.New(sqlerror.UnsupportedByEngine, "Table storage engine for '%s' doesn't have this option", d.table.Name)
 	case d.undo != nil && d.undo.exceedsPage(pageSize, before, after):
 		return errUndoRecordTooBig
 	case after == nil:
@@ -140,7 +140,7 @@ func (l *SourceLimits) CheckRow(d *RowDependencies, settings *sqlvalue.Settings,
 }
 
 func newRowSizeError(limit int) error {
-	return sqlerror.New(1118, "Row size too large (> %d). Changing some columns to TEXT or BLOB may help.", limit)
+	return sqlerror.New(sqlerror.TooBigRowSize, "Row size too large (> %d). Changing some columns to TEXT or BLOB may help.", limit)
 }
 
 // getRecordSizeLimit returns the smallest record that InnoDB rejects: half of a page without its headers, and at most 16 KiB.

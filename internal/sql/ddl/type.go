@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl/convert"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -38,25 +39,25 @@ func (b *tableBuilder) resolveType(name string, written *syntax.DataType) catalo
 		b.resolveNumericType(name, &t, length, written.Scale)
 	case kind == catalog.KindBit:
 		if t.Length = getLengthOrDefault(length, 1); t.Length > 64 {
-			b.fail(1439, "Display width out of range for column '%s' (max = 64)", name)
+			b.fail(sqlerror.TooBigDisplayWidth, "Display width out of range for column '%s' (max = 64)", name)
 		} else if t.Length == 0 {
-			b.fail(3013, "Invalid size for column '%s'.", name)
+			b.fail(sqlerror.InvalidFieldSize, "Invalid size for column '%s'.", name)
 		}
 	case kind == catalog.KindYear && length != syntax.NoLength && length != 4:
-		b.fail(1818, "Invalid display width. Use YEAR instead.")
+		b.fail(sqlerror.InvalidYearColumnLength, "Invalid display width. Use YEAR instead.")
 	case kind.IsTemporal():
 		if t.Scale = getLengthOrDefault(length, 0); t.Scale > maxTemporalScale {
-			b.fail(1426, "Too-big precision %d specified for '%s'. Maximum is %d.", t.Scale, name, maxTemporalScale)
+			b.fail(sqlerror.TooBigPrecision, "Too-big precision %d specified for '%s'. Maximum is %d.", t.Scale, name, maxTemporalScale)
 		}
 	case kind == catalog.KindVector:
 		if t.Length = getLengthOrDefault(length, 2048); t.Length < 1 || t.Length > maxVectorDimensions {
-			b.fail(6137, "Data size of column '%s' is outside 1 to %d dimensions", name, maxVectorDimensions)
+			b.fail(sqlerror.ExceedsVectorMaxDimensions, "Data size of column '%s' is outside 1 to %d dimensions", name, maxVectorDimensions)
 		}
 	case kind.IsString():
 		t.Collation, t.Length = b.resolveColumnCollation(written), getLengthOrDefault(length, 1)
 		if kind == catalog.KindText || kind == catalog.KindBlob {
 			if t.Length = written.BlobLength; length > catalog.LongBlobLength {
-				b.fail(1439, "Display width out of range for column '%s' (max = %d)", name, catalog.LongBlobLength)
+				b.fail(sqlerror.TooBigDisplayWidth, "Display width out of range for column '%s' (max = %d)", name, catalog.LongBlobLength)
 			} else if length > 0 {
 				t.Length = getBlobLength(length * t.Collation.MaxBytesPerCharacter())
 			}
@@ -80,7 +81,7 @@ func (b *tableBuilder) resolveNumericType(name string, t *catalog.Type, length, 
 	switch {
 	case t.Kind.IsInteger():
 		if length > maxDisplayWidth {
-			b.fail(1439, "Display width out of range for column '%s' (max = %d)", name, maxDisplayWidth)
+			b.fail(sqlerror.TooBigDisplayWidth, "Display width out of range for column '%s' (max = %d)", name, maxDisplayWidth)
 		} else if t.ZeroFill && length <= 0 {
 			t.Length = zeroFillWidths[t.Kind]
 		} else if t.ZeroFill || (t.Kind == catalog.KindTinyInt && length == 1 && !t.Unsigned) {
@@ -94,19 +95,19 @@ func (b *tableBuilder) resolveNumericType(name string, t *catalog.Type, length, 
 	case scale != syntax.NoLength:
 		t.Precision, t.Scale = length, scale
 	case length > maxMantissaBits:
-		b.fail(1063, "Incorrect column specifier for column '%s'", name)
+		b.fail(sqlerror.WrongFieldSpec, "Incorrect column specifier for column '%s'", name)
 	case length > maxFloatMantissaBits:
 		t.Kind = catalog.KindDouble
 	}
 	switch {
 	case t.Scale > maxScale:
-		b.fail(1425, "Too big scale %d specified for column '%s'. Maximum is %d.", t.Scale, name, maxScale)
+		b.fail(sqlerror.TooBigScale, "Too big scale %d specified for column '%s'. Maximum is %d.", t.Scale, name, maxScale)
 	case t.Kind == catalog.KindDecimal && t.Precision > maxDecimalPrecision:
-		b.fail(1426, "Too-big precision %d specified for '%s'. Maximum is %d.", t.Precision, name, maxDecimalPrecision)
+		b.fail(sqlerror.TooBigPrecision, "Too-big precision %d specified for '%s'. Maximum is %d.", t.Precision, name, maxDecimalPrecision)
 	case t.Precision < t.Scale:
-		b.fail(1427, "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '%s').", name)
+		b.fail(sqlerror.ScaleExceedsPrecision, "For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '%s').", name)
 	case t.Precision > maxDisplayWidth:
-		b.fail(1439, "Display width out of range for column '%s' (max = %d)", name, maxDisplayWidth)
+		b.fail(sqlerror.TooBigDisplayWidth, "Display width out of range for column '%s' (max = %d)", name, maxDisplayWidth)
 	}
 }
 
@@ -139,9 +140,9 @@ func getBlobLength(size int) int {
 func (b *tableBuilder) normalizeStringType(name string, t *catalog.Type) {
 	switch {
 	case (t.Kind == catalog.KindChar || t.Kind == catalog.KindBinary) && t.Length > maxCharLength:
-		b.fail(1074, "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead", name, maxCharLength)
+		b.fail(sqlerror.TooBigFieldLength, "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead", name, maxCharLength)
 	case (t.Kind == catalog.KindVarChar || t.Kind == catalog.KindVarBinary) && t.MaxSize() > maxRowSize:
-		b.failIfStrict(1074, "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead",
+		b.failIfStrict(sqlerror.TooBigFieldLength, "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead",
 			name, maxRowSize/t.Collation.MaxBytesPerCharacter())
 		t.Kind, t.Length = catalog.KindText, getBlobLength(t.MaxSize())
 	}
@@ -155,9 +156,9 @@ func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []sy
 		if !b.session.isStrict() { // MySQL does not count the duplicates that it then accepts.
 			b.refuse("a SET with more than 64 labels")
 		}
-		b.fail(1097, "Too many strings for column %s and SET", name)
+		b.fail(sqlerror.TooBigSet, "Too many strings for column %s and SET", name)
 	} else if len(literals) > 65535 {
-		b.fail(3504, "Too many enumeration values for column %s.", name)
+		b.fail(sqlerror.TooBigEnum, "Too many enumeration values for column %s.", name)
 	}
 	for _, literal := range literals {
 		// The round trip replaces what the column's character set lacks, as in MySQL.
@@ -178,13 +179,13 @@ func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []sy
 		case !utf8.ValidString(label):
 			b.refuse("a label of column %s that is not valid UTF-8", name)
 		case utf8.RuneCountInString(label) > maxCharLength:
-			b.fail(3505, "Too long enumeration/set value for column %s.", name)
+			b.fail(sqlerror.TooLongSetEnumValue, "Too long enumeration/set value for column %s.", name)
 		case t.Kind == catalog.KindSet && strings.Contains(label, ","):
-			b.fail(1367, "Illegal set '%s' value found during parsing", label)
+			b.fail(sqlerror.IllegalValueForType, "Illegal set '%s' value found during parsing", label)
 		}
 		t.Labels = append(t.Labels, label)
 	}
 	if label, isFound := convert.HasDuplicateLabel(t); isFound {
-		b.failIfStrict(1291, "Column '%s' has duplicated value '%s' in %s", name, label, strings.ToUpper(t.Kind.String()))
+		b.failIfStrict(sqlerror.DuplicatedValueInType, "Column '%s' has duplicated value '%s' in %s", name, label, strings.ToUpper(t.Kind.String()))
 	}
 }

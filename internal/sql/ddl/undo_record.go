@@ -18,7 +18,7 @@ const (
 	undoFieldOverhead, undoReferenceOverhead = 4, 32
 )
 
-var errUndoRecordTooBig = sqlerror.New(1713, "Undo log record is too big. The old source cannot repeat this change; "+
+var errUndoRecordTooBig = sqlerror.New(sqlerror.UndoRecordTooBig, "Undo log record is too big. The old source cannot repeat this change; "+
 	"drop an index on the row's long values first.")
 
 // undoLayout estimates the undo records of one table.

@@ -34,11 +34,11 @@ type expressionContext struct {
 }
 
 var (
-	generatedContext = expressionContext{"generated column", 3763, 3102, 3772, 3109, 3108}
-	defaultContext   = expressionContext{"default value expression of column", 3770, 3769, 3772, 3768, 3766}
-	checkContext     = expressionContext{"check constraint", 3814, 3815, 3816, 3818, 3959}
-	indexContext     = expressionContext{"functional index", 3758, 3758, 3758, 3754, 3837}
-	partitionContext = expressionContext{"partitioning function of", 1564, 1564, 1564, 0, 3855}
+	generatedContext = expressionContext{"generated column", sqlerror.GeneratedColumnNamedFunctionIsNotAllowed, sqlerror.GeneratedColumnFunctionIsNotAllowed, sqlerror.DefaultValueGeneratedVariables, sqlerror.GeneratedColumnReferenceAutoIncrement, sqlerror.DependentByGeneratedColumn}
+	defaultContext   = expressionContext{"default value expression of column", sqlerror.DefaultValueGeneratedNamedFunctionIsNotAllowed, sqlerror.DefaultValueGeneratedFunctionIsNotAllowed, sqlerror.DefaultValueGeneratedVariables, sqlerror.DefaultValueGeneratedReferenceAutoIncrement, sqlerror.DependentByDefaultGeneratedValue}
+	checkContext     = expressionContext{"check constraint", sqlerror.CheckConstraintNamedFunctionIsNotAllowed, sqlerror.CheckConstraintFunctionIsNotAllowed, sqlerror.CheckConstraintVariables, sqlerror.CheckConstraintRefersAutoIncrementColumn, sqlerror.DependentByCheckConstraint}
+	indexContext     = expressionContext{"functional index", sqlerror.FunctionalIndexFunctionIsNotAllowed, sqlerror.FunctionalIndexFunctionIsNotAllowed, sqlerror.FunctionalIndexFunctionIsNotAllowed, sqlerror.FunctionalIndexReferenceAutoIncrement, sqlerror.DependentByFunctionalIndex}
+	partitionContext = expressionContext{"partitioning function of", sqlerror.PartitionFunctionIsNotAllowed, sqlerror.PartitionFunctionIsNotAllowed, sqlerror.PartitionFunctionIsNotAllowed, 0, sqlerror.DependentByPartitionFunction}
 )
 
 // parseStored parses an expression of the catalog.
@@ -59,7 +59,7 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	case e.HasSubquery:
 		b.fail(context.subquery, "Expression of %s '%s' contains a disallowed function.", context.description, owner)
 	case e.HasRow && !isOld && (context == generatedContext || context == indexContext):
-		b.failForClient(3764, "Expression of %s '%s' cannot refer to a row value.", context.description, owner)
+		b.failForClient(sqlerror.GeneratedColumnRowValue, "Expression of %s '%s' cannot refer to a row value.", context.description, owner)
 	case e.HasRow && !isOld:
 		b.refuseIfReplayed("a row value in %s %s", context.description, owner)
 	case context != indexContext && countArrayCasts(e.Text) > 0:
@@ -73,7 +73,7 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	for _, name := range e.Functions {
 		isVolatile := slices.Contains(volatileFunctions, name) && (name != "unix_timestamp" || context != partitionContext)
 		if slices.Contains(aggregateFunctions, name) {
-			b.fail(1111, "Invalid use of group function")
+			b.fail(sqlerror.InvalidGroupFunctionUse, "Invalid use of group function")
 		} else if slices.Contains(forbiddenFunctions, name) || (isVolatile && context != defaultContext) {
 			b.failForClient(context.function, "Expression of %s '%s' contains a disallowed function: %s.", context.description, owner, name)
 		}
@@ -116,27 +116,27 @@ func countArrayCasts(text string) (count int) {
 func (b *tableBuilder) checkColumns() {
 	columns := b.table.Columns
 	if len(columns) == 0 {
-		b.fail(4028, "A table must have at least one visible column.")
+		b.fail(sqlerror.TableMustHaveAVisibleColumn, "A table must have at least one visible column.")
 	}
 	autoIncrementCount := 0
 	for position := range columns {
 		b.checkColumnExpression(position)
 		if source := b.sources[position]; source != NewColumn && columns[position].IsVirtual() != b.old.Columns[source].IsVirtual() {
-			b.fail(3106, "'Changing the STORED status' is not supported for generated columns.")
+			b.fail(sqlerror.UnsupportedActionOnGeneratedColumn, "'Changing the STORED status' is not supported for generated columns.")
 		}
 		if !columns[position].AutoIncrement {
 			continue
 		}
 		autoIncrementCount++
 		if autoIncrementCount > 1 || !slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.StartsWith([]int{position}) }) {
-			b.failForClient(1075, "Incorrect table definition; there can be only one auto column and it must be defined as a key")
+			b.failForClient(sqlerror.WrongAutoKey, "Incorrect table definition; there can be only one auto column and it must be defined as a key")
 		}
 	}
 	if !slices.ContainsFunc(columns, func(column catalog.Column) bool { return !column.Invisible }) {
-		b.fail(4028, "A table must have at least one visible column.")
+		b.fail(sqlerror.TableMustHaveAVisibleColumn, "A table must have at least one visible column.")
 	}
 	if getRowSize(columns) > maxRowSize {
-		b.failForClient(1118, "Row size too large. The maximum row size for the used table type, not counting BLOBs, is 65535. "+
+		b.failForClient(sqlerror.TooBigRowSize, "Row size too large. The maximum row size for the used table type, not counting BLOBs, is 65535. "+
 			"This includes storage overhead, check the manual. You have to change some columns to TEXT or BLOBs")
 	}
 }
@@ -155,9 +155,9 @@ func getExpression(column *catalog.Column) string {
 
 func (b *tableBuilder) checkColumnExpression(position int) {
 	column, definition := &b.table.Columns[position], b.definitions[position]
-	context, errorNumber := defaultContext, uint16(3767)
+	context, errorNumber := defaultContext, uint16(sqlerror.DefaultValueGeneratedNonPrior)
 	if column.Generated != nil {
-		context, errorNumber = generatedContext, 3107
+		context, errorNumber = generatedContext, sqlerror.GeneratedColumnNonPrior
 	}
 	var expression *syntax.Expression
 	switch {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -17,8 +18,8 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 		return
 	}
 	for i, name := range view.ColumnNames {
-		if p.checkName(1166, "column", name); containsName(view.ColumnNames[:i], name) {
-			p.fail(1060, "Duplicate column name '%s'", name)
+		if p.checkName(sqlerror.WrongColumnName, "column", name); containsName(view.ColumnNames[:i], name) {
+			p.fail(sqlerror.DuplicateFieldName, "Duplicate column name '%s'", name)
 		}
 	}
 	var isMaterialized, hasTable, isInWhere, mayBeRejected bool
@@ -28,9 +29,9 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 		switch {
 		case c.Previous.Is("."):
 		case c.IsAt("into"):
-			p.fail(1350, "View's SELECT contains a 'INTO' clause")
+			p.fail(sqlerror.ViewSelectClause, "View's SELECT contains a 'INTO' clause")
 		case c.IsAt("@", "?"):
-			p.fail(1351, "View's SELECT contains a variable or parameter")
+			p.fail(sqlerror.ViewSelectVariable, "View's SELECT contains a variable or parameter")
 		case c.IsAt("default") && c.Peek().Is("("):
 			p.refuseIfReplayed("DEFAULT(column) in a view")
 		case c.Token.Text == "``":
@@ -51,7 +52,7 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 	switch {
 	case view.CheckOption == "":
 	case isMaterialized || algorithm == "TEMPTABLE" || !hasTable && !mayBeRejected:
-		p.fail(1368, "CHECK OPTION on non-updatable view '%s.%s'", view.Database, view.Name)
+		p.fail(sqlerror.ViewNonUpdatableCheck, "CHECK OPTION on non-updatable view '%s.%s'", view.Database, view.Name)
 	case mayBeRejected:
 		p.refuseIfReplayed("CHECK OPTION on a view with a subquery, an outer join or another view")
 	}

@@ -149,7 +149,7 @@ func (b *tableBuilder) planStorage() {
 		slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.NullError != nil || source.IsVirtual }) {
 		b.result.Work = work
 		if b.change.Algorithm == "INSTANT" {
-			b.deferForClient(1845, "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.")
+			b.deferForClient(sqlerror.AlterOperationNotSupported, "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.")
 		}
 	}
 }
@@ -347,7 +347,7 @@ func (b *tableBuilder) planNullHandling(column *catalog.Column, source *ColumnSo
 	case b.session.isStrict() && b.isCopied && column.Type.Kind != catalog.KindGeometry:
 		source.NullError = sqlerror.New(sqlerror.DataTruncated, "Data truncated for column '%s'", column.Name)
 	case b.session.isStrict() || column.Type.Kind == catalog.KindGeometry:
-		source.NullError = sqlerror.New(1138, "Invalid use of NULL value")
+		source.NullError = sqlerror.New(sqlerror.InvalidUseOfNull, "Invalid use of NULL value")
 	case column.Type.Kind == catalog.KindEnum:
 		source.NullReplacement = rowcodec.AppendUint(nil, &column.Type, 0)
 	default:
@@ -383,7 +383,7 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 		b.work.NumbersRows = true
 	case source.Expression != "":
 		if slices.ContainsFunc(b.parseStored(source.Expression).Functions, func(name string) bool { return slices.Contains(unsafeFunctions, name) }) {
-			b.fail(1674, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
+			b.fail(sqlerror.BinlogUnsafeSystemFunction, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
 		}
 		b.planNullHandling(column, &source)
 	case column.Default != nil && column.Default.CurrentTimestamp:
@@ -400,7 +400,7 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 	default:
 		source.Constant = rowcodec.AppendZero(nil, t)
 		if mode := b.session.GetConversionMode(); t.Kind == catalog.KindGeometry {
-			b.work.RowError = sqlerror.New(1138, "Invalid use of NULL value")
+			b.work.RowError = sqlerror.New(sqlerror.InvalidUseOfNull, "Invalid use of NULL value")
 		} else if (t.Kind == catalog.KindDate || t.Kind == catalog.KindDateTime) && mode.Strict && mode.NoZeroDate && b.session.isClient() {
 			b.work.RowError = sqlerror.New(sqlerror.IncorrectValue, "Incorrect %s value: '0000-00-00' for column '%s' at row 1", t.Name(), column.Name)
 		}

@@ -27,7 +27,7 @@ type Format struct {
 func (f Format) Validate() error {
 	switch {
 	case len(f.Enclosure) > 1 || len(f.Escape) > 1 || max(len(f.FieldTerminator), len(f.LinePrefix), len(f.LineTerminator)) > maxDelimiterLength:
-		return sqlerror.New(1083, "Field separator argument is not what is expected; check the manual")
+		return sqlerror.New(sqlerror.WrongFieldTerminators, "Field separator argument is not what is expected; check the manual")
 	case f.FieldTerminator == "" || f.LineTerminator == "":
 		return sqlerror.NewUnsupported("LOAD DATA with an empty terminator")
 	}
@@ -119,7 +119,7 @@ func (r *Reader) ReadLine(maxCount int) (fields [][]byte, isTruncated bool, err 
 	}
 	for len(fields) < maxCount && !r.isAtEnd() {
 		if fields = append(fields, r.readField()); r.lineSize > MaxLineSize {
-			return nil, false, sqlerror.New(1153, "A line of the file exceeds %d bytes", MaxLineSize)
+			return nil, false, sqlerror.New(sqlerror.NetPacketTooLarge, "A line of the file exceeds %d bytes", MaxLineSize)
 		}
 		if r.accept(r.format.LineTerminator) || !r.accept(r.format.FieldTerminator) {
 			return fields, false, r.err

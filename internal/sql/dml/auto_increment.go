@@ -14,7 +14,7 @@ import (
 
 const maxReservedValues = 65535
 
-var errSequenceExhausted = sqlerror.New(1467, "Failed to read auto-increment value from storage engine")
+var errSequenceExhausted = sqlerror.New(sqlerror.AutoIncrementReadFailed, "Failed to read auto-increment value from storage engine")
 
 // sequence hands out the AUTO_INCREMENT values of one statement. As InnoDB does, it reserves consecutive values for all rows of
 // a VALUES list, and 1, 2, 4... values at a time when the number of rows is unknown.
@@ -121,7 +121,7 @@ func (s *sequence) recordUpdatedValue(updated rowcodec.Row, assigned []int) erro
 	case value == s.pending:
 		s.pending = 0
 	case value >= s.first && value <= s.limit:
-		return sqlerror.New(1869, "Auto-increment value in UPDATE conflicts with internally generated values")
+		return sqlerror.New(sqlerror.AutoIncrementConflict, "Auto-increment value in UPDATE conflicts with internally generated values")
 	}
 	return nil
 }

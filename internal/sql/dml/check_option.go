@@ -7,8 +7,6 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-const checkOptionFailed, rowOutsidePartitions = 1369, 1748
-
 // checkedWrite is INSERT or UPDATE on a view with CHECK OPTION or, if view is nil, on selected partitions.
 type checkedWrite struct {
 	Statement
@@ -29,7 +27,7 @@ func (c *checkedWrite) Execute(ctx *expression.Context, writer *Writer) (Outcome
 func (c *checkedWrite) checkRow(ctx *expression.Context, row rowcodec.Row) error {
 	isTrue, _, err := c.condition.test(ctx, row)
 	if err == nil && !isTrue {
-		return sqlerror.New(checkOptionFailed, "CHECK OPTION failed '%s.%s'", c.view.Database, c.view.Name)
+		return sqlerror.New(sqlerror.ViewCheckFailed, "CHECK OPTION failed '%s.%s'", c.view.Database, c.view.Name)
 	}
 	return err
 }
@@ -41,7 +39,7 @@ func (w *Writer) checkPartition(ctx *expression.Context, rules *Rules, row rowco
 	}
 	isTrue, _, err := w.partitionCheck.test(ctx, row)
 	if err == nil && !isTrue {
-		return sqlerror.New(rowOutsidePartitions, "Found a row not matching the given partition set")
+		return sqlerror.New(sqlerror.RowDoesNotMatchGivenPartitionSet, "Found a row not matching the given partition set")
 	}
 	return err
 }

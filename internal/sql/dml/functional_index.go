@@ -90,9 +90,9 @@ func (c *indexedExpression) checkElement(element *binaryjson.Node) (err error) {
 	text := element.Bytes
 	switch element.Kind {
 	case binaryjson.KindNull:
-		return newError(3903, "22018", "Invalid JSON value for CAST")
+		return newError(sqlerror.InvalidJSONValueForFunctionIndex, "22018", "Invalid JSON value for CAST")
 	case binaryjson.KindArray, binaryjson.KindObject:
-		return newError(3908, "HY000", "Cannot store an array or an object in a scalar key part")
+		return newError(sqlerror.WrongMultiValuedIndexValue, "HY000", "Cannot store an array or an object in a scalar key part")
 	case binaryjson.KindString:
 	default:
 		if text, err = element.AppendText(nil); err != nil {
@@ -101,7 +101,7 @@ func (c *indexedExpression) checkElement(element *binaryjson.Node) (err error) {
 	}
 	if c.typeName == "char" {
 		if utf8.RuneCountInString(strings.TrimRight(string(text), " ")) > c.length {
-			return newError(3907, "22001", "Data too long")
+			return newError(sqlerror.FunctionalIndexDataIsTooLong, "22001", "Data too long")
 		}
 		return nil
 	}
@@ -109,10 +109,10 @@ func (c *indexedExpression) checkElement(element *binaryjson.Node) (err error) {
 	switch {
 	case element.Kind == binaryjson.KindTrue || element.Kind == binaryjson.KindFalse:
 	case err != nil:
-		return newError(3903, "22018", "Invalid JSON value for CAST")
+		return newError(sqlerror.InvalidJSONValueForFunctionIndex, "22018", "Invalid JSON value for CAST")
 	case c.typeName == "unsigned" && (number < 0 || number > math.MaxUint64),
 		c.typeName == "signed" && (math.Abs(number) > math.MaxInt64 || element.Kind == binaryjson.KindUint && element.Bits > math.MaxInt64):
-		return newError(3752, "22003", "Value is out of range")
+		return newError(sqlerror.WarningDataOutOfRangeFunctionalIndex, "22003", "Value is out of range")
 	}
 	return nil
 }

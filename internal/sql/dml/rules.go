@@ -147,7 +147,7 @@ func (w *Writer) replaceMissingDefault(ctx *expression.Context, column *catalog.
 	if *cell != nil || column.Generated != nil || column.AutoIncrement || column.Default != nil {
 		return nil
 	}
-	problem := sqlerror.New(1364, "Field '%s' doesn't have a default value", column.Name)
+	problem := sqlerror.New(sqlerror.NoDefaultForField, "Field '%s' doesn't have a default value", column.Name)
 	if w.IsStrict || column.Type.Kind == catalog.KindGeometry && !column.Nullable { // A geometry has no implicit default.
 		return problem
 	}
@@ -158,5 +158,5 @@ func (w *Writer) replaceMissingDefault(ctx *expression.Context, column *catalog.
 }
 
 func newGeneratedColumnError(table *catalog.Table, position int) error {
-	return sqlerror.New(3105, "The value specified for generated column '%s' in table '%s' is not allowed.", table.Columns[position].Name, table.Name)
+	return sqlerror.New(sqlerror.NonDefaultValueForGeneratedColumn, "The value specified for generated column '%s' in table '%s' is not allowed.", table.Columns[position].Name, table.Name)
 }

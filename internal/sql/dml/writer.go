@@ -164,7 +164,7 @@ func replaceNulls(ctx *expression.Context, table *catalog.Table, row rowcodec.Ro
 			if !isLenient {
 				return problem
 			} else if column.Type.Kind == catalog.KindGeometry { // It has no implicit default, and IGNORE does not cover this number.
-				return sqlerror.New(3673, "Column '%s' cannot be null", column.Name)
+				return sqlerror.New(sqlerror.BadNullErrorNotIgnored, "Column '%s' cannot be null", column.Name)
 			}
 			expression.Warn(ctx, problem)
 			row[i] = newNullReplacement(column)
@@ -316,7 +316,7 @@ func (w *Writer) writeRow(ctx *expression.Context, write func() error) (bool, er
 
 var ignorableErrors = []uint16{
 	sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.CheckViolated, sqlerror.ColumnCannotBeNull, sqlerror.NoPartition,
-	checkOptionFailed, rowOutsidePartitions,
+	sqlerror.ViewCheckFailed, sqlerror.RowDoesNotMatchGivenPartitionSet,
 }
 
 // DescribeDuplicate returns error 1062.

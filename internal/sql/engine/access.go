@@ -128,7 +128,7 @@ var restrictedVariables = []string{"sql_require_primary_key", "sql_generate_invi
 func (s *Session) checkSessionVariableAccess(name string) error {
 	switch {
 	case name == "max_allowed_packet" || name == "max_user_connections" || name == "net_buffer_length":
-		return sqlerror.New(1621, "SESSION variable '%s' is read-only. Use SET GLOBAL to assign the value", name)
+		return sqlerror.New(sqlerror.VariableIsReadOnly, "SESSION variable '%s' is read-only. Use SET GLOBAL to assign the value", name)
 	case slices.Contains(restrictedVariables, name):
 		return s.checkAccess(func(access *accounts.Access) error {
 			return access.CheckGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN")

@@ -61,9 +61,9 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 	case err != nil:
 		return Result{}, err
 	case classification.Object == catalog.ObjectTrigger && slices.ContainsFunc(classification.References, s.isTemporaryTable):
-		return Result{}, sqlerror.New(1361, "Trigger's '%s' is view or temporary table", classification.References[0].Name)
+		return Result{}, sqlerror.New(sqlerror.TriggerOnViewOrTemporaryTable, "Trigger's '%s' is view or temporary table", classification.References[0].Name)
 	case classification.IsExchange && s.isTemporaryTable(classification.Targets[1]):
-		return Result{}, sqlerror.New(1733, "Table to exchange with partition is temporary: '%s'", classification.Targets[1].Name)
+		return Result{}, sqlerror.New(sqlerror.PartitionExchangeTemporaryTable, "Table to exchange with partition is temporary: '%s'", classification.Targets[1].Name)
 	case classification.Object == catalog.ObjectEvent:
 		session.Evaluate = s.newScheduleEvaluator(ctx, f.program)
 	case classification.IsLike && s.isTemporaryTable(classification.References[0]):
@@ -203,7 +203,7 @@ func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, ta
 
 func (s *Session) refuseSystemDatabase(name string) error {
 	if systemtable.IsSystemDatabase(strings.ToLower(name)) {
-		return sqlerror.New(1044, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
+		return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
 	}
 	return nil
 }
@@ -277,7 +277,7 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 }
 
 func newTemporaryTableInViewError(name string) error {
-	return sqlerror.New(1352, "View's SELECT refers to a temporary table '%s'", name)
+	return sqlerror.New(sqlerror.ViewSelectTemporaryTable, "View's SELECT refers to a temporary table '%s'", name)
 }
 
 func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (result Result, err error) {
@@ -311,7 +311,7 @@ func (s *Session) defineSelectColumns(ctx *expression.Context, f *frame, stateme
 		return nil, err
 	}
 	if name := findWrittenTable(bound.Query); name != "" && !statement.IsConditional { // IF NOT EXISTS may skip the query.
-		return nil, sqlerror.New(1746, "Can't update table %s while a table is being created.", name)
+		return nil, sqlerror.New(sqlerror.CannotUpdateTableInCreateTableSelect, "Can't update table %s while a table is being created.", name)
 	}
 	return s.defineColumns(bound.Columns)
 }

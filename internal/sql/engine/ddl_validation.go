@@ -24,7 +24,6 @@ import (
 
 // validateTables binds the expressions of the tables that result changes in current.
 func (e *Engine) validateTables(ctx context.Context, current *catalog.Catalog, mode sqlvalue.Mode, result *ddl.Result) error {
-	const noSuchRoutine = 1305
 	if len(result.Change.PutTables) == 0 {
 		return nil
 	}
@@ -37,8 +36,8 @@ func (e *Engine) validateTables(ctx context.Context, current *catalog.Catalog, m
 			continue
 		}
 		switch {
-		case sqlerror.HasNumber(err, noSuchRoutine):
-			return sqlerror.New(3763, "An expression of table '%s' contains a disallowed function: %v", table.Name, err)
+		case sqlerror.HasNumber(err, sqlerror.RoutineDoesNotExist):
+			return sqlerror.New(sqlerror.GeneratedColumnNamedFunctionIsNotAllowed, "An expression of table '%s' contains a disallowed function: %v", table.Name, err)
 		case !sqlerror.HasNumber(err, sqlerror.NotSupportedYet) || result.IsReplayed:
 			return err
 		}
@@ -85,7 +84,7 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 }
 
 // columnDefinitionErrors are raised by MySQL's parser, and so before the implicit commit.
-var columnDefinitionErrors = []uint16{1063, 1101, 1294, 1425, 1426, 1427, 1439}
+var columnDefinitionErrors = []uint16{sqlerror.WrongFieldSpec, sqlerror.BlobCannotHaveDefault, sqlerror.InvalidOnUpdate, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision, sqlerror.TooBigDisplayWidth}
 
 // checkColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
 func (s *Session) checkColumnDefinitions(session ddl.Session, text string) error {

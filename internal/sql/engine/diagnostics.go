@@ -64,7 +64,7 @@ func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *
 	conditions, rowCount := s.diagnostics.Warnings, s.counters.RowCount
 	switch {
 	case get.IsStacked && f.program.GetStackedConditions() == nil:
-		return &sqlerror.Error{Number: 3004, SQLState: "0Z002", Message: "GET STACKED DIAGNOSTICS when handler not active"}
+		return &sqlerror.Error{Number: sqlerror.GetStackedWithoutActiveHandler, SQLState: "0Z002", Message: "GET STACKED DIAGNOSTICS when handler not active"}
 	case get.IsStacked:
 		conditions = f.program.GetStackedConditions()
 	}
@@ -82,7 +82,7 @@ func (s *Session) executeGetDiagnostics(ctx *expression.Context, f *frame, get *
 		}
 		if number < 1 || number > len(conditions) {
 			// As in MySQL, the statement succeeds and assigns nothing.
-			s.addCondition(program.Condition{Level: "Error", Code: 1758, SQLState: "35000", Message: "Invalid condition number"})
+			s.addCondition(program.Condition{Level: "Error", Code: sqlerror.InvalidConditionNumber, SQLState: "35000", Message: "Invalid condition number"})
 			s.counters.RowCount = -1
 			return nil
 		}

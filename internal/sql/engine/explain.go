@@ -7,8 +7,6 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 )
 
-const viewNotExplainable = 1345
-
 const explainColumns = "id-,select_type,table,partitions,type,possible_keys,key,key_len,ref,rows-,filtered-,Extra"
 
 func validateExplain(command *ast.Explain) error {
@@ -29,7 +27,7 @@ func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast
 	columns, rows := "EXPLAIN", []expression.Row(nil)
 	explainPlan := func(planned *queryPlan) error {
 		if planned.hidesTrees {
-			return sqlerror.New(viewNotExplainable, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
+			return sqlerror.New(sqlerror.ViewNoExplain, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
 		}
 		trees := planned.trees
 		if command.Analyzes {

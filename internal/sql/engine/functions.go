@@ -132,7 +132,7 @@ func accessLastInsertID(ctx *expression.Context, arguments []sqlvalue.Value) (an
 
 func normalizeLockName(name string) (string, error) {
 	if name == "" || utf8.RuneCountInString(name) > maxLockNameLength {
-		return "", sqlerror.New(3057, "Incorrect user-level lock name '%.64s'.", name)
+		return "", sqlerror.New(sqlerror.UserLockWrongName, "Incorrect user-level lock name '%.64s'.", name)
 	}
 	return strings.ToLower(name), nil
 }
@@ -182,7 +182,7 @@ func releaseNamedLock(ctx *expression.Context, s *Session, arguments []string) (
 func waitForGTIDSet(ctx *expression.Context, s *Session, arguments []string) (any, error) {
 	set, err := gtid.Parse(arguments[0])
 	if err != nil {
-		return nil, sqlerror.New(1772, "Malformed GTID set specification '%.200s'.", arguments[0])
+		return nil, sqlerror.New(sqlerror.MalformedGTIDSetSpecification, "Malformed GTID set specification '%.200s'.", arguments[0])
 	}
 	wait := context.Context(ctx)
 	if len(arguments) > 1 && parseTimeout(arguments[1]) > 0 {

@@ -50,7 +50,7 @@ func (e *Engine) RetainHandle(handle *Statement) error {
 		return nil
 	}
 	e.ReleaseHandle(handle)
-	return sqlerror.New(1461, "Can't create more prepared statements: those of this node would exceed %d MiB. Close some, or raise the node's memory budget", limit>>20)
+	return sqlerror.New(sqlerror.MaxPreparedStatementCountReached, "Can't create more prepared statements: those of this node would exceed %d MiB. Close some, or raise the node's memory budget", limit>>20)
 }
 
 // ReleaseHandle undoes RetainHandle.

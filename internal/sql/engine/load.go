@@ -18,7 +18,7 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 		return sqlerror.New(sqlerror.OptionPrevents, "The MySQL server is running with the --secure-file-priv option so it cannot execute this statement")
 	}
 	if s.options.OpenLocalFile == nil || s.engine.GetGlobalNumber("local_infile") == 0 {
-		return sqlerror.New(3948, "Loading local data is disabled; this must be enabled on both the client and server sides")
+		return sqlerror.New(sqlerror.ClientLocalFilesDisabled, "Loading local data is disabled; this must be enabled on both the client and server sides")
 	}
 	names, err := s.findTables(ctx, choose(tree.Replaces, accounts.Insert|accounts.Delete, accounts.Insert), tree.Table.Name)
 	if err != nil {
@@ -47,7 +47,7 @@ func (s *Session) newFileSource(tree *ast.Load, table *catalog.Table) (*fileSour
 	characterSet := cmp.Or(tree.CharacterSet, s.readDatabaseVariable("character_set_database"))
 	var ok bool
 	if source.collation, ok = catalog.LookupDefaultCollation(characterSet); !ok {
-		return nil, sqlerror.New(1115, "Unknown character set: '%s'", characterSet)
+		return nil, sqlerror.New(sqlerror.UnknownCharacterSet, "Unknown character set: '%s'", characterSet)
 	}
 	if tree.CharacterSet == "" {
 		source.collation, _ = catalog.LookupCollation(s.readDatabaseVariable("collation_database"))

@@ -89,7 +89,7 @@ func (f *fileSource) VisitRows(ctx *expression.Context, visit func(row []dml.Inp
 			return nil
 		}
 		if isTruncated && err == nil {
-			err = warnUnlessStrict(ctx, sqlerror.New(1262, "Row %d was truncated; it contained more data than there were input columns", lineNumber))
+			err = warnUnlessStrict(ctx, sqlerror.New(sqlerror.WarningTooManyRecords, "Row %d was truncated; it contained more data than there were input columns", lineNumber))
 		}
 		if err == nil {
 			row, err = f.buildRow(ctx, row[:0], fields, lineNumber)
@@ -108,7 +108,7 @@ func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [
 	for i, field := range f.fields {
 		input, column, isMissing := dml.Input{Type: textType}, field.column, i >= len(fields)
 		if isMissing {
-			err = warnUnlessStrict(ctx, sqlerror.New(1261, "Row %d doesn't contain data for all columns", lineNumber))
+			err = warnUnlessStrict(ctx, sqlerror.New(sqlerror.WarningTooFewRecords, "Row %d doesn't contain data for all columns", lineNumber))
 		} else if fields[i] != nil {
 			input.Value, err = string(fields[i]), f.checkEncoding(column, fields[i], lineNumber)
 		}
@@ -156,7 +156,7 @@ func (f *fileSource) checkEncoding(column *catalog.Column, field []byte, lineNum
 	}
 	for index, character := range string(field) {
 		if first := field[index]; character == utf8.RuneError && (first < 0xc2 || first >= 0xf8) || first >= 0xf0 && f.collation.MaxBytesPerCharacter() == 3 {
-			return sqlerror.New(1300, "Invalid %s character string: byte 0x%X in row %d; convert the file, or name its encoding with CHARACTER SET",
+			return sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: byte 0x%X in row %d; convert the file, or name its encoding with CHARACTER SET",
 				f.collation.CharsetName(), first, lineNumber)
 		}
 	}

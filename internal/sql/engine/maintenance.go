@@ -58,7 +58,6 @@ const maintenanceColumns = "Table,Op,Msg_type,Msg_text"
 
 // maintainPartitions runs statement as DDL, which checks its names, and then maintains the whole table.
 func (s *Session) maintainPartitions(ctx *expression.Context, f *frame, statement *ast.DDL) error {
-	const wrongObject, notPartitioned, wrongPartitionList, unknownPartition = 1347, 1505, 1507, 1735
 	command := statement.PartitionMaintenance
 	name, err := s.qualify(command.Tables[0])
 	if err == nil {
@@ -68,11 +67,11 @@ func (s *Session) maintainPartitions(ctx *expression.Context, f *frame, statemen
 		return s.executeMaintenance(ctx, f, command)
 	}
 	failure := convertError(ctx, err)
-	if !slices.Contains([]uint16{sqlerror.NoSuchTable, wrongObject, notPartitioned, wrongPartitionList, unknownPartition}, failure.Number) {
+	if !slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.WrongObject, sqlerror.PartitionManagementOnNonpartitioned, sqlerror.DropPartitionNonExistent, sqlerror.UnknownPartition}, failure.Number) {
 		return err
 	}
 	table, message := name.Database+"."+name.Name, failure.Message
-	if failure.Number == wrongPartitionList {
+	if failure.Number == sqlerror.DropPartitionNonExistent {
 		message = "Error in list of partitions to " + table
 	}
 	return s.sendListing(f, maintenanceColumns,

@@ -29,8 +29,6 @@ const stackCheckDepth, maxStackFrameCount = 3, 100_000
 
 func isStackExhausted() bool { return runtime.Callers(maxStackFrameCount, make([]uintptr, 1)) > 0 }
 
-const routineAccessDenied = 1370
-
 // parseStoredProgram refuses a program that a source created under an unsupported sql_mode, or with unsupported syntax.
 func (s *Session) parseStoredProgram(object *catalog.Object) (*ast.Program, error) {
 	if _, unsupported := sysvar.SplitSQLMode(object.SQLMode); len(unsupported) > 0 {
@@ -69,7 +67,7 @@ func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, 
 	}
 	object := schema.Object(kind, name.Database, name.Name)
 	if object == nil {
-		return nil, sqlerror.New(1305, "%s %s.%s does not exist", kind, name.Database, name.Name)
+		return nil, sqlerror.New(sqlerror.RoutineDoesNotExist, "%s %s.%s does not exist", kind, name.Database, name.Name)
 	}
 	if err := s.checkAccess(func(access *accounts.Access) error {
 		return access.CheckRoutine(accounts.Execute, accounts.GetRoutineLevel(kind), name.Database, object.Name)
@@ -78,7 +76,7 @@ func (s *Session) findRoutine(ctx *expression.Context, kind catalog.ObjectKind, 
 	}
 	found, err := s.getProgram(schema, object)
 	if err == nil && len(found.Parameters) != argumentCount {
-		err = sqlerror.New(1318, "Incorrect number of arguments for %s %s.%s; expected %d, got %d", kind, name.Database, name.Name, len(found.Parameters), argumentCount)
+		err = sqlerror.New(sqlerror.WrongRoutineArgumentCount, "Incorrect number of arguments for %s %s.%s; expected %d, got %d", kind, name.Database, name.Name, len(found.Parameters), argumentCount)
 	}
 	return found, err
 }
@@ -114,13 +112,13 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 	}
 	switch {
 	case depth > 0 && object.Kind == catalog.ObjectProcedure && depth > s.getNumber("max_sp_recursion_depth"):
-		return sqlerror.New(1456, "Recursive limit %d (as set by the max_sp_recursion_depth variable) was exceeded for routine %s", depth-1, object.Name)
+		return sqlerror.New(sqlerror.RoutineRecursionLimit, "Recursive limit %d (as set by the max_sp_recursion_depth variable) was exceeded for routine %s", depth-1, object.Name)
 	case depth > 0 && object.Kind != catalog.ObjectProcedure:
-		return sqlerror.New(1424, "Recursive stored functions and triggers are not allowed.")
+		return sqlerror.New(sqlerror.RoutineNoRecursion, "Recursive stored functions and triggers are not allowed.")
 	case len(s.running) == maxProgramDepth:
-		return sqlerror.New(1436, "Thread stack overrun: more than %d nested stored programs", maxProgramDepth)
+		return sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: more than %d nested stored programs", maxProgramDepth)
 	case len(s.running) >= stackCheckDepth && isStackExhausted():
-		return sqlerror.New(1436, "Thread stack overrun: the expressions of %d nested stored programs are too deep", len(s.running))
+		return sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: the expressions of %d nested stored programs are too deep", len(s.running))
 	}
 	defer s.restoreConnectionSettings(s.enterCollation(object.Collation))
 	defer s.setStrictState(s.strict)
@@ -165,7 +163,7 @@ func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arg
 	var p *program.Program
 	err := s.runInViews(views, func() (err error) {
 		p, err = s.findRoutine(ctx, catalog.ObjectFunction, name, len(arguments))
-		if sqlerror.HasNumber(err, routineAccessDenied) {
+		if sqlerror.HasNumber(err, sqlerror.RoutineAccessDenied) {
 			return hideViewError(err, views)
 		}
 		return err
@@ -239,7 +237,7 @@ func (s *Session) executeCall(ctx *expression.Context, f *frame, command *ast.Pr
 		values[i] = argument.Value
 		if target := f.findTarget(argument); p.Parameters[i].Out && !f.returnsToClient(argument) &&
 			(target == nil || target.Scope != ast.ScopeUser && f.program.FindVariable(*target) == nil) {
-			return Result{}, sqlerror.New(1414, "OUT or INOUT argument %d for routine %s.%s is not a variable or NEW pseudo-variable in BEFORE trigger",
+			return Result{}, sqlerror.New(sqlerror.RoutineNotVariableArgument, "OUT or INOUT argument %d for routine %s.%s is not a variable or NEW pseudo-variable in BEFORE trigger",
 				i+1, p.Object.Database, p.Object.Name)
 		}
 	}

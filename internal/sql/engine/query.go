@@ -25,7 +25,7 @@ import (
 // errStopVisiting ends a visit of rows early without failing the statement.
 var errStopVisiting = errors.New("stop visiting rows")
 
-var errResultSetNotAllowed = sqlerror.New(1415, "Not allowed to return a result set from a function or trigger")
+var errResultSetNotAllowed = sqlerror.New(sqlerror.RoutineNoResultSet, "Not allowed to return a result set from a function or trigger")
 
 // runPlan plans query and passes the plan to run, as one atomic statement.
 func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, run func(*queryPlan) error) error {
@@ -136,8 +136,6 @@ func (s *Session) runAssignment(ctx *expression.Context, values []*ast.Query, bo
 	return s.runAtomically(ctx, hasLockingRead || s.scans.DefaultLock == txn.LockShared && !s.isReadOnlyOnFollower(), body)
 }
 
-const tableUsedByCaller = 1442
-
 // checkNestedTables checks a statement of a stored function or trigger against the tables of the statements that invoke it.
 func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 	for _, table := range outerTables {
@@ -145,7 +143,7 @@ func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 		case table.IsTemporary() && slices.Contains(planned.tables, table):
 			return binder.NewReopenError(table.Name)
 		case slices.Contains(planned.targets, table), slices.Contains(planned.lockedTables, table):
-			return sqlerror.New(tableUsedByCaller, "Can't update table '%s' in stored function/trigger because it is already used by "+
+			return sqlerror.New(sqlerror.CannotUpdateUsedTableInStoredFunctionOrTrigger, "Can't update table '%s' in stored function/trigger because it is already used by "+
 				"statement which invoked this stored function/trigger.", table.Name)
 		}
 	}
@@ -174,7 +172,7 @@ func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Que
 
 func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result, error) {
 	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, func(tree executor.Operator) bool { return executor.ScansWholeTarget(ctx, tree) }) {
-		return Result{}, sqlerror.New(1175, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
+		return Result{}, sqlerror.New(sqlerror.UpdateWithoutKeyInSafeMode, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
 	}
 
 	writer := dml.Writer{Settings: s.settings.writes, Host: writeHost{s}, Transaction: s.transaction, Catalog: s.statement.catalog}
@@ -289,7 +287,7 @@ func (s *Session) sendRows(ctx *expression.Context, f *frame, query *ast.Query) 
 	return nil
 }
 
-var errPreparedRecursion = sqlerror.New(1444, "The prepared statement contains a stored routine call that refers to that same statement")
+var errPreparedRecursion = sqlerror.New(sqlerror.PreparedStatementNoRecursion, "The prepared statement contains a stored routine call that refers to that same statement")
 
 func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast.Prepare) error {
 	if replaced := s.prepared[command.Name]; replaced != nil && replaced.isExecuting {
@@ -311,13 +309,13 @@ func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast
 		return err
 	}
 	if !isPreparable(statement.command) {
-		return sqlerror.New(1295, "This command is not supported in the prepared statement protocol yet")
+		return sqlerror.New(sqlerror.UnsupportedPreparedStatement, "This command is not supported in the prepared statement protocol yet")
 	}
 	switch {
 	case remainder != "":
 		return sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax near '%.80s'", remainder)
 	case len(s.prepared) == maxPreparedStatements:
-		return sqlerror.New(1461, "Can't create more than %d prepared statements in one session", maxPreparedStatements)
+		return sqlerror.New(sqlerror.MaxPreparedStatementCountReached, "Can't create more than %d prepared statements in one session", maxPreparedStatements)
 	}
 	statement = s.newHandle(statement)
 	switch prepared := statement.command.(type) {
@@ -343,9 +341,9 @@ func (s *Session) executePrepared(ctx *expression.Context, f *frame, command *as
 	statement := s.prepared[command.Name]
 	switch {
 	case s.statement.isRunning:
-		return Result{}, sqlerror.New(1336, "Dynamic SQL is not allowed in stored function or trigger")
+		return Result{}, sqlerror.New(sqlerror.StatementNotAllowedInStoredFunctionOrTrigger, "Dynamic SQL is not allowed in stored function or trigger")
 	case statement == nil:
-		return Result{}, sqlerror.New(1243, "Unknown prepared statement handler (%s) given to EXECUTE", command.Name)
+		return Result{}, sqlerror.New(sqlerror.UnknownStatementHandler, "Unknown prepared statement handler (%s) given to EXECUTE", command.Name)
 	case statement.isExecuting:
 		return Result{}, errPreparedRecursion
 	case statement.ParameterCount != len(command.Arguments):
@@ -375,7 +373,7 @@ func (s *Session) executePrepared(ctx *expression.Context, f *frame, command *as
 
 func (s *Session) executeDeallocate(command *ast.Deallocate) error {
 	if s.prepared[command.Name] == nil {
-		return sqlerror.New(1243, "Unknown prepared statement handler (%s) given to DEALLOCATE PREPARE", command.Name)
+		return sqlerror.New(sqlerror.UnknownStatementHandler, "Unknown prepared statement handler (%s) given to DEALLOCATE PREPARE", command.Name)
 	} else if s.prepared[command.Name].isExecuting {
 		return errPreparedRecursion
 	}

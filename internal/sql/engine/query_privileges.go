@@ -69,7 +69,7 @@ func checkReference(access *accounts.Access, reference *binder.Reference) error 
 	}
 	if reference.IsLockedForUpdate && !reference.IsTarget && len(reference.EnclosingViews) == 0 && checkColumns(accounts.Update, nil) != nil &&
 		checkColumns(accounts.Delete, nil) != nil && access.CheckDatabase(accounts.LockTables, reference.Database) != nil {
-		return sqlerror.New(1142, "SELECT with locking clause command denied to user %s for table '%s'", access.Name(), reference.Name)
+		return sqlerror.New(sqlerror.TableAccessDenied, "SELECT with locking clause command denied to user %s for table '%s'", access.Name(), reference.Name)
 	}
 	var deleteError, insertError, updateError, selectError error
 	if reference.DeletesRows {

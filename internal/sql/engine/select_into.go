@@ -41,7 +41,7 @@ func detachSelectList(bound plan.Node, query *executor.Query) []plan.Definition 
 func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query) (result Result, err error) {
 	err = s.runPlan(ctx, f, query, func(planned *queryPlan) error {
 		if len(planned.columns.schema) != len(query.Into) {
-			return sqlerror.New(1222, "The used SELECT statements have a different number of columns")
+			return sqlerror.New(sqlerror.WrongNumberOfColumnsInSelect, "The used SELECT statements have a different number of columns")
 		}
 		restoreVariables := f.program.SaveVariables(query.Into)
 		result.AffectedRows = 0
@@ -50,7 +50,7 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 				return choose(query.CountsAllRows, nil, errStopVisiting)
 			}
 			if result.AffectedRows++; result.AffectedRows > 1 {
-				return sqlerror.New(1172, "Result consisted of more than one row")
+				return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
 			}
 			return s.assignSelectedRow(ctx, f, planned, toTypedValues(row, planned.columns.schema))
 		})
@@ -84,8 +84,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 			s.setStrictState(previous)
 		}
 		if err != nil {
-			const valueOutOfRange = 1690
-			s.resetTargets(ctx, f, planned.query.Into[i:], sqlerror.HasNumber(err, valueOutOfRange) && !callsStoredFunction(planned.query))
+			s.resetTargets(ctx, f, planned.query.Into[i:], sqlerror.HasNumber(err, sqlerror.DataOutOfRange) && !callsStoredFunction(planned.query))
 			return err
 		}
 		err = s.assign(ctx, f, target, value)

@@ -76,10 +76,9 @@ func (s *Session) storeVariable(name string, value any) {
 
 // readSessionDefault returns the value of SET SESSION ... = DEFAULT.
 func (s *Session) readSessionDefault(ctx *expression.Context, definition *sysvar.Definition) (sqlvalue.Datum, error) {
-	const noDefault = 1230
 	switch name := definition.Name; {
 	case name == "insert_id", name == "last_insert_id", name == "identity":
-		return nil, sqlerror.New(noDefault, "Variable '%s' doesn't have a default value", name)
+		return nil, sqlerror.New(sqlerror.NoDefault, "Variable '%s' doesn't have a default value", name)
 	case hasGlobalEffect(name):
 		state, err := s.getCurrentState(ctx)
 		if err != nil {

@@ -66,13 +66,13 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	case definition.IsRefused:
 		return nil, sqlerror.NewUnsupported("the variable %s", target.Name)
 	case definition.IsReadOnly:
-		return nil, sqlerror.New(wrongVariableScope, "Variable '%s' is a read only variable", target.Name)
+		return nil, sqlerror.New(sqlerror.IncorrectGlobalLocalVariable, "Variable '%s' is a read only variable", target.Name)
 	case definition.Scope == sysvar.ScopeGlobal && !isGlobal:
-		return nil, sqlerror.New(1229, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", target.Name)
+		return nil, sqlerror.New(sqlerror.GlobalVariable, "Variable '%s' is a GLOBAL variable and should be set with SET GLOBAL", target.Name)
 	case definition.Scope == sysvar.ScopeSession && isGlobal:
-		return nil, sqlerror.New(1228, "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL", target.Name)
+		return nil, sqlerror.New(sqlerror.LocalVariable, "Variable '%s' is a SESSION variable and can't be used with SET GLOBAL", target.Name)
 	case definition.Name == "session_track_gtids" && s.InTransaction():
-		return nil, sqlerror.New(1766, "The system variable %s cannot be set when there is an ongoing transaction.", target.Name)
+		return nil, sqlerror.New(sqlerror.VariableNotSettableInTransaction, "The system variable %s cannot be set when there is an ongoing transaction.", target.Name)
 	}
 	definition, value = resolveCollationID(definition, value)
 	target.Name = definition.Name
@@ -94,7 +94,7 @@ func convertVariable(ctx *expression.Context, definition *sysvar.Definition, val
 	} else if value.IsNull() {
 		return nil, sysvar.NewWrongValueError(definition.Name, "NULL")
 	} else if class := value.Type.Class(); acceptsCollationID(definition) && (class == sqlvalue.ClassDecimal || class == sqlvalue.ClassDouble) {
-		return nil, &sqlerror.Error{Number: 1232, SQLState: "42000", Message: "Incorrect argument type to variable '" + definition.Name + "'"}
+		return nil, &sqlerror.Error{Number: sqlerror.WrongTypeForVariable, SQLState: "42000", Message: "Incorrect argument type to variable '" + definition.Name + "'"}
 	}
 	text, err := expression.ToText(ctx, value.Datum, value.Type)
 	if err != nil {
@@ -106,7 +106,7 @@ func convertVariable(ctx *expression.Context, definition *sysvar.Definition, val
 	}
 	if definition.Name == "sql_mode" && err == nil {
 		if mode := sqlvalue.ParseMode(fmt.Sprint(converted)); mode.NoZeroDate != mode.Strict || mode.NoZeroInDate != mode.Strict || mode.ErrorForDivisionByZero != mode.Strict {
-			ctx.Advise(3135, "'NO_ZERO_DATE', 'NO_ZERO_IN_DATE' and 'ERROR_FOR_DIVISION_BY_ZERO' sql modes should be used with strict mode. "+
+			ctx.Advise(sqlerror.SQLModeMerged, "'NO_ZERO_DATE', 'NO_ZERO_IN_DATE' and 'ERROR_FOR_DIVISION_BY_ZERO' sql modes should be used with strict mode. "+
 				"They will be merged with strict mode in a future release.")
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Session) assign(ctx *expression.Context, f *frame, target ast.Variable,
 	if variable := f.program.FindVariable(target); variable != nil {
 		return s.storeProgramVariable(ctx, variable, value)
 	}
-	return sqlerror.New(1327, "Undeclared variable: %s", target.Name)
+	return sqlerror.New(sqlerror.RoutineUndeclaredVariable, "Undeclared variable: %s", target.Name)
 }
 
 func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variable, value any) error {
@@ -138,7 +138,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	switch name := target.Name; {
 	case target.Scope == ast.ScopeUnspecified && (name == "transaction_isolation" || name == "transaction_read_only"):
 		if s.InTransaction() {
-			return sqlerror.New(1568, "Transaction characteristics can't be changed while a transaction is in progress")
+			return sqlerror.New(sqlerror.CannotChangeTransactionCharacteristics, "Transaction characteristics can't be changed while a transaction is in progress")
 		}
 		if s.stateVersion++; name == "transaction_read_only" {
 			s.next.ReadOnly = new(number != 0)
@@ -150,7 +150,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 		s.counters.LastInsertID = int64(number)
 		return nil
 	case name == "autocommit" && s.statement.isRunning:
-		return sqlerror.New(1445, "Not allowed to set autocommit from a stored function or trigger")
+		return sqlerror.New(sqlerror.RoutineCannotSetAutocommit, "Not allowed to set autocommit from a stored function or trigger")
 	case name == "autocommit" && number != 0 && !s.settings.autocommit:
 		if err := s.commitTransaction(ctx); err != nil {
 			return err

@@ -102,10 +102,8 @@ func (s *Session) getPlanForParameters(ctx *expression.Context, f *frame, query 
 	return built, err
 }
 
-const collationMixOf2, collationMixOf3, collationMix = 1267, 1270, 1271
-
 // valueDependentErrors are those that the binder may report for a parameter, but not for the literal that it stands for.
-var valueDependentErrors = []uint16{sqlerror.NotSupportedYet, collationMixOf2, collationMixOf3, collationMix}
+var valueDependentErrors = []uint16{sqlerror.NotSupportedYet, sqlerror.CannotAggregateTwoCollations, sqlerror.CannotAggregateThreeCollations, sqlerror.CannotAggregateCollations}
 
 // getLiteralPlan returns the plan for the text of f as it was sent.
 func (s *Session) getLiteralPlan(ctx *expression.Context, f *frame) (*queryPlan, error) {

@@ -146,7 +146,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 	}
 	if table := s.findTable(schema, name); table != nil {
 		if kind == catalog.ObjectView {
-			return "", nil, sqlerror.New(1347, "'%s.%s' is not VIEW", name.Database, name.Name)
+			return "", nil, sqlerror.New(sqlerror.WrongObject, "'%s.%s' is not VIEW", name.Database, name.Name)
 		}
 		if access != nil && !table.IsTemporary() {
 			if err := access.CheckShowTable(name.Database, name.Name); err != nil {
@@ -163,9 +163,9 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 	case object == nil && isRelation:
 		return "", nil, sqlerror.NewUnsupported("SHOW CREATE of a system table")
 	case object == nil && kind == catalog.ObjectTrigger:
-		return "", nil, sqlerror.New(1360, "Trigger does not exist")
+		return "", nil, sqlerror.New(sqlerror.TriggerDoesNotExist, "Trigger does not exist")
 	case object == nil, isRoutine && !systemtable.CanSeeRoutine(access, object):
-		return "", nil, sqlerror.New(1305, "%s %s does not exist", kind, show.Object.Name)
+		return "", nil, sqlerror.New(sqlerror.RoutineDoesNotExist, "%s %s does not exist", kind, show.Object.Name)
 	case !isRoutine && !systemtable.CanReadDefinition(access, object):
 		return "", nil, sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need the SHOW VIEW, TRIGGER or SHOW_ROUTINE privilege for this operation")
 	case isRelation:

@@ -56,7 +56,7 @@ func (s *Session) findTableLock(database, name string) (isLocked, isExclusive bo
 }
 
 func newReadLockError(name string) error {
-	return sqlerror.New(1099, "Table '%s' was locked with a READ lock and can't be updated", name)
+	return sqlerror.New(sqlerror.TableNotLockedForWrite, "Table '%s' was locked with a READ lock and can't be updated", name)
 }
 
 // checkTableLocks refuses, under LOCK TABLES, a table that is not locked and a write to one that is locked for reading.
@@ -68,7 +68,7 @@ func (s *Session) checkTableLocks(planned *queryPlan) error {
 		switch isLocked, isExclusive := s.findTableLock(table.Database, table.Name); {
 		case table.IsTemporary() || isExclusive:
 		case !isLocked:
-			return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", table.Name)
+			return sqlerror.New(sqlerror.TableNotLocked, "Table '%s' was not locked with LOCK TABLES", table.Name)
 		// The tables that a stored program reads FOR UPDATE have only an implicit shared lock.
 		case slices.Contains(planned.targets, table), len(s.running) == 0 && slices.Contains(planned.lockedTables, table):
 			return newReadLockError(table.Name)

@@ -26,7 +26,7 @@ func (s *Session) checkDDLTableLocks(statement *ddl.Classification) error {
 		}
 		return s.requireTableLocks([]ddl.Name{{Database: trigger.Database, Name: trigger.Table}}, true)
 	case statement.Object != ddl.ObjectTable && statement.Object != ddl.ObjectIndex:
-		return sqlerror.New(1192, "Can't execute the given command because you have active locked tables or an active transaction")
+		return sqlerror.New(sqlerror.LockOrActiveTransaction, "Can't execute the given command because you have active locked tables or an active transaction")
 	case statement.Object == ddl.ObjectTable && statement.Action == ddl.ActionCreate:
 		return s.requireTableLocks(targets, false)
 	case statement.Action == ddl.ActionRename:
@@ -81,7 +81,7 @@ func listRenameSources(pairs []ddl.Name) (sources []ddl.Name) {
 func (s *Session) requireTableLocks(names []ddl.Name, mustBeExclusive bool) error {
 	for _, name := range names {
 		if isLocked, isExclusive := s.findTableLock(name.Database, name.Name); !isLocked {
-			return sqlerror.New(1100, "Table '%s' was not locked with LOCK TABLES", name.Name)
+			return sqlerror.New(sqlerror.TableNotLocked, "Table '%s' was not locked with LOCK TABLES", name.Name)
 		} else if mustBeExclusive && !isExclusive {
 			return newReadLockError(name.Name)
 		}

@@ -137,7 +137,7 @@ func (s *Session) getTemporaryCatalog(ctx *expression.Context, statement *ddl.Cl
 			return nil, err
 		}
 		if current.TableCount() >= maxTemporaryTableCount {
-			return nil, sqlerror.New(1005, "Can't create table '%s': a session may have %d temporary tables", target.Name, maxTemporaryTableCount)
+			return nil, sqlerror.New(sqlerror.CannotCreateTable, "Can't create table '%s': a session may have %d temporary tables", target.Name, maxTemporaryTableCount)
 		}
 	}
 	return current.Apply(&change)

@@ -97,7 +97,7 @@ func (s *Session) clearNextCharacteristics() {
 // ImplicitCommit commits the open transaction, if any. It also ends one that SET TRANSACTION has only described.
 func (s *Session) ImplicitCommit(ctx context.Context) error {
 	if s.statement.isRunning {
-		return sqlerror.New(1422, "Explicit or implicit commit is not allowed in stored function or trigger.")
+		return sqlerror.New(sqlerror.CommitNotAllowedInStoredFunctionOrTrigger, "Explicit or implicit commit is not allowed in stored function or trigger.")
 	}
 	s.clearNextCharacteristics()
 	return s.commitTransaction(ctx)
@@ -322,7 +322,7 @@ func (s *Session) executeSavepoint(command *ast.Savepoint) error {
 	case s.transaction == nil && command.Operation == ast.SavepointCreate:
 		return nil
 	case s.transaction == nil:
-		return sqlerror.New(1305, "SAVEPOINT %s does not exist", command.Name)
+		return sqlerror.New(sqlerror.RoutineDoesNotExist, "SAVEPOINT %s does not exist", command.Name)
 	case command.Operation == ast.SavepointRollback:
 		return s.transaction.RollbackToSavepoint(command.Name)
 	case command.Operation == ast.SavepointRelease:

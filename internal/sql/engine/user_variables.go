@@ -41,12 +41,12 @@ func (s *Session) SetUserVariable(ctx *expression.Context, originalName string, 
 		}
 	}
 	if size > maxUserVariableBytes {
-		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
+		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
 	}
 	previousSize, nodeLimit := s.userVariableSize, max(s.engine.memory.Limit, maxUserVariableBytes)
 	if s.setUserVariableSize(size); size > max(previousSize, guaranteedUserVariableBytes) && s.engine.userVariableSize.Load() > nodeLimit {
 		s.setUserVariableSize(previousSize)
-		return sqlerror.New(3170, "Memory capacity of %d bytes for the user variables of this node's sessions exceeded", nodeLimit)
+		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the user variables of this node's sessions exceeded", nodeLimit)
 	}
 	if _, exists := s.userVariables[name]; !exists {
 		if delete(s.originalVariableNames, name); originalName != name {

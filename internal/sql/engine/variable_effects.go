@@ -72,7 +72,6 @@ func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {
 // checkPrimaryKeys enforces sql_require_primary_key on the table that statement creates or alters. As in MySQL, a table without
 // a primary key can still be renamed, truncated and dropped.
 func (s *Session) checkPrimaryKeys(statement *ddl.Classification, current *catalog.Catalog, result *ddl.Result) error {
-	const tableWithoutPrimaryKey = 3750
 	isDefinition := statement.Object == ddl.ObjectIndex ||
 		statement.Object == ddl.ObjectTable && (statement.Action == ddl.ActionCreate || statement.Action == ddl.ActionAlter)
 	if !isDefinition || s.getNumber("sql_require_primary_key") == 0 {
@@ -83,7 +82,7 @@ func (s *Session) checkPrimaryKeys(statement *ddl.Classification, current *catal
 		previous := current.TableByID(table.ID)
 		isRenamed := targetIndex > 0 && previous != nil && previous.Primary.Name != catalog.PrimaryKeyName
 		if targetIndex >= 0 && !isRenamed && table.Primary.Name != catalog.PrimaryKeyName {
-			return sqlerror.New(tableWithoutPrimaryKey, "Unable to create or change a table without a primary key, when the system variable "+
+			return sqlerror.New(sqlerror.TableWithoutPrimaryKey, "Unable to create or change a table without a primary key, when the system variable "+
 				"'sql_require_primary_key' is set. Add a primary key to the table or unset this variable to avoid this message.")
 		}
 	}

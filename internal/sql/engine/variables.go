@@ -27,8 +27,6 @@ const SettingRecordPrefix = "setting/"
 // maxTimeoutSeconds keeps a timeout within time.Duration.
 const maxTimeoutSeconds = 1 << 30
 
-const wrongVariableScope = 1238
-
 var isolationLevels = map[string]txn.Isolation{
 	"READ-UNCOMMITTED": txn.ReadCommitted, "READ-COMMITTED": txn.ReadCommitted, "REPEATABLE-READ": txn.RepeatableRead, "SERIALIZABLE": txn.Serializable,
 }
@@ -128,9 +126,9 @@ func (*Session) bindSystemVariable(variable *ast.Variable) (expression.Expressio
 	case err != nil:
 		return nil, err
 	case variable.Scope == ast.ScopeGlobal && definition.Scope == sysvar.ScopeSession:
-		return nil, sqlerror.New(wrongVariableScope, "Variable '%s' is a SESSION variable", variable.Name)
+		return nil, sqlerror.New(sqlerror.IncorrectGlobalLocalVariable, "Variable '%s' is a SESSION variable", variable.Name)
 	case variable.Scope == ast.ScopeSession && definition.Scope == sysvar.ScopeGlobal:
-		return nil, sqlerror.New(wrongVariableScope, "Variable '%s' is a GLOBAL variable", variable.Name)
+		return nil, sqlerror.New(sqlerror.IncorrectGlobalLocalVariable, "Variable '%s' is a GLOBAL variable", variable.Name)
 	}
 	return expression.NewSystemVariable(variable.Name, variable.Scope == ast.ScopeGlobal, definition.GetType()), nil
 }

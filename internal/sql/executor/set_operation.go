@@ -73,7 +73,6 @@ type workingTable struct {
 
 // Run implements Operator.
 func (r *Recursion) Run(ctx *expression.Context, emit func() error) error {
-	const recursionTooDeep = 3636
 	setting, err := ctx.Session.ReadVariable(ctx, "cte_max_recursion_depth", false)
 	if err != nil {
 		return err
@@ -100,7 +99,7 @@ func (r *Recursion) Run(ctx *expression.Context, emit func() error) error {
 	err = r.Seed.Run(ctx, addRow)
 	for depth := uint64(1); err == nil && len(added.rows) > 0; depth++ {
 		if depth > maxDepth {
-			return sqlerror.New(recursionTooDeep, "Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value.", depth)
+			return sqlerror.New(sqlerror.CTEMaxRecursionDepth, "Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value.", depth)
 		}
 		working.memory.Release(ctx)
 		// Each iteration has another pointer, by which a HashLookup sees that its table is stale.

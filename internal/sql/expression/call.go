@@ -8,10 +8,8 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-const operandColumns = 1241
-
 // ErrOperandColumns is the error for a row where one value is required.
-var ErrOperandColumns = sqlerror.New(operandColumns, "Operand should contain 1 column(s)")
+var ErrOperandColumns = sqlerror.New(sqlerror.OperandColumns, "Operand should contain 1 column(s)")
 
 // Call is an operator or function of package builtin.
 type Call struct {

@@ -23,7 +23,7 @@ type Facts struct {
 	assignmentCount int
 }
 
-var warningAssignment = sqlerror.New(1287, "Setting user variables within expressions is deprecated and will be removed in a future release. "+
+var warningAssignment = sqlerror.New(sqlerror.WarningDeprecatedSyntax, "Setting user variables within expressions is deprecated and will be removed in a future release. "+
 	"Consider alternatives: 'SET variable=expression, ...', or 'SELECT expression(s) INTO variables(s)'.")
 
 var standardOperators = map[string]string{"&&": "AND", "||": "OR", "!": "NOT"}
@@ -31,7 +31,7 @@ var standardOperators = map[string]string{"&&": "AND", "||": "OR", "!": "NOT"}
 // WarnDeprecatedOperators warns of each of operators, which are spellings of AND, OR and NOT.
 func WarnDeprecatedOperators(ctx *Context, operators []string) {
 	for i := 0; i < len(operators) && ctx.DeprecatesLogicalSymbols(); i++ {
-		Warn(ctx, sqlerror.New(1287, "'%s' is deprecated and will be removed in a future release. Please use %s instead", operators[i], standardOperators[operators[i]]))
+		Warn(ctx, sqlerror.New(sqlerror.WarningDeprecatedSyntax, "'%s' is deprecated and will be removed in a future release. Please use %s instead", operators[i], standardOperators[operators[i]]))
 	}
 }
 

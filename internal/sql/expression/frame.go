@@ -8,14 +8,6 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// MySQL's errors about frames.
-const (
-	rangeOrderType     = 3587
-	rangeTemporalType  = 3588
-	rangeNumericType   = 3589
-	rowsIntervalMisuse = 3596
-)
-
 var errInvalidFrameOffset = sqlerror.New(sqlerror.IllegalFrame, "Window '<unnamed window>': frame start or end is negative, NULL or of non-integral type")
 
 // FrameBound is one end of a frame that is not UNBOUNDED.
@@ -57,7 +49,7 @@ func NewFrame(ctx *Context, order []SortKey, isRange bool, start, end *FrameBoun
 
 func (b *FrameBound) bindRowCount(ctx *Context) error {
 	if b.Unit != nil {
-		return sqlerror.New(rowsIntervalMisuse, "INTERVAL can only be used with RANGE frames.")
+		return sqlerror.New(sqlerror.WindowRowsIntervalUse, "INTERVAL can only be used with RANGE frames.")
 	}
 	value, err := b.Distance.Eval(ctx)
 	count, isValid := ToUnsigned(value)
@@ -74,11 +66,11 @@ func (b *FrameBound) bindLimit(ctx *Context, order []SortKey) error {
 	}
 	switch isTemporal := key.ValueType.Kind.IsTemporal(); {
 	case !isTemporal && !key.ValueType.IsNumber():
-		return sqlerror.New(rangeOrderType, "Window '<unnamed window>' with RANGE N PRECEDING/FOLLOWING frame requires exactly one ORDER BY expression, of numeric or temporal type")
+		return sqlerror.New(sqlerror.WindowRangeFrameOrderType, "Window '<unnamed window>' with RANGE N PRECEDING/FOLLOWING frame requires exactly one ORDER BY expression, of numeric or temporal type")
 	case isTemporal && b.Unit == nil:
-		return sqlerror.New(rangeTemporalType, "Window '<unnamed window>' with RANGE frame has ORDER BY expression of datetime type. Only INTERVAL bound value allowed.")
+		return sqlerror.New(sqlerror.WindowRangeFrameTemporalType, "Window '<unnamed window>' with RANGE frame has ORDER BY expression of datetime type. Only INTERVAL bound value allowed.")
 	case !isTemporal && b.Unit != nil:
-		return sqlerror.New(rangeNumericType, "Window '<unnamed window>' with RANGE frame has ORDER BY expression of numeric type, INTERVAL bound value not allowed.")
+		return sqlerror.New(sqlerror.WindowRangeFrameNumericType, "Window '<unnamed window>' with RANGE frame has ORDER BY expression of numeric type, INTERVAL bound value not allowed.")
 	}
 	amount, err := b.Distance.Eval(ctx)
 	if err != nil {

@@ -42,7 +42,6 @@ type JSONTableFallback struct {
 
 // VisitRows calls visit for each row that the table has for document, after storing its values in the registers of output.
 func (t *JSONTable) VisitRows(ctx *Context, document Expression, output []*Column, visit func() error) error {
-	const invalidJSONText, invalidJSONType = 3141, 3146
 	value, err := EvaluateValue(ctx, document)
 	if value.Datum == nil || err != nil {
 		return err
@@ -50,11 +49,11 @@ func (t *JSONTable) VisitRows(ctx *Context, document Expression, output []*Colum
 	parsed, isParsed := value.Datum.(*sqlvalue.JSON)
 	if !isParsed {
 		if value.Type.Class() != sqlvalue.ClassString {
-			return sqlerror.New(invalidJSONType, "Invalid data type for JSON data in argument 1 to function json_table; a JSON string or JSON type is required.")
+			return sqlerror.New(sqlerror.InvalidTypeForJSON, "Invalid data type for JSON data in argument 1 to function json_table; a JSON string or JSON type is required.")
 		}
 		var syntaxError *binaryjson.SyntaxError
 		if parsed, syntaxError = ctx.ParseJSON(value); syntaxError != nil {
-			ctx.Fail(invalidJSONText, "Invalid JSON text in argument 1 to function json_table: %v", syntaxError)
+			ctx.Fail(sqlerror.InvalidJSONTextInParameter, "Invalid JSON text in argument 1 to function json_table: %v", syntaxError)
 		}
 		if ctx.HasFailed() {
 			return ctx.TakeError()
@@ -108,7 +107,7 @@ func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, posit
 	case c.TestsExistence:
 		value = &binaryjson.Node{Kind: binaryjson.KindInt, Bits: uint64(min(len(matches), 1))}
 	case len(matches) == 0 && c.OnEmpty.Fails:
-		return nil, sqlerror.New(3665, "Missing value for JSON_TABLE column '%s'", c.Name)
+		return nil, sqlerror.New(sqlerror.MissingJSONTableValue, "Missing value for JSON_TABLE column '%s'", c.Name)
 	case len(matches) == 0:
 		return c.OnEmpty.Value, nil
 	case len(matches) == 1:
@@ -120,7 +119,7 @@ func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, posit
 		}
 	}
 	datum, err := c.Convert(state, value)
-	if err != nil && !c.OnError.Fails && !sqlerror.HasNumber(err, 1235) && !sqlerror.HasNumber(err, 3170) {
+	if err != nil && !c.OnError.Fails && !sqlerror.HasNumber(err, sqlerror.NotSupportedYet) && !sqlerror.HasNumber(err, sqlerror.CapacityExceeded) {
 		return c.OnError.Value, nil
 	}
 	return datum, err
@@ -138,7 +137,7 @@ func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue
 	case kind == catalog.KindJSON:
 		return cloneContent(value.Datum), nil
 	case node.Kind == binaryjson.KindArray || node.Kind == binaryjson.KindObject:
-		return nil, sqlerror.New(3666, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name)
+		return nil, sqlerror.New(sqlerror.WrongJSONTableValue, "Can't store an array or an object in the scalar JSON_TABLE column '%s'", c.Name)
 	case (kind == catalog.KindDouble || kind == catalog.KindFloat) && node.Kind == binaryjson.KindString && len(node.Bytes) == 0:
 		return float64(0), nil
 	case kind.IsNumeric():
@@ -151,7 +150,7 @@ func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue
 		}
 		value = sqlvalue.Value{Type: sqlvalue.TypeJSONText, Datum: text}
 	case kind.IsTemporal():
-		return nil, sqlerror.New(3156, "Invalid JSON value for CAST to DATE/TIME/DATETIME/TIMESTAMP from column %s at row 1", c.Name)
+		return nil, sqlerror.New(sqlerror.InvalidJSONValueForCast, "Invalid JSON value for CAST to DATE/TIME/DATETIME/TIMESTAMP from column %s at row 1", c.Name)
 	case !kind.IsString():
 		return nil, sqlerror.NewUnsupported("a JSON value other than a string in the %s column '%s' of JSON_TABLE", kind, c.Name)
 	case node.Kind == binaryjson.KindOpaque:

@@ -48,7 +48,7 @@ func (a *MemoryAccount) Reserve(byteCount int) error {
 		grant := missing + memoryGrantSize
 		if a.Pool.used.Add(grant) > a.Pool.Limit {
 			a.Pool.used.Add(-grant)
-			return sqlerror.New(3170, "Memory capacity of %d bytes for running statements exceeded. "+
+			return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for running statements exceeded. "+
 				"Add an index or a LIMIT, use shorter statements or values, or raise the node's memory budget", a.Pool.Limit)
 		}
 		a.granted += grant

@@ -102,7 +102,7 @@ type rowComparator []Comparator
 func newRowComparator(ctx *Context, comparison Comparison, left, right Expression) (rows rowComparator, err error) {
 	leftElements, rightElements := ListElements(left), ListElements(right)
 	if len(leftElements) != len(rightElements) {
-		return nil, sqlerror.New(operandColumns, "Operand should contain %d column(s)", len(leftElements))
+		return nil, sqlerror.New(sqlerror.OperandColumns, "Operand should contain %d column(s)", len(leftElements))
 	}
 	rows = make(rowComparator, len(leftElements))
 	for i := 0; i < len(rows) && err == nil; i++ {

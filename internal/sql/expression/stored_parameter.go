@@ -27,7 +27,6 @@ func (f *Facts) RecordStoredText(value Expression, t *catalog.Type) {
 // checkStoredTexts fails if a parameter has a character that its column lacks. Neither IGNORE nor sql_mode changes that.
 // Malformed text is left to the store.
 func (f *Facts) checkStoredTexts(ctx *Context) error {
-	const impossibleConversion = 3988
 	if !ctx.DerivesParameterTypes() {
 		return nil
 	}
@@ -35,7 +34,7 @@ func (f *Facts) checkStoredTexts(ctx *Context) error {
 		text, _ := ctx.Parameters[stored.parameter.Index].(string)
 		source := stored.parameter.ValueType.Collation
 		if _, isExact := sqlvalue.Transcode(text, stored.collation, source); !isExact && sqlvalue.GetValidLength(text, source) == len(text) {
-			return sqlerror.New(impossibleConversion, "Conversion from collation %s into %s impossible for parameter", source.Name(), stored.collation.Name())
+			return sqlerror.New(sqlerror.ImpossibleStringConversion, "Conversion from collation %s into %s impossible for parameter", source.Name(), stored.collation.Name())
 		}
 	}
 	return nil

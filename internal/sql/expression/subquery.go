@@ -8,7 +8,7 @@ import (
 )
 
 // ErrSeveralRows is the error of a scalar subquery with more than one row.
-var ErrSeveralRows = sqlerror.New(1242, "Subquery returns more than 1 row")
+var ErrSeveralRows = sqlerror.New(sqlerror.SubqueryHasManyRows, "Subquery returns more than 1 row")
 
 // Relation is a node of package plan.
 type Relation interface{ Columns() []*Column }

@@ -80,7 +80,7 @@ func (c *cursor) parseCallOf(nameToken lexer.Token) ast.Expression {
 	switch {
 	case c.Token.Offset > nameToken.EndOffset() && c.mode.RejectsSpacedCalls && c.definition == nil && slices.ContainsFunc(lexer.CallOnlyNames, nameToken.Is):
 		c.parseArguments(anyArity)
-		c.Fail(sqlerror.New(1630, "FUNCTION %s does not exist. Remove the space before its parenthesis, or add IGNORE_SPACE to sql_mode", name))
+		c.Fail(sqlerror.New(sqlerror.FunctionInexistentNameCollision, "FUNCTION %s does not exist. Remove the space before its parenthesis, or add IGNORE_SPACE to sql_mode", name))
 	case function.form == formAggregate, function.form == formDistinctAggregate:
 		c.parseAggregate(call, function)
 	case function.form == formGeneric, nameToken.Kind == lexer.QuotedIdentifier:

@@ -6,8 +6,6 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-const functionNeedsAlias = 3667
-
 func (c *cursor) parseJSONTable() ast.TableExpression {
 	table := &ast.JSONTable{Document: c.parseExpression()}
 	c.Expect(",")
@@ -15,7 +13,7 @@ func (c *cursor) parseJSONTable() ast.TableExpression {
 	c.Expect(")")
 	table.Label = c.parseTableAlias()
 	if table.Alias = c.foldName(table.Label); table.Alias == "" {
-		c.Fail(sqlerror.New(functionNeedsAlias, "Every table function must have an alias."))
+		c.Fail(sqlerror.New(sqlerror.TableFunctionMustHaveAlias, "Every table function must have an alias."))
 	}
 	return table
 }

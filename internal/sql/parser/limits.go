@@ -14,8 +14,6 @@ const (
 	TreeBytesPerToken = 100
 	// reservationStep is the number of tokens for which memory is reserved at once.
 	reservationStep = 1024
-
-	stackOverrun = 1436
 )
 
 // enterSubtree and leaveSubtree surround each recursive step: defer c.leaveSubtree(c.enterSubtree()).
@@ -43,7 +41,7 @@ func (c *cursor) checkLimits() {
 		c.Fail(sqlerror.NewUnsupported("a definition with more than %d nested parentheses or %d levels of operators", maxDefinitionDepth, MaxTreeHeight))
 	}
 	if c.ParenthesisDepth > MaxParenthesisDepth && c.definition == nil || c.depth+c.height > MaxTreeHeight {
-		c.Fail(sqlerror.New(stackOverrun, "Thread stack overrun: the statement exceeds %d nested parentheses or %d levels of operators",
+		c.Fail(sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: the statement exceeds %d nested parentheses or %d levels of operators",
 			MaxParenthesisDepth, MaxTreeHeight))
 	}
 	if tokenCount := c.TokenCount - c.reservedCount; tokenCount >= reservationStep && c.reserveTokens != nil {

@@ -27,7 +27,7 @@ func Parse(text string, mode Mode, reserveTokens func(tokenCount int) error) (St
 func (c *cursor) parseFirstStatement() (Statement, string, error) {
 	text := c.text
 	if c.Err() == nil && strings.Trim(text, " \t\r\n;") == "" {
-		return Statement{}, "", sqlerror.New(1065, "Query was empty")
+		return Statement{}, "", sqlerror.New(sqlerror.EmptyQuery, "Query was empty")
 	}
 	parsed := c.parseCommand()
 	if !c.IsAtEnd() || len(c.spans) > 0 {

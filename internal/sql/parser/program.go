@@ -134,7 +134,7 @@ func (c *cursor) parseCharacteristics(program *ast.Program) {
 
 func (c *cursor) parseProgramStatement() ast.Command {
 	if c.blockDepth++; c.blockDepth > maxBlockDepth {
-		c.Fail(sqlerror.New(1436, "Thread stack overrun: the program exceeds %d nested statements", maxBlockDepth))
+		c.Fail(sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: the program exceeds %d nested statements", maxBlockDepth))
 	}
 	defer func() { c.blockDepth-- }()
 	label := ""
@@ -187,7 +187,7 @@ func (c *cursor) parseEnd(label string, keywords ...string) {
 	c.Expect(append([]string{"end"}, keywords...)...)
 	if label != "" && !c.IsAtEnd() {
 		if endLabel := c.parseLowercaseIdentifier(); endLabel != label {
-			c.Fail(sqlerror.New(1310, "End-label %s without match", endLabel))
+			c.Fail(sqlerror.New(sqlerror.EndLabelMismatch, "End-label %s without match", endLabel))
 		}
 	}
 }
@@ -274,7 +274,7 @@ func (c *cursor) parseCondition() ast.Condition {
 		c.Accept("value")
 		state := c.parseIdentifierOrString()
 		if len(state) != len("HY000") || strings.HasPrefix(state, "00") || strings.Trim(state, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
-			c.Fail(sqlerror.New(1407, "Bad SQLSTATE: '%s'", state))
+			c.Fail(sqlerror.New(sqlerror.RoutineBadSQLState, "Bad SQLSTATE: '%s'", state))
 		}
 		return ast.Condition{SQLState: state}
 	case c.Accept("not", "found"):
@@ -310,10 +310,9 @@ func (c *cursor) parseSignal() ast.Command {
 	if c.Accept("set") {
 		isAssigned := map[ast.Variable]bool{}
 		signal.Items = parseList(c, func() ast.Assignment {
-			const duplicateConditionItem = 1641
 			item := c.parseAssignment(ast.ScopeBare)
 			if isAssigned[item.Variable] {
-				c.Fail(&sqlerror.Error{Number: duplicateConditionItem, SQLState: "42000", Message: "Duplicate condition information item '" + item.Name + "'"})
+				c.Fail(&sqlerror.Error{Number: sqlerror.DuplicateSignalSet, SQLState: "42000", Message: "Duplicate condition information item '" + item.Name + "'"})
 			}
 			isAssigned[item.Variable] = true
 			return item

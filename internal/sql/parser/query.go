@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	maxParameters       = 65535
-	tooManyPlaceholders = 1390
+	maxParameters = 65535
 )
 
 // ParseQuery parses text that holds exactly one query.
@@ -53,7 +52,7 @@ func (c *cursor) buildQuery(parseTree func() ast.Statement) *ast.Query {
 	query.Tree = parseTree()
 	query.Text, query.TokenCount = c.getSourceSince(startOffset), query.TokenCount+c.TokenCount-startCount
 	if c.parameterCount += query.ParameterCount; c.parameterCount > maxParameters {
-		c.Fail(sqlerror.New(tooManyPlaceholders, "Prepared statement contains too many placeholders"))
+		c.Fail(sqlerror.New(sqlerror.TooManyPlaceholders, "Prepared statement contains too many placeholders"))
 	}
 	return query
 }

@@ -9,11 +9,6 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-const (
-	multipleIntoClauses = 3953
-	misplacedInto       = 3954
-)
-
 // isAtQuery reports whether a query that is not in parentheses is next.
 func (c *cursor) isAtQuery() bool {
 	return c.IsAt("select", "with", "table") || c.Token.Is("values") && c.Peek().Is("row")
@@ -194,7 +189,7 @@ func (c *cursor) parseLock() ast.Lock {
 }
 
 func (c *cursor) failMisplacedInto() {
-	c.Fail(sqlerror.New(misplacedInto, "Misplaced INTO clause, INTO is not allowed inside subqueries, and must be placed at end of UNION clauses."))
+	c.Fail(sqlerror.New(sqlerror.MisplacedInto, "Misplaced INTO clause, INTO is not allowed inside subqueries, and must be placed at end of UNION clauses."))
 }
 
 // parseInto parses an INTO clause, if one is next.
@@ -205,7 +200,7 @@ func (c *cursor) parseInto() {
 	case c.IsAt("outfile", "dumpfile"):
 		c.Fail(sqlerror.New(sqlerror.OptionPrevents, "The MySQL server is running with the --secure-file-priv option so it cannot execute this statement"))
 	case c.query.Into != nil:
-		c.Fail(sqlerror.New(multipleIntoClauses, "Multiple INTO clauses in one query block."))
+		c.Fail(sqlerror.New(sqlerror.MultipleIntoClauses, "Multiple INTO clauses in one query block."))
 	case c.subqueryDepth > 0 || c.query.Writes:
 		c.failMisplacedInto()
 	}

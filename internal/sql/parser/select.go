@@ -12,8 +12,6 @@ import (
 const (
 	// maxItemNameLength is the number of bytes of an expression's text that MySQL keeps as its name.
 	maxItemNameLength = 255
-
-	misplacedOption = 1234
 )
 
 func (c *cursor) parseSelect() *ast.Select {
@@ -55,7 +53,7 @@ func (c *cursor) parseSelectOptions(block *ast.Select) {
 		case "high_priority", "sql_buffer_result":
 			block.BuffersResult = block.BuffersResult || option == "sql_buffer_result"
 			if c.subqueryDepth > 0 || c.isAfterSetOperator {
-				c.Fail(sqlerror.New(misplacedOption, "Incorrect usage/placement of '%s'", strings.ToUpper(option)))
+				c.Fail(sqlerror.New(sqlerror.CannotUseOptionHere, "Incorrect usage/placement of '%s'", strings.ToUpper(option)))
 			}
 		case "":
 			if hasAll && block.Distinct {

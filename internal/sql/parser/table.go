@@ -9,8 +9,6 @@ import (
 
 const (
 	maxJoinTableCount = 61
-
-	derivedTableNeedsName = 1248
 )
 
 func (c *cursor) parseTables() []ast.TableExpression { return parseList(c, c.parseJoinedTable) }
@@ -131,7 +129,7 @@ func (c *cursor) completeTableFactor(query ast.QueryExpression, tables ast.Table
 func (c *cursor) parseDerivedTableAlias(query ast.QueryExpression) *ast.DerivedTable {
 	derived := &ast.DerivedTable{Query: query, Label: c.parseTableAlias(), Columns: c.parseOptionalIdentifiers()}
 	if derived.Alias = c.foldName(derived.Label); derived.Alias == "" {
-		c.Fail(sqlerror.New(derivedTableNeedsName, "Every derived table must have its own alias"))
+		c.Fail(sqlerror.New(sqlerror.DerivedMustHaveAlias, "Every derived table must have its own alias"))
 	}
 	return derived
 }

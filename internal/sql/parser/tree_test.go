@@ -90,7 +90,7 @@ func TestTreeHeightIsBounded(t *testing.T) {
 		"DO " + strings.Repeat("(", 10) + "1" + strings.Repeat(strings.Repeat("+1", count/10)+")", 10),
 	} {
 		_, _, err := Parse(text, Mode{}, nil)
-		assert.True(t, sqlerror.HasNumber(err, stackOverrun), "%.40s: %.100v", text, err)
+		assert.True(t, sqlerror.HasNumber(err, sqlerror.StackOverrunNeedMore), "%.40s: %.100v", text, err)
 	}
 }
 

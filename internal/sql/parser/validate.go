@@ -41,12 +41,12 @@ type validator struct {
 func ValidateProgram(p *ast.Program, environment Environment) error {
 	v := validator{environment: environment, values: map[declaredName]string{}, isFunction: p.ReturnType != "", allowsResults: p.AllowsResults}
 	for _, parameter := range p.Parameters {
-		v.declare("variable", parameter.Name, 1330)
+		v.declare("variable", parameter.Name, sqlerror.RoutineDuplicateParameter)
 		v.values[declaredName{"variable", parameter.Name}] = parameter.Type
 		v.record(environment.CheckType(parameter.Type))
 	}
 	v.check(p.Body)
-	v.failIf(v.isFunction && !v.hasReturn, 1320, "No RETURN found in FUNCTION%s", "")
+	v.failIf(v.isFunction && !v.hasReturn, sqlerror.RoutineNoReturn, "No RETURN found in FUNCTION%s", "")
 	return v.err
 }
 
@@ -66,7 +66,7 @@ func (v *validator) checkQueries(queries ...*ast.Query) {
 
 func (v *validator) checkTargets(targets []ast.Variable) {
 	for _, target := range targets {
-		v.failIf(target.Scope == ast.ScopeBare && (target.Qualifier != "" || !v.isVisible("variable", target.Name)), 1327, "Undeclared variable: %s", target.Name)
+		v.failIf(target.Scope == ast.ScopeBare && (target.Qualifier != "" || !v.isVisible("variable", target.Name)), sqlerror.RoutineUndeclaredVariable, "Undeclared variable: %s", target.Name)
 	}
 }
 
@@ -91,7 +91,7 @@ func (v *validator) checkLimits(query *ast.Query) {
 func (v *validator) checkDefaults(query *ast.Query) {
 	ast.Walk(query.Tree, func(node ast.Node) bool {
 		if call, isDefault := node.(*ast.Default); isDefault && call.Column != nil && call.Column.Table.Name == "" {
-			v.failIf(v.isVisible("variable", strings.ToLower(call.Column.Name)), 1166, "Incorrect column name '%s'", call.Column.Name)
+			v.failIf(v.isVisible("variable", strings.ToLower(call.Column.Name)), sqlerror.WrongColumnName, "Incorrect column name '%s'", call.Column.Name)
 		}
 		return true
 	})
@@ -104,17 +104,17 @@ func (v *validator) checkAssignment(assignment ast.Assignment) {
 		v.failIf(strings.EqualFold(assignment.Word, "default"), sqlerror.ParseError, "You have an error in your SQL syntax near '%s'", assignment.Word)
 	case assignment.Scope != ast.ScopeUser && assignment.Qualifier != "new" && assignment.Qualifier != "old":
 		v.record(v.environment.CheckSystemVariable(assignment.Name))
-		v.failIf(assignment.Name == "autocommit" && !v.allowsResults, 1445, "Not allowed to set %s from a stored function or trigger", assignment.Name)
+		v.failIf(assignment.Name == "autocommit" && !v.allowsResults, sqlerror.RoutineCannotSetAutocommit, "Not allowed to set %s from a stored function or trigger", assignment.Name)
 	}
 }
 
 func (v *validator) checkDDL(statement *ast.DDL) {
 	v.checkCommit(!statement.IsTemporary)
 	c := lexer.NewCursor(statement.Text, lexer.Mode{})
-	v.failIf(statement.Program != nil && statement.Program.IsEvent, 1576, "Recursion of %s DDL statements is forbidden when body is present", "EVENT")
-	v.failIf(statement.Program != nil, 1303, "Can't create a %s from within another stored routine", "stored program")
-	v.failIf(c.Peek().Is("procedure") || c.Peek().Is("function"), 1357, "Can't drop or alter a %s from within another stored routine", "routine")
-	v.failIf(c.Accept("alter", "view"), 1314, "%s is not allowed in stored procedures", "ALTER VIEW")
+	v.failIf(statement.Program != nil && statement.Program.IsEvent, sqlerror.EventRecursionForbidden, "Recursion of %s DDL statements is forbidden when body is present", "EVENT")
+	v.failIf(statement.Program != nil, sqlerror.RoutineNoRecursiveCreate, "Can't create a %s from within another stored routine", "stored program")
+	v.failIf(c.Peek().Is("procedure") || c.Peek().Is("function"), sqlerror.RoutineNoDropRoutine, "Can't drop or alter a %s from within another stored routine", "routine")
+	v.failIf(c.Accept("alter", "view"), sqlerror.RoutineBadStatement, "%s is not allowed in stored procedures", "ALTER VIEW")
 	v.record(v.environment.CheckDDL(statement))
 }
 
@@ -137,7 +137,7 @@ func (v *validator) isVisible(namespace, name string) bool {
 func (v *validator) checkScope(statements []ast.Command, labels ...declaredName) {
 	visible, blockStart, values := v.visible, v.blockStart, maps.Clone(v.values)
 	if len(labels) > 0 && labels[0].name != "" {
-		v.failIf(slices.Contains(visible, labels[0]), 1309, "Redefining label %s", labels[0].name)
+		v.failIf(slices.Contains(visible, labels[0]), sqlerror.RoutineLabelRedefine, "Redefining label %s", labels[0].name)
 	}
 	v.visible = append(slices.Clip(visible), labels...)
 	v.blockStart = len(v.visible)
@@ -153,7 +153,7 @@ func (v *validator) checkScope(statements []ast.Command, labels ...declaredName)
 		case *ast.DeclareHandler:
 			rank = 2
 		}
-		v.failIf(rank < previousRank, []uint16{0, 1337, 1338 - uint16(1-min(rank, 1)), sqlerror.ParseError}[previousRank], "Declaration out of order%s", "")
+		v.failIf(rank < previousRank, []uint16{0, sqlerror.RoutineVariableOrConditionAfterCursorOrHandler, sqlerror.RoutineCursorAfterHandler - uint16(1-min(rank, 1)), sqlerror.ParseError}[previousRank], "Declaration out of order%s", "")
 		previousRank = rank
 		v.check(statement)
 	}
@@ -161,15 +161,15 @@ func (v *validator) checkScope(statements []ast.Command, labels ...declaredName)
 }
 
 func (v *validator) checkCondition(condition ast.Condition) {
-	v.failIf(condition.Name != "" && !v.isVisible("condition", condition.Name), 1319, "Undefined CONDITION: %s", condition.Name)
+	v.failIf(condition.Name != "" && !v.isVisible("condition", condition.Name), sqlerror.RoutineConditionMismatch, "Undefined CONDITION: %s", condition.Name)
 }
 
 func (v *validator) checkResultSet(returnsRows bool) {
-	v.failIf(returnsRows && !v.allowsResults, 1415, "Not allowed to return a result set from a %s", "function or trigger")
+	v.failIf(returnsRows && !v.allowsResults, sqlerror.RoutineNoResultSet, "Not allowed to return a result set from a %s", "function or trigger")
 }
 
 func (v *validator) checkCommit(commits bool) {
-	v.failIf(commits && !v.allowsResults, 1422, "Explicit or implicit commit is not allowed in %s.", "stored function or trigger")
+	v.failIf(commits && !v.allowsResults, sqlerror.CommitNotAllowedInStoredFunctionOrTrigger, "Explicit or implicit commit is not allowed in %s.", "stored function or trigger")
 }
 
 func (v *validator) check(statement ast.Command) {
@@ -189,23 +189,23 @@ func (v *validator) check(statement ast.Command) {
 		v.record(v.environment.CheckType(statement.Type))
 		v.checkQueries(statement.Default)
 		for _, name := range statement.Names {
-			v.declare("variable", name, 1331)
+			v.declare("variable", name, sqlerror.RoutineDuplicateVariable)
 			v.values[declaredName{"variable", name}] = statement.Type
 		}
 	case *ast.DeclareCondition:
 		v.values[declaredName{"condition", statement.Name}] = fmt.Sprint(statement.Condition)
-		if v.declare("condition", statement.Name, 1332); statement.Condition.SQLState != "" {
+		if v.declare("condition", statement.Name, sqlerror.RoutineDuplicateCondition); statement.Condition.SQLState != "" {
 			v.visible = append(v.visible, declaredName{"sqlstate", statement.Name})
 		}
 	case *ast.DeclareCursor:
-		v.declare("cursor", statement.Name, 1333)
-		v.failIf(statement.Query.Into != nil, 1323, "Cursor SELECT must not have %s", "INTO")
+		v.declare("cursor", statement.Name, sqlerror.RoutineDuplicateCursor)
+		v.failIf(statement.Query.Into != nil, sqlerror.RoutineBadCursorSelect, "Cursor SELECT must not have %s", "INTO")
 		v.failIf(statement.Query.Writes, sqlerror.ParseError, "You have an error in your SQL syntax near '%.40s'", statement.Query.Text)
 		v.checkQueries(statement.Query)
 	case *ast.DeclareHandler:
 		for _, condition := range statement.Conditions {
 			v.checkCondition(condition)
-			v.declare("handler", cmp.Or(v.values[declaredName{"condition", condition.Name}], fmt.Sprint(condition)), 1413)
+			v.declare("handler", cmp.Or(v.values[declaredName{"condition", condition.Name}], fmt.Sprint(condition)), sqlerror.RoutineDuplicateHandler)
 		}
 		// A handler sees no label outside its body.
 		visible := v.visible
@@ -213,7 +213,7 @@ func (v *validator) check(statement ast.Command) {
 		v.checkScope([]ast.Command{statement.Body})
 		v.visible = visible
 	case *ast.CursorOperation:
-		v.failIf(!v.isVisible("cursor", statement.Name), 1324, "Undefined CURSOR: %s", statement.Name)
+		v.failIf(!v.isVisible("cursor", statement.Name), sqlerror.RoutineCursorMismatch, "Undefined CURSOR: %s", statement.Name)
 		v.checkTargets(statement.Into)
 	case *ast.GetDiagnostics:
 		v.checkTargets(statement.Targets)
@@ -226,25 +226,25 @@ func (v *validator) check(statement ast.Command) {
 			v.checkQueries(argument.Value)
 		}
 	case *ast.Flush:
-		v.failIf(!v.allowsResults, 1336, "%s is not allowed in stored function or trigger", "FLUSH")
+		v.failIf(!v.allowsResults, sqlerror.StatementNotAllowedInStoredFunctionOrTrigger, "%s is not allowed in stored function or trigger", "FLUSH")
 	case *ast.Jump:
 		v.failIf(!v.isVisible("label", statement.Label) || statement.Iterates && !v.isVisible("loop", statement.Label),
-			1308, "LEAVE or ITERATE with no matching label: %s", statement.Label)
+			sqlerror.RoutineLabelMismatch, "LEAVE or ITERATE with no matching label: %s", statement.Label)
 	case *ast.Signal:
 		v.checkCondition(statement.Condition)
 		v.failIf(statement.Condition.Name != "" && !v.isVisible("sqlstate", statement.Condition.Name),
-			1646, "SIGNAL/RESIGNAL can only use a CONDITION defined with SQLSTATE%s", "")
+			sqlerror.SignalBadConditionType, "SIGNAL/RESIGNAL can only use a CONDITION defined with SQLSTATE%s", "")
 	case *ast.Return:
 		v.hasReturn = true
 		v.checkQueries(statement.Value)
-		v.failIf(!v.isFunction, 1313, "RETURN is only allowed in a FUNCTION%s", "")
+		v.failIf(!v.isFunction, sqlerror.RoutineBadReturn, "RETURN is only allowed in a FUNCTION%s", "")
 	case *ast.Query:
 		v.checkQueries(statement)
 		_, isLoad := statement.Tree.(*ast.Load)
-		v.failIf(isLoad, 1314, "%s is not allowed in stored procedures", "LOAD DATA")
+		v.failIf(isLoad, sqlerror.RoutineBadStatement, "%s is not allowed in stored procedures", "LOAD DATA")
 		v.checkResultSet(!statement.Writes && statement.Into == nil && !statement.DiscardsRows)
 	case *ast.Maintenance:
-		v.failIf(statement.Operation == "check", 1314, "%s is not allowed in stored procedures", "CHECK")
+		v.failIf(statement.Operation == "check", sqlerror.RoutineBadStatement, "%s is not allowed in stored procedures", "CHECK")
 		v.checkResultSet(true)
 	case *ast.Show, *ast.ShowCreate, *ast.Explain:
 		v.checkResultSet(true)
@@ -253,10 +253,10 @@ func (v *validator) check(statement ast.Command) {
 	case *ast.DDL:
 		v.checkDDL(statement)
 	case *ast.Prepare, *ast.Execute, *ast.Deallocate:
-		v.failIf(!v.allowsResults, 1336, "%s is not allowed in stored function or trigger", "Dynamic SQL")
+		v.failIf(!v.allowsResults, sqlerror.StatementNotAllowedInStoredFunctionOrTrigger, "%s is not allowed in stored function or trigger", "Dynamic SQL")
 	case *ast.Use:
-		v.failIf(true, 1314, "%s is not allowed in stored procedures", "USE")
+		v.failIf(true, sqlerror.RoutineBadStatement, "%s is not allowed in stored procedures", "USE")
 	case *ast.LockTables, *ast.UnlockTables:
-		v.failIf(true, 1314, "%s is not allowed in stored procedures", "LOCK")
+		v.failIf(true, sqlerror.RoutineBadStatement, "%s is not allowed in stored procedures", "LOCK")
 	}
 }

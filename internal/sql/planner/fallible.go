@@ -27,11 +27,10 @@ func needsJoinedRow(condition plan.Expression, input plan.Node) bool {
 
 // newPrefilter returns condition, except that a row for which it fails passes. The condition itself then decides after the join.
 func newPrefilter(condition plan.Expression) plan.Expression {
-	const valueOutOfRange, invalidJSONText = 1690, 3141
 	prefilter, _ := expression.NewFunction(&expression.FunctionDefinition{Name: "prefilter", MaximumCount: 1, Type: sqlvalue.TypeBoolean, IsStable: true,
 		EvaluateLazily: func(ctx *expression.Context, conditions []plan.Expression) (sqlvalue.Datum, error) {
 			isTrue, err := expression.TestConditions(ctx, conditions)
-			if sqlerror.HasNumber(err, valueOutOfRange) || sqlerror.HasNumber(err, invalidJSONText) {
+			if sqlerror.HasNumber(err, sqlerror.DataOutOfRange) || sqlerror.HasNumber(err, sqlerror.InvalidJSONTextInParameter) {
 				isTrue, err = true, nil
 			}
 			return sqlvalue.NewBoolean(isTrue), err

@@ -13,7 +13,7 @@ import (
 const maxCursorBytes = 64 << 20
 
 // ErrNoData is the condition NOT FOUND of FETCH and SELECT ... INTO.
-var ErrNoData = sqlerror.New(1329, "No data - zero rows fetched, selected, or processed")
+var ErrNoData = sqlerror.New(sqlerror.RoutineFetchNoData, "No data - zero rows fetched, selected, or processed")
 
 // CursorRows holds the unread rows of an open cursor.
 type CursorRows struct {
@@ -27,7 +27,7 @@ func (c *CursorRows) Reset(columnCount int) { *c = CursorRows{columnCount: colum
 // AddRow takes ownership of row, which has byteCount bytes.
 func (c *CursorRows) AddRow(ctx *expression.Context, row []sqlvalue.Value, byteCount int) error {
 	if c.byteCount += byteCount; c.byteCount > maxCursorBytes {
-		return sqlerror.New(3170, "Memory capacity of %d bytes for a cursor exceeded", maxCursorBytes)
+		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for a cursor exceeded", maxCursorBytes)
 	}
 	c.rows = append(c.rows, convertCursorRow(ctx, row))
 	return nil
@@ -50,18 +50,18 @@ func (i *interpreter) runCursorOperation(ctx *expression.Context, operation *ast
 	}
 	switch {
 	case found == nil:
-		return sqlerror.New(1324, "Undefined CURSOR: %s", operation.Name)
+		return sqlerror.New(sqlerror.RoutineCursorMismatch, "Undefined CURSOR: %s", operation.Name)
 	case operation.Operation == "open" && found.isOpen:
-		return sqlerror.New(1325, "Cursor is already open")
+		return sqlerror.New(sqlerror.RoutineCursorAlreadyOpen, "Cursor is already open")
 	case operation.Operation == "open":
 		return i.openCursor(ctx, found)
 	case !found.isOpen:
-		return sqlerror.New(1326, "Cursor is not open")
+		return sqlerror.New(sqlerror.RoutineCursorNotOpen, "Cursor is not open")
 	case operation.Operation == "close":
 		found.isOpen, found.rows = false, nil
 		return nil
 	case found.columnCount != len(operation.Into):
-		return sqlerror.New(1328, "Incorrect number of FETCH variables")
+		return sqlerror.New(sqlerror.WrongFetchVariableCount, "Incorrect number of FETCH variables")
 	}
 	for found.pendingFetchCount++; found.pendingFetchCount > 0; found.pendingFetchCount-- {
 		if len(found.rows) == 0 {

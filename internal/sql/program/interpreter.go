@@ -57,11 +57,11 @@ func (i *interpreter) runBody(ctx *expression.Context) error {
 	}
 	switch jump, isTransfer := errors.AsType[*transfer](err); {
 	case isTransfer && jump.jump != nil:
-		return sqlerror.New(1308, "LEAVE or ITERATE with no matching label: %s", jump.jump.Label)
+		return sqlerror.New(sqlerror.RoutineLabelMismatch, "LEAVE or ITERATE with no matching label: %s", jump.jump.Label)
 	case isTransfer:
 		return nil
 	case err == nil && i.Result != nil && !i.hasResult:
-		return sqlerror.New(1321, "FUNCTION %s ended without RETURN", i.Program.Object.Name)
+		return sqlerror.New(sqlerror.RoutineNoReturnEnd, "FUNCTION %s ended without RETURN", i.Program.Object.Name)
 	}
 	return err
 }
@@ -214,7 +214,7 @@ func (i *interpreter) runConditional(ctx *expression.Context, conditional *ast.C
 		return i.runList(ctx, branch.Statements)
 	}
 	if conditional.IsCase {
-		return sqlerror.New(1339, "Case not found for CASE statement")
+		return sqlerror.New(sqlerror.RoutineCaseNotFound, "Case not found for CASE statement")
 	}
 	return nil
 }
@@ -263,7 +263,7 @@ func (i *interpreter) runSimple(ctx *expression.Context, statement ast.Command) 
 		return i.runCursorOperation(ctx, statement)
 	case *ast.Return:
 		if i.Result == nil {
-			return sqlerror.New(1313, "RETURN is only allowed in a FUNCTION")
+			return sqlerror.New(sqlerror.RoutineBadReturn, "RETURN is only allowed in a FUNCTION")
 		}
 		i.hasResult = true
 		return i.host.AssignResult(ctx, i.Result, statement.Value)

@@ -33,21 +33,21 @@ func (i *Invocation) ExecuteSignal(ctx *expression.Context, host SignalHost, sig
 	}
 	if signal.IsResignal {
 		if i == nil || i.handled == nil {
-			return sqlerror.New(1645, "RESIGNAL when handler not active")
+			return sqlerror.New(sqlerror.ResignalWithoutActiveHandler, "RESIGNAL when handler not active")
 		}
 		raised = i.handled.Error
 	}
 	switch message := raised.Message; {
 	case condition.Name != "":
-		return sqlerror.New(1319, "Undefined CONDITION: %s", condition.Name)
+		return sqlerror.New(sqlerror.RoutineConditionMismatch, "Undefined CONDITION: %s", condition.Name)
 	case condition.Number != 0 || condition.Class != "":
-		return sqlerror.New(1646, "SIGNAL/RESIGNAL can only use a CONDITION defined with SQLSTATE")
+		return sqlerror.New(sqlerror.SignalBadConditionType, "SIGNAL/RESIGNAL can only use a CONDITION defined with SQLSTATE")
 	case strings.HasPrefix(condition.SQLState, "01"):
-		raised = sqlerror.Error{Number: 1642, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined warning condition")}
+		raised = sqlerror.Error{Number: sqlerror.SignalWarning, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined warning condition")}
 	case strings.HasPrefix(condition.SQLState, "02"):
-		raised = sqlerror.Error{Number: 1643, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined not found condition")}
+		raised = sqlerror.Error{Number: sqlerror.SignalNotFound, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined not found condition")}
 	case condition.SQLState != "":
-		raised = sqlerror.Error{Number: 1644, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined exception condition")}
+		raised = sqlerror.Error{Number: sqlerror.SignalException, SQLState: condition.SQLState, Message: cmp.Or(message, "Unhandled user-defined exception condition")}
 	}
 	for _, item := range signal.Items {
 		if err := setSignalItem(ctx, host, &raised, item); err != nil {

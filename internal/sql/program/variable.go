@@ -37,7 +37,7 @@ func (v *Variable) CheckPrivilege(required accounts.Privilege) error {
 // Assign converts value to the type of v, strictly if ctx.IsStrict is set.
 func (v *Variable) Assign(ctx *expression.Context, value sqlvalue.Value) error {
 	if v.isReadOnly {
-		return sqlerror.New(1362, "Updating of this row is not allowed in this trigger")
+		return sqlerror.New(sqlerror.TriggerCannotChangeRow, "Updating of this row is not allowed in this trigger")
 	}
 	if err := v.CheckPrivilege(accounts.Update); err != nil {
 		return err

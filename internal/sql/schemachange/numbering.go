@@ -88,7 +88,7 @@ func (t *transformer) numberRow() error {
 	}
 	next, isValid := t.numbering.GetNextValue(t.lastValues[index])
 	if _, maximum := rowcodec.GetIntegerRange(&column.Type); next > maximum || !isValid {
-		return sqlerror.New(1467, "Failed to read auto-increment value from storage engine")
+		return sqlerror.New(sqlerror.AutoIncrementReadFailed, "Failed to read auto-increment value from storage engine")
 	}
 	start := len(t.values)
 	t.values, t.lastValues[index] = rowcodec.AppendUint(t.values, &column.Type, next), next

@@ -13,8 +13,6 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-const wrongValue = 1231
-
 // fixedVariables would change results, but only their defaults are implemented.
 var fixedVariables = strings.Fields(`sql_auto_is_null sql_log_bin completion_type insert_id gtid_next lc_time_names
 	binlog_format binlog_row_image
@@ -27,7 +25,7 @@ func (d *Definition) IsFixed() bool { return slices.Contains(fixedVariables, d.N
 
 // NewWrongValueError returns MySQL's error for an invalid value of the variable name.
 func NewWrongValueError(name, text string) error {
-	return sqlerror.New(wrongValue, "Variable '%s' can't be set to the value of '%.200s'", name, text)
+	return sqlerror.New(sqlerror.WrongValueForVariable, "Variable '%s' can't be set to the value of '%.200s'", name, text)
 }
 
 // Parse checks a value and returns its canonical form. It is the inverse of fmt.Sprint. isClamped is true if text is a number
@@ -127,7 +125,7 @@ func normalizeText(name, text string) (string, error) {
 		return normalizeSQLMode(text)
 	case name == "time_zone":
 		if _, ok := sqlvalue.ParseTimeZone(text); !ok {
-			return "", sqlerror.New(1298, "Unknown or incorrect time zone: '%s'", text)
+			return "", sqlerror.New(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%s'", text)
 		}
 		var sign rune
 		var hours, minutes int
@@ -144,7 +142,7 @@ func normalizeText(name, text string) (string, error) {
 			return "", sqlerror.NewUnsupported("the character set %s", text)
 		}
 		if !ok {
-			return "", sqlerror.New(1115, "Unknown character set: '%s'", text)
+			return "", sqlerror.New(sqlerror.UnknownCharacterSet, "Unknown character set: '%s'", text)
 		}
 		if name == "character_set_client" && slices.Contains([]string{"ucs2", "utf16", "utf16le", "utf32"}, collation.CharsetName()) {
 			return "", NewWrongValueError(name, text)
@@ -156,7 +154,7 @@ func normalizeText(name, text string) (string, error) {
 			return "", sqlerror.NewUnsupported("the collation %s", text)
 		}
 		if !ok {
-			return "", sqlerror.New(1273, "Unknown collation: '%s'", text)
+			return "", sqlerror.New(sqlerror.UnknownCollation, "Unknown collation: '%s'", text)
 		}
 		return collation.Name(), nil
 	}

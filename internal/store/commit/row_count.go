@@ -27,5 +27,5 @@ func (e *Epoch) CountRows(ctx context.Context, table *catalog.Table) (count int6
 
 // NewRowLimitError refuses a change after which the old source would need more than limit rows in table.
 func NewRowLimitError(table *catalog.Table, limit int64) error {
-	return sqlerror.New(1114, "The table '%s' is full: the old source, which follows the cluster, can hold %d rows in it", table.Name, limit)
+	return sqlerror.New(sqlerror.TableFull, "The table '%s' is full: the old source, which follows the cluster, can hold %d rows in it", table.Name, limit)
 }

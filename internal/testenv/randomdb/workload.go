@@ -117,10 +117,6 @@ func (w *Workload) connect(ctx context.Context) (*sql.Conn, error) {
 
 // Further MySQL error numbers that random statements cause in normal operation.
 const (
-	errorNoSuchIndex           = 1091
-	errorCascadeDuplicatesKey  = 1761
-	errorCascadeDuplicatesRow  = 1762
-	errorCascadeDepthExceeded  = 3008
 	errorCascadeDepthExceeded9 = 6575
 )
 
@@ -131,8 +127,8 @@ func (w *Workload) runTransaction(ctx context.Context, connection *sql.Conn, ran
 	for _, statement := range statements {
 		_, err := connection.ExecContext(ctx, statement)
 		switch sqlclient.GetErrorNumber(err) {
-		case sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, errorCascadeDuplicatesKey, errorCascadeDuplicatesRow,
-			errorCascadeDepthExceeded, errorCascadeDepthExceeded9:
+		case sqlerror.DuplicateEntry, sqlerror.RowIsReferenced, sqlerror.NoReferencedRow, sqlerror.ForeignDuplicateKeyWithChildInfo, sqlerror.ForeignDuplicateKeyWithoutChildInfo,
+			sqlerror.ForeignKeyDepthExceeded, errorCascadeDepthExceeded9:
 		case sqlerror.Deadlock, sqlerror.LockWaitTimeout:
 			return rollBack(ctx, connection, statements[1])
 		default:
@@ -164,7 +160,7 @@ func (w *Workload) runSchemaChange(ctx context.Context, connection *sql.Conn, ra
 	for _, statement := range change.statements {
 		_, err := connection.ExecContext(ctx, statement)
 		switch sqlclient.GetErrorNumber(err) {
-		case errorNoSuchIndex: // DROP COLUMN also drops the column's indexes, which the model does not track.
+		case sqlerror.CannotDropFieldOrKey: // DROP COLUMN also drops the column's indexes, which the model does not track.
 		case sqlerror.NoReferencedRow: // A table copy found a row written with foreign_key_checks=0.
 			return nil
 		default:

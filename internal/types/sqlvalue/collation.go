@@ -166,11 +166,11 @@ func GetTextRule(t *Type) TextRule {
 func NewCollationError(operation string, types []*Type) error {
 	switch len(types) {
 	case 2:
-		return sqlerror.New(1267, "Illegal mix of collations %s and %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), operation)
+		return sqlerror.New(sqlerror.CannotAggregateTwoCollations, "Illegal mix of collations %s and %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), operation)
 	case 3:
-		return sqlerror.New(1270, "Illegal mix of collations %s, %s, %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), GetTextRule(types[2]), operation)
+		return sqlerror.New(sqlerror.CannotAggregateThreeCollations, "Illegal mix of collations %s, %s, %s for operation '%s'", GetTextRule(types[0]), GetTextRule(types[1]), GetTextRule(types[2]), operation)
 	default:
-		return sqlerror.New(1271, "Illegal mix of collations for operation '%s'", operation)
+		return sqlerror.New(sqlerror.CannotAggregateCollations, "Illegal mix of collations for operation '%s'", operation)
 	}
 }
 

@@ -210,9 +210,9 @@ func (c *Context) WarnInvalidDate(v Value) Datum {
 func (c *Context) failJSON(err error) {
 	switch {
 	case errors.Is(err, binaryjson.ErrTooDeep):
-		c.Fail(3157, "The JSON document exceeds the maximum depth.")
+		c.Fail(sqlerror.JSONDocumentTooDeep, "The JSON document exceeds the maximum depth.")
 	case errors.Is(err, binaryjson.ErrKeyTooLong):
-		c.Fail(3151, "The JSON object contains a key name that is too long.")
+		c.Fail(sqlerror.JSONKeyTooBig, "The JSON object contains a key name that is too long.")
 	default:
 		c.FailWith(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/scalar"
 )
@@ -32,7 +33,7 @@ var TypeJSONText = NewString(catalog.CollationUTF8MB4Binary, CoercibilityImplici
 // ParseJSON parses text. A syntax error is returned; any other error goes to c.
 func (c *Context) ParseJSON(text Value) (document *JSON, syntaxError *binaryjson.SyntaxError) {
 	if text.Type.Collation == catalog.CollationBinary {
-		c.Fail(3144, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
+		c.Fail(sqlerror.InvalidJSONCharset, "Cannot create a JSON value from a string with CHARACTER SET 'binary'.")
 		return &JSON{}, nil
 	}
 	source := c.ToUTF8(text)
@@ -201,7 +202,7 @@ func (c *Context) getJSONNumber(v Value, typeName string) Value {
 	} else {
 		result = Value{TypeNull, nil}
 	}
-	c.Warn(3156, "Invalid JSON value for CAST to %s from column ? at row %d", typeName, c.RowNumber)
+	c.Warn(sqlerror.InvalidJSONValueForCast, "Invalid JSON value for CAST to %s from column ? at row %d", typeName, c.RowNumber)
 	return result
 }
 
@@ -214,7 +215,7 @@ func (c *Context) getJSONTemporal(document *JSON) Value {
 	if result.Type.Kind.IsTemporal() || result.Type.Class() == ClassString {
 		return result
 	}
-	c.Warn(3156, "Invalid JSON value for CAST to DATE/TIME/DATETIME/TIMESTAMP from column ? at row %d", c.RowNumber)
+	c.Warn(sqlerror.InvalidJSONValueForCast, "Invalid JSON value for CAST to DATE/TIME/DATETIME/TIMESTAMP from column ? at row %d", c.RowNumber)
 	return Value{TypeNull, nil}
 }
 

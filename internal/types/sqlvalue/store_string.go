@@ -226,9 +226,9 @@ func (s storer) convertOpaque(v Value) string {
 	g, srid, isValid := geometry.Decode(ViewBytes(content))
 	isCollection := t.Name() == "geomcollection" && g.Kind >= geometry.MultiPoint
 	if !isValid || t.Name() != "geometry" && !strings.EqualFold(t.Name(), g.Kind.String()) && !isCollection {
-		s.Fail(1416, "Cannot get geometry object from data you send to the GEOMETRY field")
+		s.Fail(sqlerror.CannotCreateGeometryObject, "Cannot get geometry object from data you send to the GEOMETRY field")
 	} else if s.column.SRID != nil && *s.column.SRID != srid {
-		s.Fail(3643, "The SRID of the geometry does not match the SRID of the column '%s'. The SRID of the geometry is %d, but the SRID of the column is %d.",
+		s.Fail(sqlerror.WrongSRIDForColumn, "The SRID of the geometry does not match the SRID of the column '%s'. The SRID of the geometry is %d, but the SRID of the column is %d.",
 			s.column.Name, srid, *s.column.SRID)
 	}
 	return content

@@ -73,7 +73,7 @@ func (s storer) convertDateTime(v Value) Fields {
 		s.warnTemporal(v, problemOutOfRange)
 		return Fields{}
 	} else if !isValid {
-		s.Warn(1441, "Datetime function: datetime field overflow")
+		s.Warn(sqlerror.DatetimeFunctionOverflow, "Datetime function: datetime field overflow")
 		return Fields{}
 	}
 	switch {
@@ -91,7 +91,7 @@ func (s storer) convertDateTime(v Value) Fields {
 		if isSkipped && s.IsStrict {
 			s.warnTemporal(v, problemOutOfRange)
 		} else if isSkipped {
-			s.Advise(1299, "Invalid TIMESTAMP value in column '%s' at row %d", s.column.Name, s.RowNumber)
+			s.Advise(sqlerror.WarningInvalidTimestamp, "Invalid TIMESTAMP value in column '%s' at row %d", s.column.Name, s.RowNumber)
 		}
 		fields = scalar.NewDateTime(instant.In(time.UTC))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/decimal"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
@@ -200,7 +201,7 @@ func (c *Context) adviseDeprecatedForm(v Value, hasDate bool) {
 	if strings.TrimSpace(text) != text || hasDate && strings.Contains(text, "  ") {
 		c.Advise(4096, "A delimiter in datetime value '%.128s' at row %d is superfluous and is deprecated. Please remove.", text, max(c.RowNumber, 1))
 	} else if date, _, _ := strings.Cut(text, " "); hasDate && len(date) <= len("YYYY-MM-DD") && strings.ContainsAny(date, "/.:_,") {
-		c.Advise(4095, "A delimiter in datetime value '%.128s' at row %d is deprecated. Prefer the standard '-'.", text, max(c.RowNumber, 1))
+		c.Advise(sqlerror.WarningDeprecatedDatetimeDelimiter, "A delimiter in datetime value '%.128s' at row %d is deprecated. Prefer the standard '-'.", text, max(c.RowNumber, 1))
 	}
 }
 

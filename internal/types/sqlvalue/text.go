@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/scalar"
 )
 
@@ -165,7 +166,7 @@ func (c *Context) ToString(v Value, collation catalog.Collation) string {
 		c.RefuseMislabeledASCII(v.Type, text, collation)
 	}
 	if !isExact || from == catalog.CollationBinary && GetValidLength(text, collation) < len(text) {
-		c.Fail(3854, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
+		c.Fail(sqlerror.CannotConvertString, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
 	}
 	return converted
 }

@@ -187,7 +187,7 @@ func (p *parser) acceptColumnAttribute(column *Column) bool {
 	case p.Accept("default"):
 		previous := column.Default
 		if column.Default = p.parseDefault(); previous != nil && (previous.Expression == nil) != (column.Default.Expression == nil) {
-			p.Fail(sqlerror.New(1067, "Invalid default value for '%s'", column.Name))
+			p.Fail(sqlerror.New(sqlerror.InvalidDefault, "Invalid default value for '%s'", column.Name))
 		}
 	case p.Accept("on", "update"):
 		column.OnUpdateScale = p.parseCurrentTimestamp()
@@ -251,7 +251,7 @@ func (p *parser) parseCurrentTimestamp() *int {
 		p.Expect(")")
 	}
 	if scale > 6 {
-		p.Fail(sqlerror.New(1426, "Too-big precision %d specified for 'now'. Maximum is 6.", scale))
+		p.Fail(sqlerror.New(sqlerror.TooBigPrecision, "Too-big precision %d specified for 'now'. Maximum is 6.", scale))
 	}
 	return &scale
 }

@@ -139,7 +139,7 @@ func (p *parser) parseCreateIndex() {
 func (p *parser) parseIndexName() string {
 	name := p.parseIdentifier()
 	if name == "" {
-		p.Fail(sqlerror.New(1280, "Incorrect index name ''"))
+		p.Fail(sqlerror.New(sqlerror.WrongNameForIndex, "Incorrect index name ''"))
 	}
 	return name
 }

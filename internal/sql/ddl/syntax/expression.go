@@ -14,8 +14,6 @@ import (
 // maxExpressionDepth bounds the nesting of an expression, each operator in a chain included.
 const maxExpressionDepth = 1000
 
-const unknownCollation, misplacedWindow = 1273, 3593
-
 // Expression is an expression in a table definition.
 type Expression struct {
 	// Text is the expression as MySQL prints it: fully parenthesized and independent of sql_mode.
@@ -155,7 +153,7 @@ func (p *parser) printOperation(tree *ast.Operation) operand {
 	}
 	operands := p.printAll(tree.Operands)
 	if tree.Name == "collate" && !catalog.IsKnownCollation(operands[1].text) {
-		p.Fail(sqlerror.New(unknownCollation, "Unknown collation: '%s'", operands[1].text))
+		p.Fail(sqlerror.New(sqlerror.UnknownCollation, "Unknown collation: '%s'", operands[1].text))
 	}
 	if format, hasFormat := operationFormats[tree.Name]; hasFormat {
 		texts := make([]any, len(operands))

@@ -22,7 +22,7 @@ var dateFunctions = lexer.NewWordSet(`datediff day dayofmonth dayofweek dayofyea
 
 func (p *parser) printCall(call *ast.Call) operand {
 	if call.Over != nil {
-		p.Fail(sqlerror.New(misplacedWindow, "You cannot use the window function '%s' in this context.'", call.Name))
+		p.Fail(sqlerror.New(sqlerror.WindowInvalidWindowFunctionUse, "You cannot use the window function '%s' in this context.'", call.Name))
 	}
 	// A stored function gets the same error as a subquery.
 	p.expression.Functions, p.expression.HasSubquery = append(p.expression.Functions, call.Name), p.expression.HasSubquery || call.Database != ""

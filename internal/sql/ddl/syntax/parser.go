@@ -195,7 +195,7 @@ func (p *parser) acceptCharsetOption(clause *CharsetClause) bool {
 func (p *parser) parseCharsetOptionValue(target *string) {
 	previous := *target
 	if *target = p.parseLowerCaseName(); previous != "" && previous != *target && !p.options.IsTrusted {
-		p.Fail(sqlerror.New(1302, "Conflicting declarations: '%s' and '%s'", previous, *target))
+		p.Fail(sqlerror.New(sqlerror.ConflictingDeclarations, "Conflicting declarations: '%s' and '%s'", previous, *target))
 	}
 }
 
@@ -232,9 +232,9 @@ func (p *parser) parseIdentifier() string {
 		name = strings.Map(replaceSupplementaryCharacter, name)
 	}
 	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(character rune) bool { return character == 0 || character > 0xFFFF }) {
-		p.Fail(sqlerror.New(1300, "Invalid utf8mb3 character string: %q", name))
+		p.Fail(sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %q", name))
 	} else if utf8.RuneCountInString(name) > MaxNameLength {
-		p.Fail(sqlerror.New(1059, "Identifier name '%.100s' is too long", name))
+		p.Fail(sqlerror.New(sqlerror.TooLongIdentifier, "Identifier name '%.100s' is too long", name))
 	}
 	return name
 }
@@ -261,7 +261,7 @@ func (p *parser) parseOptionalName() Name {
 	first := p.parseIdentifier()
 	if p.Accept(".") {
 		if first == "" || strings.HasSuffix(first, " ") {
-			p.Fail(sqlerror.New(1102, "Incorrect database name '%s'", first))
+			p.Fail(sqlerror.New(sqlerror.WrongDatabaseName, "Incorrect database name '%s'", first))
 		}
 		return Name{Database: first, Name: p.parseIdentifier()}
 	}
@@ -300,7 +300,7 @@ func parseSaturated(digits string) int {
 func (p *parser) parseText() string {
 	text := p.ExpectKind(lexer.String)
 	if !utf8.ValidString(text) && !p.options.IsTrusted {
-		p.Fail(sqlerror.New(4088, "Comment contains an invalid utf8mb3 character string: %.32q", text))
+		p.Fail(sqlerror.New(sqlerror.CommentContainsInvalidString, "Comment contains an invalid utf8mb3 character string: %.32q", text))
 	}
 	return strings.ToValidUTF8(text, "?")
 }

@@ -47,7 +47,7 @@ func (p *parser) parsePartitionMethod(countKeyword string) catalog.Partitioning 
 	}
 	if p.Accept(countKeyword) {
 		if method.Count = p.parseInteger(); method.Count == 0 {
-			p.Fail(sqlerror.New(1504, "Number of %s = 0 is not an allowed value", countKeyword))
+			p.Fail(sqlerror.New(sqlerror.ZeroPartitionCount, "Number of %s = 0 is not an allowed value", countKeyword))
 		}
 	}
 	return method
@@ -153,9 +153,9 @@ func (p *parser) acceptPartitionChange() bool {
 		p.statement.Unsupported = "DISCARD or IMPORT PARTITION"
 	case verb == "coalesce", verb == "add" && p.Accept("partitions"):
 		if change.Count = p.parseInteger(); change.Count == 0 && verb == "add" {
-			p.Fail(sqlerror.New(1514, "At least one partition must be added"))
+			p.Fail(sqlerror.New(sqlerror.AddPartitionNoNewPartition, "At least one partition must be added"))
 		} else if change.Count == 0 {
-			p.Fail(sqlerror.New(1515, "At least one partition must be coalesced"))
+			p.Fail(sqlerror.New(sqlerror.CoalescePartitionNoPartition, "At least one partition must be coalesced"))
 		}
 	case verb == "add":
 		change.Definitions = p.parsePartitionDefinitions()

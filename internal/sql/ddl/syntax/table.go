@@ -299,7 +299,7 @@ func (p *parser) parseRenameClause() {
 	case keyword != "column":
 		table.IndexRenames = append(table.IndexRenames, Rename{from, to})
 	case to == "":
-		p.Fail(sqlerror.New(1166, "Incorrect column name ''"))
+		p.Fail(sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name ''"))
 	default:
 		table.ColumnEdits = append(table.ColumnEdits, ColumnEdit{Name: from, NewName: to})
 	}
